@@ -1,0 +1,1 @@
+"""Finds coordinated user groups in chat spread over many servers."""

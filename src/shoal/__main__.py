@@ -1,0 +1,6 @@
+"""Runs the `shoal` command."""
+
+from shoal.cli.main import main
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+"""From counted messages to groups: arrays in, arrays out."""

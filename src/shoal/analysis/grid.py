@@ -1,0 +1,33 @@
+"""Seats on a near-square grid, where any two are at most two hops apart."""
+
+import math
+from dataclasses import dataclass
+
+DIRECT_UP_TO = 16
+
+
+@dataclass(frozen=True)
+class Grid:
+    """`size` seats in rows of `width`; only the last row may be short."""
+
+    size: int
+    width: int
+
+    @classmethod
+    def of(cls, size: int) -> "Grid":
+        """A small grid is one row, so that every seat reaches every other directly."""
+        return cls(size, size if size <= DIRECT_UP_TO else math.isqrt(size - 1) + 1)
+
+    def row(self, seat: int) -> range:
+        first = seat - seat % self.width
+        return range(first, min(first + self.width, self.size))
+
+    def column(self, seat: int) -> range:
+        return range(seat % self.width, self.size, self.width)
+
+    def corner(self, source: int, target: int) -> int:
+        """The seat in the source's row and the target's column. A short row borrows from a full one."""
+        seat = source - source % self.width + target % self.width
+        if seat < self.size:
+            return seat
+        return source % (self.size // self.width) * self.width + target % self.width

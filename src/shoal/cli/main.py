@@ -1,0 +1,45 @@
+"""Finds the command and runs it. Each command is a module with `add_arguments` and `run`."""
+
+import argparse
+import importlib
+import os
+import sys
+
+from shoal.cli.errors import CommandError
+
+COMMANDS = {
+    "demo": "start a local cluster, feed it generated traffic and show the groups",
+    "analyze": "find the groups in files",
+    "up": "run a cluster on this machine",
+    "node": "run one node",
+    "send": "send records to a cluster",
+    "groups": "show a published result",
+    "query": "find the groups in any sealed range",
+    "status": "show a cluster's health",
+    "verify": "check a result against a central run on the same saved data",
+    "generate": "make synthetic chat traffic",
+}
+
+
+def main() -> None:
+    # Nodes and worker processes are the unit of parallelism; BLAS reads this when numpy loads.
+    for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "VECLIB_MAXIMUM_THREADS"):
+        os.environ.setdefault(variable, "1")
+    parser = argparse.ArgumentParser(prog="shoal", description="Finds coordinated user groups in chat.")
+    commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
+    for name, summary in COMMANDS.items():
+        command = commands.add_parser(name, help=summary, description=summary)
+        if sys.argv[1:2] == [name]:  # importing only the chosen command keeps start-up short
+            module = importlib.import_module(f"shoal.cli.{name}")
+            module.add_arguments(command)
+            command.set_defaults(run=module.run)
+    arguments = parser.parse_args()
+    try:
+        sys.exit(arguments.run(arguments))
+    except BrokenPipeError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        sys.exit(141)
+    except (CommandError, OSError) as error:
+        sys.exit(f"shoal {arguments.command}: {error}")
+    except KeyboardInterrupt:
+        sys.exit(130)

@@ -1,0 +1,1 @@
+"""The cluster's metadata, behind one compare-and-swap interface."""

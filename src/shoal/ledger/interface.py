@@ -1,0 +1,40 @@
+"""The one interface that every ledger offers. Every call is linearizable."""
+
+from collections.abc import Mapping
+from typing import NamedTuple, Protocol
+
+
+class Entry(NamedTuple):
+    """A value, and the revision of the write that made it. Revisions start above 0 and only grow."""
+
+    value: bytes
+    revision: int
+
+
+class LedgerUnavailable(Exception):
+    """No answer in time. After a write, the outcome is unknown: it may still land."""
+
+
+class LedgerWentBack(Exception):
+    """The ledger has forgotten a write that it acknowledged. Nothing that it says can be trusted."""
+
+
+class Ledger(Protocol):
+    async def get(self, key: str) -> Entry | None: ...
+
+    async def scan(self, start: str, stop: str) -> dict[str, Entry]:
+        """Every entry with `start <= key < stop`, in key order, as of one moment."""
+
+    async def swap(self, key: str, expected: int, value: bytes, also: Mapping[str, bytes] | None = None) -> int | None:
+        """Writes `key`, and `also` with it, if its revision is `expected` (0 when absent).
+
+        Returns the new revision, or None when the race was certainly lost and nothing was written.
+        """
+
+    async def delete(self, start: str, stop: str) -> None:
+        """Removes every entry with `start <= key < stop`."""
+
+    async def watch(self, key: str, seen: int) -> Entry:
+        """Waits until the key's revision is above `seen`. It may skip values in between."""
+
+    async def close(self) -> None: ...

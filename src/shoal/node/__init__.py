@@ -1,0 +1,1 @@
+"""The node process: transport, routing, HTTP and the console."""

@@ -1,0 +1,37 @@
+"""A node's configuration file. It lives outside the node's folder, so a node can start on an empty disk."""
+
+from typing import Literal
+
+import msgspec
+
+from shoal.windows.settings import Member, Settings
+
+Role = Literal["relay", "analyst", "admin"]
+
+
+class Tls(msgspec.Struct, frozen=True):
+    """Paths to PEM files. A relative path starts at the configuration file's folder."""
+
+    ca: str
+    cert: str
+    key: str
+
+
+class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`ledger` is the path of a SQLite file, or the client URLs of etcd's members.
+
+    `settings` and `founders` make the cluster the first time that any node starts; after that the ledger rules.
+    A node that is not a founder joins through `POST /v1/nodes`.
+    """
+
+    format: Literal[1] = 1
+    name: str
+    dir: str
+    host: str = "127.0.0.1"
+    port: int
+    ledger: str | list[str]
+    tls: Tls | None = None
+    tokens: dict[Role, str]
+    peer_token: str
+    settings: Settings
+    founders: list[Member]

@@ -1,0 +1,1 @@
+"""What comes in: parsing, names, aliases and keywords."""

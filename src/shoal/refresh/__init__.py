@@ -1,0 +1,1 @@
+"""From sealed windows to published results."""

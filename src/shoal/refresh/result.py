@@ -1,0 +1,64 @@
+"""A result, as clients read it."""
+
+from typing import Literal
+
+import msgspec
+
+from shoal.analysis.findings import Group
+
+
+class CoveredWindow(msgspec.Struct, frozen=True, gc=False):
+    """`records` counts the window's distinct messages and aliases. A missing window has no digest."""
+
+    lane: int
+    start: int
+    state: Literal["sealed", "missing"]
+    owner: str | None
+    holders: list[str]
+    records: int
+    digest: str | None
+
+
+class CoveredRelays(msgspec.Struct, frozen=True):
+    start: int
+    heard: list[str]
+    silent: list[str]
+
+
+class AliasGap(msgspec.Struct, frozen=True, order=True):
+    """A window before the range that could not be read, and may hold an alias."""
+
+    lane: int
+    start: int
+
+
+class Coverage(msgspec.Struct):
+    windows: list[CoveredWindow]
+    relays: list[CoveredRelays]
+    alias_gaps: list[AliasGap] = []
+
+
+class Cost(msgspec.Struct):
+    """What making a result took: the lead's seconds in each phase, and bytes between nodes by kind."""
+
+    lead: str
+    attempts: int
+    seconds: dict[str, float]
+    bytes: dict[str, int]
+    busiest_node_bytes: int
+
+
+class Result(msgspec.Struct, kw_only=True):
+    """`other_names` maps a group member to the other names that they spoke under."""
+
+    version: int | None
+    start: int = msgspec.field(name="from")
+    end: int = msgspec.field(name="to")
+    read_through: int
+    messages: int
+    users: int
+    fit: float
+    groups: list[Group]
+    other_names: dict[str, list[str]] = {}
+    coverage: Coverage
+    cost: Cost | None = None

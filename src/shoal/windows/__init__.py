@@ -1,0 +1,1 @@
+"""Saving, sealing and repairing windows. Only `store` does I/O."""
