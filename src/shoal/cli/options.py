@@ -1,0 +1,133 @@
+"""Flags that several commands share."""
+
+import argparse
+import math
+import os
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+from shoal.cli.errors import CommandError
+from shoal.windows.settings import LEAST_LANES, Settings
+
+MOST_NODES = 1000
+LAST_EPOCH = 253_402_300_800  # the end of the year 9999
+
+SETTING_FLAGS = {
+    "window_s": "--window",
+    "every_s": "--every",
+    "horizon_s": "--horizon",
+    "grace_s": "--grace",
+    "retain_s": "--retain",
+    "clock": "--clock",
+    "merge": "--merge",
+    "lanes": "--lanes",
+}
+
+
+def epoch(text: str) -> float:
+    """Epoch seconds, epoch milliseconds or ISO 8601, read as a record's `ts` is."""
+    try:
+        value = float(text)
+    except ValueError:
+        try:
+            time = datetime.fromisoformat(text)
+        except ValueError:
+            raise argparse.ArgumentTypeError(f"{text!r} is neither epoch seconds nor an ISO 8601 time") from None
+        value = time.replace(tzinfo=time.tzinfo or UTC).timestamp()
+    else:
+        value = value / 1000 if value > 1e11 else value
+    if not 0 <= value < LAST_EPOCH:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a time between the years 1970 and 9999")
+    return value
+
+
+def positive(text: str) -> int:
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a whole number above 0")
+    return int(text)
+
+
+def seconds(text: str) -> float:
+    value = float(text)
+    if not 0 <= value < math.inf:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a number of seconds")
+    return value
+
+
+def node_count(text: str) -> int:
+    if positive(text) > MOST_NODES:
+        raise argparse.ArgumentTypeError(f"one machine runs at most {MOST_NODES:,} nodes")
+    return int(text)
+
+
+def add_cluster(parser: argparse.ArgumentParser) -> None:
+    default = os.environ.get("SHOAL_CLUSTER") or None
+    parser.add_argument(
+        "--cluster",
+        type=Path,
+        default=default,
+        required=default is None,
+        metavar="D",
+        help="the folder that holds cluster.json (default: $SHOAL_CLUSTER)",
+    )
+
+
+def add_json(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
+
+
+def add_merge(parser: argparse._ActionsContainer, default: str | None = "rounds") -> None:
+    parser.add_argument(
+        "--merge",
+        choices=("rounds", "once"),
+        default=default,
+        help="rounds (the default) equals a central run; once merges each node's own model, and loses groups",
+    )
+
+
+def add_settings(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("settings, fixed when the cluster is made")
+
+    def add(field: str, kind: Any, metavar: str, meaning: str) -> None:
+        group.add_argument(SETTING_FLAGS[field], dest=field, type=kind, metavar=metavar, help=meaning)
+
+    add("window_s", positive, "S", "a window's length (default: 150)")
+    add("every_s", positive, "S", "the time between results (default: 900)")
+    add("horizon_s", positive, "S", "the span that a result covers (default: 900)")
+    add("grace_s", seconds, "S", "how long a window stays open after its end (default: 2)")
+    add("retain_s", positive, "S", "how long messages are kept and aliases last (default: 86400)")
+    add("clock", epoch, "EPOCH", "start a replay clock here; it moves only when told (default: the wall clock)")
+    add("lanes", positive, "N", f"how many lanes users are cut into (default: one a node, at least {LEAST_LANES})")
+    add_merge(group, default=None)
+
+
+def given_settings(arguments: argparse.Namespace) -> dict[str, Any]:
+    """The fields of Settings that the command line names."""
+    return {field: value for field in SETTING_FLAGS if (value := getattr(arguments, field)) is not None}
+
+
+def settings_for(nodes: int, **given: Any) -> Settings:
+    """Each setting that is not given keeps its default, or the nearest value that fits those that are."""
+    usual = Settings(lanes=max(LEAST_LANES, nodes))
+    spans = [given[field] for field in ("every_s", "horizon_s") if field in given]
+    fitting = (length for length in range(usual.window_s, 0, -1) if all(span % length == 0 for span in spans))
+    window_s = given.get("window_s") or next(fitting)
+    period_s = -(-usual.every_s // window_s) * window_s
+    retained_s = max(window_s, given.get("retain_s", LAST_EPOCH) // window_s * window_s)
+    horizon_s = given.get("horizon_s") or min(max(period_s, given.get("every_s", 0)), retained_s)
+    fitted: dict[str, Any] = {
+        "lanes": usual.lanes,
+        "window_s": window_s,
+        "every_s": min(period_s, horizon_s),
+        "horizon_s": horizon_s,
+        "retain_s": max(usual.retain_s, 2 * horizon_s),
+    }
+    try:
+        return Settings(**fitted | given)
+    except ValueError as error:
+        raise CommandError(str(error)) from None
+
+
+def settings_from(arguments: argparse.Namespace, nodes: int) -> Settings:
+    return settings_for(nodes, **given_settings(arguments))
