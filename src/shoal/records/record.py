@@ -5,9 +5,12 @@ In byte order, all records of one kind are adjacent, and so are all messages of 
 """
 
 import unicodedata
+from collections.abc import Iterable
 
 import msgspec
+import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=0):
@@ -54,3 +57,8 @@ def fold(name: str) -> str:
 def stable_hash(text: str) -> int:
     """64 bits that are the same on every machine. A name's lane is its hash modulo the number of lanes."""
     return xxhash.xxh3_64_intdigest(text.encode())
+
+
+def stable_hashes(texts: Iterable[str]) -> NDArray[np.uint64]:
+    """`stable_hash` of each text."""
+    return np.fromiter(map(xxhash.xxh3_64_intdigest, map(str.encode, texts)), np.uint64)

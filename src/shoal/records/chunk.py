@@ -1,0 +1,27 @@
+"""What reading a file gives: pieces that are ready to send or parse, or one error."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from shoal.records.parse import Rejected
+
+
+class BadFile(OSError):
+    """A file that cannot be read, or not without guessing. The message names the file and the cause."""
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """Whole JSON Lines, perhaps none, and the lines of the file near them that could not become one.
+
+    `lines` holds the file's number for each line of `body`. `rejected` already uses the file's numbers.
+    """
+
+    source: str
+    body: bytes
+    lines: Sequence[int]
+    rejected: list[Rejected] = field(default_factory=list)
+
+    def file_line(self, line: int) -> int:
+        """The file's number for the body's line, both counted from 1."""
+        return self.lines[line - 1]

@@ -1,0 +1,98 @@
+"""Files, pipes and standard input as chunks of JSON Lines: plain or gzipped, JSON Lines or CSV."""
+
+import codecs
+import gzip
+import io
+import select
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from itertools import chain
+
+from shoal.records import spreadsheet
+from shoal.records.chunk import BadFile, Chunk
+from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, Rejected
+
+__all__ = ["BadFile", "Chunk", "chunks"]
+
+_LEAST_READ = 4096
+_OTHER_FORMATS = {
+    (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "is UTF-16; save it as UTF-8",
+    (b"PK\x03\x04", b"\xd0\xcf\x11\xe0"): "is a workbook or a zip archive; save it as CSV UTF-8, or unpack it",
+    (b"BZh9", b"\xfd7zXZ", b"\x28\xb5\x2f\xfd"): "is compressed, but not with gzip; unpack it first",
+}
+
+
+def chunks(path: str, size_bytes: int) -> Iterator[Chunk]:
+    """Bodies of at most `size_bytes`, but for a longer single line. A pipe yields whatever has arrived."""
+    source = "standard input" if path == "-" else path
+    try:
+        with open(0 if path == "-" else path, "rb", closefd=path != "-") as stream:
+            zipped = stream.peek(2).startswith(b"\x1f\x8b")
+            read = gzip.GzipFile(fileobj=stream).read if zipped else partial(_arrived, stream)
+            yield from _as_json_lines(source, _whole_lines(source, read, size_bytes), size_bytes)
+    except BadFile:
+        raise
+    except (EOFError, zlib.error, gzip.BadGzipFile) as error:
+        raise BadFile(f"{source} is a damaged or unfinished gzip file: {error}") from error
+    except OSError as error:
+        raise BadFile(f"cannot read {source}: {error.strerror or error}") from error
+
+
+def _arrived(stream: io.BufferedReader, most: int) -> bytes:
+    """Waits for some bytes, then takes more only while they are ready."""
+    parts = [stream.read1(most)]
+    while parts[-1] and (most := most - len(parts[-1])) and select.select([stream], [], [], 0)[0]:
+        parts.append(stream.read1(most))
+    return b"".join(parts)
+
+
+def _whole_lines(source: str, read: Callable[[int], bytes], size_bytes: int) -> Iterator[bytes]:
+    """Blocks that end where a line does. Of a line past the limit, only enough is kept to show that it is."""
+    block, rest = read(max(size_bytes, _LEAST_READ)), b""
+    for marks, problem in _OTHER_FORMATS.items():
+        if block.startswith(marks):
+            raise BadFile(f"{source} {problem}")
+    while block:
+        end = block.rfind(b"\n") + 1
+        if end:
+            yield rest + memoryview(block)[:end]
+            rest = block[end:]
+        elif len(rest) <= LONGEST_LINE_BYTES:
+            rest += block
+        block = read(max(size_bytes - len(rest), _LEAST_READ))
+    if rest:
+        yield rest
+
+
+def _as_json_lines(source: str, blocks: Iterator[bytes], size_bytes: int) -> Iterator[Chunk]:
+    first = next(blocks, b"").removeprefix(codecs.BOM_UTF8)
+    if not first:
+        return
+    if source.lower().removesuffix(".gz").endswith((".csv", ".tsv")) or spreadsheet.has_header(first):
+        yield from spreadsheet.chunks(source, chain([first], blocks), size_bytes)
+    else:
+        yield from _numbered(source, chain([first], blocks), size_bytes)
+
+
+def _numbered(source: str, blocks: Iterable[bytes], size_bytes: int) -> Iterator[Chunk]:
+    line = 1
+    for block in blocks:
+        for body in _cut(block, size_bytes):
+            lines = range(line, line + body.count(b"\n") + (not body.endswith(b"\n")))
+            line = lines.stop
+            if len(lines) == 1 and len(body.removesuffix(b"\n")) > LONGEST_LINE_BYTES:
+                yield Chunk(source, b"", [], [Rejected(lines.start, LINE_TOO_LONG)])
+            else:
+                yield Chunk(source, body, lines)
+
+
+def _cut(block: bytes, size_bytes: int) -> Iterator[bytes]:
+    """Runs of whole lines that fit. A line that does not fit is alone."""
+    start = 0
+    while len(block) - start > size_bytes:
+        end = block.rfind(b"\n", start, start + size_bytes) + 1 or block.find(b"\n", start) + 1 or len(block)
+        yield block[start:end]
+        start = end
+    if start < len(block):
+        yield block[start:]

@@ -1,0 +1,45 @@
+"""Times as records give them. One instant is one float, whether it came as seconds, milliseconds or ISO 8601."""
+
+import re
+from datetime import UTC, datetime, timedelta
+
+LATEST_S = 1e11  # a larger number is in milliseconds
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_SECOND = timedelta(seconds=1)
+_NUMBER = re.compile(r"[+-]?[0-9]+(\.[0-9]*)?([eE][+-]?[0-9]+)?")
+_FRACTION = re.compile(r"[.,]([0-9]+)")
+_SLASHED = re.compile(r"[0-9]{1,2}[/.-][0-9]{1,2}[/.-][0-9]{2,4}\b")
+_FORMS = "epoch seconds, epoch milliseconds or ISO 8601, such as 2026-01-31T09:00:00Z"
+
+
+def epoch_seconds(value: float | str) -> float:
+    """The float nearest to the instant. Raises ValueError with a reason for the sender."""
+    if isinstance(value, str):
+        text = value.strip()
+        seconds = _from_number(float(text)) if _NUMBER.fullmatch(text) else _from_iso(text)
+    else:
+        seconds = _from_number(value)
+    if not 0 <= seconds <= LATEST_S:
+        raise ValueError(f'"ts" {value!r:.40} is before 1970 or thousands of years ahead; give {_FORMS}')
+    return seconds + 0.0  # -0.0 would encode apart from 0.0
+
+
+def _from_number(number: float) -> float:
+    if not LATEST_S < number <= LATEST_S * 1000:
+        return number
+    # Dividing a fraction would round twice; moving the decimal point rounds once.
+    return number / 1000 if number.is_integer() else float(f"{number!r}e-3")
+
+
+def _from_iso(text: str) -> float:
+    try:
+        moment = datetime.fromisoformat(text.upper().removesuffix("UTC").removesuffix("GMT").rstrip())
+    except ValueError:
+        problem = "does not say which is the day and which the month" if _SLASHED.match(text) else "is not a time"
+        raise ValueError(f'"ts" {text!r:.40} {problem}; give {_FORMS}') from None
+    if moment.tzinfo is None:
+        moment = moment.replace(tzinfo=UTC)
+    whole = (moment - _EPOCH) // _SECOND
+    fraction = _FRACTION.search(text)  # datetime keeps only six of its digits
+    return float(f"{whole}.{fraction[1]}") if fraction else float(whole)
