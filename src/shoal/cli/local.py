@@ -1,0 +1,158 @@
+"""A cluster of real node processes on this machine."""
+
+import contextlib
+import fcntl
+import http.client
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from shoal.cli.children import Children, raise_open_file_limit
+from shoal.cli.errors import CommandError
+from shoal.cli.layout import Layout, url_of
+from shoal.cli.manifest import FILE_NAME, ListedNode, Manifest, write_private
+from shoal.cli.options import SETTING_FLAGS, settings_for
+from shoal.cli.ports import HOST, Ports
+from shoal.cli.terminal import harmless, progress
+from shoal.node.config import NodeConfig
+
+DEFAULT_NODES = 3
+STOP_GRACE_S = 5.0
+
+
+class LocalCluster:
+    """Made by `running` or `temporary`. `processes` holds the latest process of each node."""
+
+    def __init__(self, layout: Layout, configs: list[NodeConfig], children: Children, ports: Ports) -> None:
+        self.directory = layout.directory
+        self.layout = layout
+        self.configs = {config.name: config for config in configs}
+        self.settings = configs[0].settings
+        self.tokens = configs[0].tokens
+        self.ports = ports
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._children = children
+
+    @property
+    def urls(self) -> list[str]:
+        return [url_of(config) for config in self.configs.values()]
+
+    def start(self, *names: str) -> None:
+        """Starts nodes, waits until they are ready, and then lists the cluster in cluster.json."""
+        for name in names:
+            self.processes[name] = self._children.start(self.layout.argv(name), self.layout.log(name))
+        deadline = time.monotonic() + 120 + 2 * len(names)
+        with progress("starting", len(names), " nodes") as bar:
+            for name in names:
+                while not _is_ready(self.configs[name].port):
+                    self.require_alive(*names)
+                    if time.monotonic() > deadline:
+                        raise CommandError(f"{name} did not become ready; {self._last_words(name)}")
+                    time.sleep(0.05)
+                bar.update()
+        write_private(self.directory / FILE_NAME, self._manifest())
+
+    def require_alive(self, *names: str) -> None:
+        for name in names:
+            if (status := self.processes[name].poll()) is not None:
+                raise CommandError(f"{name} stopped with status {status}; {self._last_words(name)}")
+
+    def newly_dead(self) -> dict[str, int]:
+        """The exit status of each node that has ended since the last call."""
+        ended = self._children.reap()
+        return {name: process.returncode for name, process in self.processes.items() if process in ended}
+
+    def _manifest(self) -> Manifest:
+        nodes = [
+            ListedNode(name, url_of(config), self.processes[name].pid, config.dir, self.layout.argv(name))
+            for name, config in self.configs.items()
+        ]
+        tokens = {str(role): token for role, token in self.tokens.items()}
+        return Manifest(token=tokens["admin"], tokens=tokens, nodes=nodes)
+
+    def _last_words(self, name: str) -> str:
+        lines = self.layout.log(name).read_text(errors="replace").splitlines()
+        return f"its log ends: {harmless(lines[-1])}" if lines else "its log is empty"
+
+
+@contextlib.contextmanager
+def running(
+    directory: Path, nodes: int | None, given: Mapping[str, Any], *, etcd: bool = False, scratch: bool = False
+) -> Iterator[LocalCluster]:
+    """Makes a cluster in `directory` with the `given` fields of Settings, or resumes the one that is there.
+
+    A `scratch` cluster's folder is removed at the end.
+    """
+    raise_open_file_limit()
+    layout = Layout(directory)
+    layout.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(_locked(layout.directory))
+        ports = stack.enter_context(Ports())
+        children = Children(layout.directory if scratch else None)
+        stack.callback(children.close, 0 if scratch else STOP_GRACE_S)
+        manifest = layout.directory / FILE_NAME
+        manifest.unlink(missing_ok=True)
+        stack.callback(manifest.unlink, missing_ok=True)
+        if configs := layout.read():
+            _require_same(configs, nodes, given, etcd)
+            configs = _resume(layout, configs, ports)
+        else:
+            settings = settings_for(nodes or DEFAULT_NODES, **given)
+            configs = layout.create(ports.take_free(nodes or DEFAULT_NODES), settings, str(layout.ledger_file))
+        (layout.directory / "logs").mkdir(mode=0o700, exist_ok=True)
+        cluster = LocalCluster(layout, configs, children, ports)
+        cluster.start(*cluster.configs)
+        yield cluster
+
+
+def temporary(nodes: int, **given: Any) -> contextlib.AbstractContextManager[LocalCluster]:
+    """A cluster that leaves nothing behind, however this process ends."""
+    return running(Path(tempfile.mkdtemp(prefix="shoal-")), nodes, given, scratch=True)
+
+
+@contextlib.contextmanager
+def _locked(directory: Path) -> Iterator[None]:
+    with (directory / ".lock").open("a") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise CommandError(f"the cluster in {directory} is already running") from None
+        yield
+
+
+def _require_same(configs: list[NodeConfig], nodes: int | None, given: Mapping[str, Any], etcd: bool) -> None:
+    made = configs[0]
+    conflicts = [
+        f"{SETTING_FLAGS[field]} {old}" if old is not None else "the wall clock"
+        for field, value in given.items()
+        if (old := getattr(made.settings, field)) != value
+    ]
+    if nodes not in (None, len(configs), len(made.founders)):
+        conflicts.append(f"--nodes {len(made.founders)}")
+    if etcd and isinstance(made.ledger, str):
+        conflicts.append("no --etcd")
+    if conflicts:
+        raise CommandError(
+            f"this folder's cluster was made with {' and '.join(conflicts)}, which cannot change; "
+            "leave the flag out to resume it, or choose another folder"
+        )
+
+
+def _resume(layout: Layout, configs: list[NodeConfig], ports: Ports) -> list[NodeConfig]:
+    for config in configs:
+        if not ports.take(config.port):
+            raise CommandError(f"port {config.port} is in use; is {config.name} still running?")
+    return [layout.settle(config) for config in configs]
+
+
+def _is_ready(port: int) -> bool:
+    with contextlib.closing(http.client.HTTPConnection(HOST, port, timeout=5)) as connection:
+        try:
+            connection.request("GET", "/healthz")
+            return connection.getresponse().status == 200
+        except (OSError, http.client.HTTPException):
+            return False

@@ -1,0 +1,22 @@
+"""Turns a request to stop into an exception, so that a command tidies up on its way out."""
+
+import signal
+from types import FrameType
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+
+class Stopped(SystemExit):
+    """Uncaught, it ends the process with the status that shells give to the signal."""
+
+
+def stop_on_signals() -> None:
+    """Only the first signal counts: a second must not cut the tidying short."""
+
+    def stop(number: int, _frame: FrameType | None) -> None:
+        for each in STOP_SIGNALS:
+            signal.signal(each, signal.SIG_IGN)
+        raise Stopped(128 + number)
+
+    for number in STOP_SIGNALS:
+        signal.signal(number, stop)
