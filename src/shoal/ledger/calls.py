@@ -1,0 +1,18 @@
+"""The limits that every ledger puts on a call, so that code which works on one works on all."""
+
+from collections.abc import Mapping
+
+TIMEOUT_S = 3.0
+MOST_KEYS = 128
+MOST_BYTES = 1_500_000
+
+
+def writes_of(key: str, value: bytes, also: Mapping[str, bytes] | None) -> dict[str, bytes]:
+    """Everything that one swap writes, checked against what etcd takes in a transaction by default."""
+    writes = {**(also or {}), key: value}
+    size = sum(len(name.encode()) + len(content) for name, content in writes.items())
+    if "" in writes:
+        raise ValueError("a ledger key cannot be empty")
+    if len(writes) > MOST_KEYS or size > MOST_BYTES:
+        raise ValueError(f"a swap takes {MOST_KEYS} keys and {MOST_BYTES} bytes, not {len(writes)} and {size}")
+    return writes

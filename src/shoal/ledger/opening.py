@@ -1,0 +1,59 @@
+"""Opens the ledger that a node's configuration names, guarded by what the node remembers of it."""
+
+import asyncio
+import os
+import ssl
+import zlib
+from contextlib import suppress
+from pathlib import Path
+
+from shoal.ledger.etcd import EtcdLedger
+from shoal.ledger.guard import Guard
+from shoal.ledger.interface import Ledger
+from shoal.ledger.sqlite import SqliteLedger
+
+
+def open_ledger(where: str | list[str], ssl_context: ssl.SSLContext | None, memory_file: Path) -> Ledger:
+    """`where` is a SQLite file's path, or etcd's client URLs. Call this inside the running loop."""
+    memory = Memory(memory_file)
+    guard = Guard(memory.recall(), memory.keep)
+    return SqliteLedger(where, guard) if isinstance(where, str) else EtcdLedger(where, ssl_context, guard)
+
+
+class Memory:
+    """The highest revision seen, as one line in a file: format, revision, checksum.
+
+    It is written off the loop and never synced. An old or damaged file weakens the guard, but raises no false alarm.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._loop = asyncio.get_running_loop()
+        self._revision = 0
+        self._queued = False
+
+    def recall(self) -> int:
+        with suppress(FileNotFoundError, ValueError, IndexError):
+            content = self._path.read_bytes()
+            revision = int(content.split()[1])
+            if content.startswith(_line(revision)):
+                return revision
+        return 0
+
+    def keep(self, revision: int) -> None:
+        self._revision = revision
+        if not self._queued:
+            self._queued = True
+            self._loop.run_in_executor(None, self._write)
+
+    def _write(self) -> None:
+        self._queued = False
+        written = 0
+        with suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            while written != self._revision:  # another thread's write may have overtaken this one
+                written = self._revision
+                os.pwrite(file.fileno(), _line(written), 0)
+
+
+def _line(revision: int) -> bytes:
+    return b"1 %020d %08x\n" % (revision, zlib.crc32(b"%d" % revision))
