@@ -1,0 +1,125 @@
+"""Tucker3 in rounds: alternating least squares, with every sum over users taken across the team.
+
+A sweep has two sums. The first gives the root the core, from which it derives the user and time factors. The second
+gives the next keyword factor. Subspaces move only by products with the last ones, from a seeded start, and are never
+cut out of a spectrum. So equal singular values leave nothing for rounding to decide, however the users are split.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from shoal.analysis.team import Team, add
+from shoal.analysis.tensor import Array, Model, Ranks, Shard
+
+SEED = 0
+SWEEPS = 8
+TIME_STEPS = 8
+ROUNDING = 1e-10
+"""A Gram matrix's eigenvalues below this share of its largest are float32 noise."""
+FAINT = 1e-5
+"""A finished model has no component with less than this share of the strongest one's energy."""
+
+
+class Start(NamedTuple):
+    """A keyword factor, weights (bins x keyword x user components) and a time factor. None need be orthonormal."""
+
+    keywords: Array
+    weights: Array
+    time: Array
+
+
+class _Sums(NamedTuple):
+    core: Array
+    user_gram: Array
+    keyword_gram: Array
+    energy: Array
+
+
+class _Step(NamedTuple):
+    """The model that a sweep found. The mixes make the user scores and the keyword rows orthonormal."""
+
+    user_mix: Array
+    keyword_mix: Array
+    time: Array
+    core: Array
+    fit: float
+
+
+def seeded_start(keywords: int, bins: int, ranks: Ranks) -> Start:
+    rng = np.random.default_rng(SEED)
+    keyword_rank = min(ranks[1], keywords)
+    shapes = (keywords, keyword_rank), (bins, keyword_rank, ranks[0]), (bins, min(ranks[2], bins))
+    return Start(*(rng.random(shape, np.float32) - np.float32(0.5) for shape in shapes))
+
+
+def in_rounds(shard: Shard, start: Start, team: Team, sweeps: int = SWEEPS) -> Model:
+    keywords, weights, time = start
+    for sweeps_left in reversed(range(sweeps)):
+        rows = keywords[shard.used]
+        scores = shard.scores(rows, weights)
+        said = shard.said_by(scores)
+        own = keywords[team.seat :: team.size]
+        sums = _Sums(shard.core(rows, said), gram(scores), gram(own), np.array(shard.energy))
+        step = _agree(sums, time, team, last=not sweeps_left)
+        if not sweeps_left or not step.core.size:
+            break
+        time, weights = step.time, np.tensordot(step.time, step.core.T, 1)
+        energy = np.square(step.core).sum((0, 2))
+        total = np.zeros((shard.keywords, len(energy)), np.float32)
+        total[shard.used] = shard.keyword_rows(said, weights @ step.user_mix.T / energy[:, None])
+        keywords = team.sum(total)
+    factor = team.broadcast(keywords @ step.keyword_mix if team.is_root else None)
+    return Model(scores @ step.user_mix, factor, step.time, step.core, step.fit)
+
+
+def _agree(sums: _Sums, time: Array, team: Team, last: bool) -> _Step:
+    def merge(parts: list[_Sums]) -> _Sums:
+        return _Sums(*(add(list(arrays)) for arrays in zip(*parts, strict=True)))
+
+    return _Step(*team.combine(sums, merge, lambda total: _solve(total, time, FAINT if last else ROUNDING)))
+
+
+def _solve(sums: _Sums, time: Array, cutoff: float) -> _Step:
+    """The core between orthonormal factors, turned so that its slices along each mode are orthogonal."""
+    user_mix, keyword_mix = _whitening(sums.user_gram), _whitening(sums.keyword_gram)
+    by_bin = keyword_mix.T @ sums.core @ user_mix
+    time = _follow_time(by_bin, time)
+    core = np.tensordot(time.T, by_bin, 1).T
+    user_axes, keyword_axes = (principal_axes(gram(_fibres(core, mode)), cutoff)[1] for mode in (0, 1))
+    core = (keyword_axes.T @ core.T @ user_axes).T
+    fit = float(np.square(core).sum() / sums.energy) if core.size else 0.0
+    arrays = user_mix @ user_axes, keyword_mix @ keyword_axes, time, core
+    user_mix, keyword_mix, time, core = (array.astype(np.float32) for array in arrays)
+    return _Step(user_mix, keyword_mix, time, core, min(fit, 1.0))
+
+
+def _follow_time(by_bin: Array, time: Array) -> Array:
+    flat = by_bin.reshape(len(by_bin), -1)
+    between_bins = flat @ flat.T
+    for _ in range(TIME_STEPS):
+        time = np.linalg.qr(between_bins @ time)[0]
+    return time
+
+
+def _fibres(core: Array, mode: int) -> Array:
+    turned = np.moveaxis(core, mode, -1)
+    return turned.reshape(turned.shape[0] * turned.shape[1], turned.shape[2])
+
+
+def _whitening(gram_matrix: Array) -> Array:
+    values, vectors = principal_axes(gram_matrix, ROUNDING)
+    return np.asarray(vectors / np.sqrt(values))
+
+
+def gram(matrix: Array) -> Array:
+    """In float64, so that its small eigenvalues are as exact as the float32 columns."""
+    exact = matrix.astype(np.float64, copy=False)
+    return np.asarray(exact.T @ exact)
+
+
+def principal_axes(gram_matrix: Array, cutoff: float) -> tuple[Array, Array]:
+    """Eigenvalues above `cutoff` times the largest, and their vectors, largest first."""
+    values, vectors = np.linalg.eigh(gram_matrix)
+    kept = np.flatnonzero(values > cutoff * values.max(initial=0))[::-1]
+    return values[kept], vectors[:, kept]
