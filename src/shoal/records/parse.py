@@ -137,7 +137,7 @@ def _missing(field: str) -> str:
 
 
 def _reason(error: Exception, line: bytes) -> str:
-    if isinstance(error, UnicodeError):
+    if isinstance(error, UnicodeError) or "utf-8" in str(error).lower():
         return NOT_UTF8
     if isinstance(error, RecursionError):
         return "the JSON is nested too deeply"

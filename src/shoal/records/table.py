@@ -88,17 +88,16 @@ class Table:
 
     def take(self, rows: NDArray[Any] | Sequence[int]) -> "Table":
         """The rows with these numbers, or where this mask is true. Names that are left with no row are dropped."""
-        rows = np.asarray(rows)
+        rows = np.asarray(rows) if len(rows) else np.empty(0, np.intp)
+        if rows.dtype == np.bool_ and rows.all():
+            return self
+        lengths = np.diff(self.word_starts)
+        word_starts = _offsets(lengths[rows])
         if rows.dtype == np.bool_:
-            if rows.all():
-                return self
-            rows = np.flatnonzero(rows)
-        rows = rows.astype(np.intp, copy=False)
-        firsts = self.word_starts[:-1][rows]
-        lengths = self.word_starts[1:][rows] - firsts
-        word_starts = _offsets(lengths)
-        word_places = np.repeat(firsts - word_starts[:-1], lengths)
-        word_places += np.arange(len(word_places))
+            words = self.words[np.repeat(rows, lengths)]
+        else:
+            shifts = np.repeat(self.word_starts[:-1][rows] - word_starts[:-1], lengths[rows])
+            words = self.words[shifts + np.arange(len(shifts))]
         names, user = _in_use(self.names, self.user[rows])
         return Table(
             names=names,
@@ -108,18 +107,18 @@ class Table:
             room=self.room[rows],
             text=self.text[rows],
             word_starts=word_starts,
-            words=self.words[word_places],
+            words=words,
             places=self.places[rows],
             stores=self.stores,
         )
 
-    def renamed(self, rows: NDArray[np.intp], people: list[str]) -> "Table":
+    def renamed(self, rows: Sequence[int], people: list[str]) -> "Table":
         """The same rows, with row `rows[i]` given to `people[i]`. The saved records keep the names that spoke."""
         if not people:
             return self
         names, numbers = _numbered(self.names + people)
         user = self.user.copy()
-        user[rows] = numbers[len(self.names) :]
+        user[np.asarray(rows)] = numbers[len(self.names) :]
         names, user = _in_use(names, user)
         return replace(self, names=names, user=user)
 

@@ -1,0 +1,123 @@
+"""Whole files, read in parallel into one table a lane.
+
+Records are first dealt to their lanes on disk. All copies of a sighting then meet in one worker, so keywords are made
+once for each message, and memory never holds the copies of more than a few lanes.
+"""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import compress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from shoal.records.files import Chunk, chunks
+from shoal.records.parse import Rejected, parse
+from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIX, Alias, Heard
+from shoal.records.table import Table
+from shoal.records.workers import Parcel, Workers
+
+OnRejected = Callable[[str, int, str], None]  # the file, its line and the reason
+OnProgress = Callable[[int], object]  # how many more bytes of JSON Lines have been read
+
+CHUNK_BYTES = 1 << 20
+_LENGTH_BYTES = 8
+
+_decode_records = msgspec.msgpack.Decoder(list[bytes]).decode
+_decode_alias = msgspec.msgpack.Decoder(Alias).decode
+
+
+@dataclass
+class Pool:
+    """Each lane's distinct messages and aliases, and when each relay was heard."""
+
+    tables: list[Table] = field(default_factory=list)
+    aliases: list[list[Alias]] = field(default_factory=list)
+    heard: set[Heard] = field(default_factory=set)
+
+
+def message_span(paths: Sequence[str]) -> tuple[float, float] | tuple[None, None]:
+    """The times of the first and the last message. Aliases and rejected lines do not count."""
+    first, last = math.inf, -math.inf
+    with Workers() as workers:
+        for earliest, latest in workers.map(_span, _chunks(paths), _size):
+            first, last = min(first, earliest), max(last, latest)
+    return (first, last) if first <= last else (None, None)
+
+
+def pooled(paths: Sequence[str], lanes: int, window_s: int, on_rejected: OnRejected, on_progress: OnProgress) -> Pool:
+    """Reads each file once. A relay is heard at the start of each `window_s` in which it sighted something."""
+    pool = Pool()
+    with Workers() as workers:
+        piles = [workers.folder / f"{lane}.records" for lane in range(lanes)]
+        with ExitStack() as stack:
+            files = [stack.enter_context(pile.open("wb")) for pile in piles]
+            for dealt in workers.map(partial(_deal, lanes, window_s), _chunks(paths), _size):
+                for file, hand in zip(files, dealt.hands, strict=True):
+                    file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
+                for rejected in dealt.rejected:
+                    on_rejected(dealt.source, rejected.line, rejected.reason)
+                pool.heard.update(dealt.heard)
+                on_progress(dealt.size_bytes)
+        for parcel, aliases in workers.map(_tabulate, piles, lambda _: 0):
+            pool.tables.append(parcel.open())
+            pool.aliases.append(aliases)
+            on_progress(0)
+    return pool
+
+
+def _chunks(paths: Sequence[str]) -> Iterator[Chunk]:
+    for path in paths:
+        yield from chunks(path, CHUNK_BYTES)
+
+
+def _size(chunk: Chunk) -> int:
+    return len(chunk.body)
+
+
+def _span(chunk: Chunk) -> tuple[float, float]:
+    parsed = parse(chunk.body)
+    ts = parsed.ts[[record.startswith(MESSAGE_PREFIX) for record in parsed.records]]
+    return float(ts.min(initial=math.inf)), float(ts.max(initial=-math.inf))
+
+
+@dataclass(frozen=True)
+class _Dealt:
+    """One chunk: an encoded list of records for each lane, and what else it told."""
+
+    source: str
+    size_bytes: int
+    hands: list[bytes]
+    heard: list[Heard]
+    rejected: list[Rejected]
+
+
+def _deal(lanes: int, window_s: int, chunk: Chunk) -> _Dealt:
+    parsed = parse(chunk.body)
+    hands: list[list[bytes]] = [[] for _ in range(lanes)]
+    for lane, record in zip((parsed.name_hash % np.uint64(lanes)).tolist(), parsed.records, strict=True):
+        hands[lane].append(record)
+    sighted = set(compress(zip(parsed.relays, (parsed.ts // window_s * window_s).tolist(), strict=True), parsed.relays))
+    rejected = [Rejected(chunk.file_line(each.line), each.reason) for each in parsed.rejected]
+    return _Dealt(
+        source=chunk.source,
+        size_bytes=len(chunk.body),
+        hands=list(map(msgspec.msgpack.encode, hands)),
+        heard=[Heard(str(relay), start) for relay, start in sighted],
+        rejected=sorted(rejected + chunk.rejected, key=lambda each: each.line),
+    )
+
+
+def _tabulate(pile: Path) -> tuple[Parcel[Table], list[Alias]]:
+    distinct: dict[bytes, None] = {}
+    with pile.open("rb") as file:
+        while length := file.read(_LENGTH_BYTES):
+            distinct.update(dict.fromkeys(_decode_records(file.read(int.from_bytes(length)))))
+    pile.unlink()
+    table = Table.of([record for record in distinct if record.startswith(MESSAGE_PREFIX)])
+    aliases = [_decode_alias(record) for record in distinct if record.startswith(ALIAS_PREFIX)]
+    return Parcel.of(table, pile.with_suffix(".table")), aliases

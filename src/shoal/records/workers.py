@@ -1,0 +1,104 @@
+"""Work spread over the cores that this process may use, with large answers passed back through mapped files."""
+
+import mmap
+import multiprocessing
+import os
+import pickle
+import signal
+import tempfile
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Generic, Self, TypeVar, cast
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+MOST_WORKERS = 16  # one process reads the files, and cannot feed more
+WORTH_WORKERS_BYTES = 8 << 20  # less input is done before a worker has started
+_ALIGNMENT = 64
+
+
+class Workers:
+    """Starts its processes only once it has been given enough work to repay them. `folder` is for scratch files."""
+
+    def __init__(self) -> None:
+        cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+        self._count = min(cores, MOST_WORKERS)
+        self._pool: ProcessPoolExecutor | None = None
+        self._given_bytes = 0
+        self._scratch = tempfile.TemporaryDirectory(prefix="shoal-")
+        self.folder = Path(self._scratch.name)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with self._scratch:
+            if self._pool:
+                self._pool.shutdown(cancel_futures=True)
+
+    def map(self, work: Callable[[T], R], items: Iterable[T], size_bytes: Callable[[T], int]) -> Iterator[R]:
+        """Answers in the order of the items, of which only a few are held at once."""
+        pending: deque[Future[R]] = deque()
+        try:
+            for item in items:
+                self._given_bytes += size_bytes(item)
+                if self._count == 1 or self._given_bytes < WORTH_WORKERS_BYTES:
+                    yield work(item)
+                    continue
+                pending.append(self._started().submit(work, item))
+                while pending and (pending[0].done() or len(pending) > 3 * self._count):
+                    yield pending.popleft().result()
+            while pending:
+                yield pending.popleft().result()
+        except BrokenProcessPool as error:
+            raise ChildProcessError("a worker process was killed, perhaps for want of memory") from error
+
+    def _started(self) -> ProcessPoolExecutor:
+        if self._pool is None:
+            self._pool = ProcessPoolExecutor(self._count, multiprocessing.get_context("spawn"), _follow_parent)
+        return self._pool
+
+
+def _follow_parent() -> None:
+    """A worker leaves interrupts to its parent, and ends when that does."""
+
+    def exit_after_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_after_parent, daemon=True).start()
+
+
+@dataclass(frozen=True)
+class Parcel(Generic[T]):
+    """A value whose arrays wait in a file. Opened, they are mapped, so the system can drop them when memory is short."""
+
+    path: Path
+    outline: bytes
+    spans: list[slice]
+
+    @classmethod
+    def of(cls, value: T, path: Path) -> "Parcel[T]":
+        spans: list[slice] = []
+        with path.open("wb") as file:
+
+            def write(buffer: pickle.PickleBuffer) -> None:
+                file.write(bytes(_ALIGNMENT - file.tell() % _ALIGNMENT))
+                spans.append(slice(file.tell(), file.tell() + file.write(buffer)))
+
+            return cls(path, pickle.dumps(value, protocol=5, buffer_callback=write), spans)
+
+    def open(self) -> T:
+        """The value, which outlives the file's name."""
+        with self.path.open("rb") as file:
+            view = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        self.path.unlink()
+        return cast(T, pickle.loads(self.outline, buffers=[view[span] for span in self.spans]))
