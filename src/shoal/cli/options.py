@@ -3,15 +3,14 @@
 import argparse
 import math
 import os
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
 from shoal.cli.errors import CommandError
+from shoal.records.times import epoch_seconds
 from shoal.windows.settings import LEAST_LANES, Settings
 
 MOST_NODES = 1000
-LAST_EPOCH = 253_402_300_800  # the end of the year 9999
 
 SETTING_FLAGS = {
     "window_s": "--window",
@@ -26,20 +25,11 @@ SETTING_FLAGS = {
 
 
 def epoch(text: str) -> float:
-    """Epoch seconds, epoch milliseconds or ISO 8601, read as a record's `ts` is."""
+    """A time, read as a record's `ts` is."""
     try:
-        value = float(text)
-    except ValueError:
-        try:
-            time = datetime.fromisoformat(text)
-        except ValueError:
-            raise argparse.ArgumentTypeError(f"{text!r} is neither epoch seconds nor an ISO 8601 time") from None
-        value = time.replace(tzinfo=time.tzinfo or UTC).timestamp()
-    else:
-        value = value / 1000 if value > 1e11 else value
-    if not 0 <= value < LAST_EPOCH:
-        raise argparse.ArgumentTypeError(f"{text!r} is not a time between the years 1970 and 9999")
-    return value
+        return epoch_seconds(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error).removeprefix('"ts" ')) from None
 
 
 def positive(text: str) -> int:
@@ -70,6 +60,12 @@ def add_cluster(parser: argparse.ArgumentParser) -> None:
         required=default is None,
         metavar="D",
         help="the folder that holds cluster.json (default: $SHOAL_CLUSTER)",
+    )
+
+
+def add_files(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "files", nargs="+", metavar="FILE", help="JSON Lines or CSV, maybe gzipped; - is standard input"
     )
 
 
@@ -114,8 +110,9 @@ def settings_for(nodes: int, **given: Any) -> Settings:
     fitting = (length for length in range(usual.window_s, 0, -1) if all(span % length == 0 for span in spans))
     window_s = given.get("window_s") or next(fitting)
     period_s = -(-usual.every_s // window_s) * window_s
-    retained_s = max(window_s, given.get("retain_s", LAST_EPOCH) // window_s * window_s)
-    horizon_s = given.get("horizon_s") or min(max(period_s, given.get("every_s", 0)), retained_s)
+    horizon_s = given.get("horizon_s") or max(period_s, given.get("every_s", 0))
+    if "retain_s" in given and "horizon_s" not in given:
+        horizon_s = min(horizon_s, max(window_s, given["retain_s"] // window_s * window_s))
     fitted: dict[str, Any] = {
         "lanes": usual.lanes,
         "window_s": window_s,

@@ -1,0 +1,99 @@
+"""Results, for people and for programs."""
+
+import argparse
+import re
+import sys
+import textwrap
+from collections.abc import Iterator
+
+import msgspec
+
+from shoal.analysis.findings import Group
+from shoal.cli import options
+from shoal.cli.terminal import counted, harmless, moment, some, table
+from shoal.refresh.result import Coverage, Result
+
+# JSON leaves DEL and the C1 controls as they are, and terminals obey them.
+_RAW_CONTROLS = re.compile(rb"\x7f|\xc2[\x80-\x9f]")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_json(parser)
+    parser.add_argument("--full", action="store_true", help="list every member, keyword and room of each group")
+
+
+def print_json(value: object) -> None:
+    """A Raw value is printed as the cluster sent it."""
+    encoded = _RAW_CONTROLS.sub(lambda match: b"\\u%04x" % match[0][-1], msgspec.json.encode(value))
+    sys.stdout.flush()
+    sys.stdout.buffer.write(encoded + b"\n")
+    sys.stdout.buffer.flush()
+
+
+def print_result(encoded: bytes, arguments: argparse.Namespace) -> None:
+    if arguments.json:
+        print_json(msgspec.Raw(encoded))
+    else:
+        print(describe(msgspec.json.decode(encoded, type=Result), full=arguments.full))
+
+
+def describe(result: Result, *, full: bool = False) -> str:
+    if not result.groups:
+        body = "No coordinated groups."
+    elif full:
+        body = "\n\n".join(_in_full(group, result.other_names) for group in result.groups)
+    else:
+        body = _groups_table(result.groups)
+    return "\n".join([headline(result), "", body, "", *coverage_lines(result.coverage)])
+
+
+def headline(result: Result) -> str:
+    version = "" if result.version is None else f"Version {result.version}, "
+    return (
+        f"{version}{moment(result.start)} to {moment(result.end)}: {counted(len(result.groups), 'group')} "
+        f"in {counted(result.messages, 'message')} from {counted(result.users, 'user')} (fit {result.fit:.4f})"
+    )
+
+
+def coverage_lines(coverage: Coverage) -> Iterator[str]:
+    missing = [window for window in coverage.windows if window.state == "missing"]
+    yield f"Coverage: {len(coverage.windows) - len(missing):,} of {counted(len(coverage.windows), 'window')} sealed."
+    for start in sorted({window.start for window in missing}):
+        lanes = [str(window.lane) for window in missing if window.start == start]
+        yield f"  MISSING at {moment(start)}: lanes {some(lanes, 16)}"
+    if silent := sorted({relay for slot in coverage.relays for relay in slot.silent}):
+        yield harmless(f"  {counted(len(silent), 'relay')} silent in at least one slot: {some(silent, 10)}")
+    if coverage.alias_gaps:
+        yield f"  {counted(len(coverage.alias_gaps), 'earlier window')} could not be read, and may hold aliases."
+
+
+def _groups_table(groups: list[Group]) -> str:
+    rows: list[list[str | int | float]] = [
+        [
+            group.id,
+            group.score,
+            len(group.members),
+            some(group.keywords, 5),
+            some(group.rooms, 2),
+            some(group.members, 3),
+        ]
+        for group in groups
+    ]
+    return table(["GROUP", "SCORE", "SIZE", "KEYWORDS", "ROOMS", "MEMBERS"], rows)
+
+
+def _in_full(group: Group, other_names: dict[str, list[str]]) -> str:
+    members = [
+        f"{name} (also {', '.join(other_names[name])})" if name in other_names else name for name in group.members
+    ]
+    lines = [f"{group.id}: {counted(len(members), 'member')}, score {group.score:,.2f}"]
+    for label, items in (("keywords", group.keywords), ("rooms", group.rooms), ("members", members)):
+        lines += textwrap.wrap(
+            harmless(", ".join(items)),
+            width=120,
+            initial_indent=f"  {label:<10}",
+            subsequent_indent=" " * 12,
+            break_long_words=False,
+            break_on_hyphens=False,
+        )
+    return "\n".join(lines)

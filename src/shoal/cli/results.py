@@ -1,0 +1,50 @@
+"""Getting a result from a cluster, waiting where it is not ready yet."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
+from http import HTTPStatus
+
+from shoal.cli.client import Cluster, Refused
+from shoal.cli.terminal import progress
+
+POLL_S = 0.05
+LONGEST_POLL_S = 2.0
+
+
+async def published(cluster: Cluster, version: int | None, wait_s: float) -> bytes:
+    """The given version or the latest, as JSON."""
+    ask = partial(cluster.request, "GET", f"/v1/results/{version or 'latest'}")
+    return await _when_ready(ask, HTTPStatus.NOT_FOUND, wait_s)
+
+
+async def queried(cluster: Cluster, query: Mapping[str, object], wait_s: float) -> bytes:
+    """The answer to a query, as JSON."""
+    return await _when_ready(partial(cluster.request, "POST", "/v1/queries", json=query), HTTPStatus.CONFLICT, wait_s)
+
+
+async def _when_ready(ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float) -> bytes:
+    started = time.monotonic()
+    ticker = asyncio.create_task(_show_waiting())
+    try:
+        while True:
+            try:
+                return await ask()
+            except Refused as refusal:
+                waited_s = time.monotonic() - started
+                if refusal.status != not_yet or waited_s >= wait_s:
+                    raise
+                # Polling ever more slowly adds at most a twentieth to any wait.
+                await asyncio.sleep(min(max(POLL_S, waited_s / 20), LONGEST_POLL_S))
+    finally:
+        ticker.cancel()
+        await asyncio.wait([ticker])
+
+
+async def _show_waiting() -> None:
+    await asyncio.sleep(0.5)
+    with progress("waiting for the result") as bar:
+        while True:
+            await asyncio.sleep(0.5)
+            bar.update()

@@ -1,0 +1,84 @@
+"""`shoal status`: the cluster's health."""
+
+import argparse
+import asyncio
+from pathlib import Path
+
+import msgspec
+
+from shoal.cli import options
+from shoal.cli.client import Cluster
+from shoal.cli.render import print_json
+from shoal.cli.terminal import harmless, moment, size, table
+from shoal.windows.settings import Settings
+
+PATIENCE_S = 8.0
+
+
+class NodeStatus(msgspec.Struct):
+    """A node that is down has no figures."""
+
+    name: str
+    url: str
+    state: str
+    copies_short: int | None = None
+    backlog: int | None = None
+    bytes_received: dict[str, int] | None = None
+    cpu_s: float | None = None
+    memory_bytes: int | None = None
+
+
+class Status(msgspec.Struct):
+    healthy: bool
+    summary: str
+    now: float
+    closed_through: float
+    latest_version: int | None
+    settings: Settings
+    nodes: list[NodeStatus]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_cluster(parser)
+    options.add_json(parser)
+    parser.add_argument("--check", action="store_true", help="exit with 1 unless the cluster is healthy")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    encoded = asyncio.run(_read(arguments.cluster))
+    status = msgspec.json.decode(encoded, type=Status)
+    if arguments.json:
+        print_json(msgspec.Raw(encoded))
+    else:
+        print(describe(status))
+    return int(arguments.check and not status.healthy)
+
+
+async def _read(directory: Path) -> bytes:
+    async with Cluster.open(directory) as cluster:
+        return await cluster.request("GET", "/v1/status", patience_s=PATIENCE_S)
+
+
+def describe(status: Status) -> str:
+    settings = status.settings
+    clock = "wall clock" if settings.clock is None else "replay clock"
+    header = ["NODE", "STATE", "URL", "BACKLOG", "COPIES SHORT", "CPU S", "MEMORY", "RECEIVED"]
+    return "\n".join(
+        [
+            harmless(f"{'Healthy' if status.healthy else 'NOT HEALTHY'}. {status.summary}"),
+            "",
+            f"Time      {moment(status.now)} ({clock}); windows are closed through {moment(status.closed_through)}",
+            f"Results   {f'version {status.latest_version} is the latest' if status.latest_version else 'none yet'}",
+            f"Settings  {settings.lanes} lanes, {settings.window_s} s windows, a result every {settings.every_s} s "
+            f"over {settings.horizon_s} s, data kept {settings.retain_s} s",
+            "",
+            table(header, [_row(node) for node in status.nodes]),
+        ]
+    )
+
+
+def _row(node: NodeStatus) -> list[str | int | float]:
+    memory = size(node.memory_bytes) if node.memory_bytes else None
+    received = size(sum(node.bytes_received.values())) if node.bytes_received else None
+    figures = [node.backlog, node.copies_short, node.cpu_s, memory, received]
+    return [node.name, node.state, node.url, *("-" if figure is None else figure for figure in figures)]
