@@ -1,0 +1,28 @@
+"""Holds parcels that were made early until they fall due."""
+
+import heapq
+from collections.abc import Iterable
+from itertools import groupby
+from math import inf
+
+from shoal.traffic.network import Parcel
+
+
+class Outbox:
+    def __init__(self) -> None:
+        self._waiting: list[Parcel] = []
+
+    def add(self, parcels: Iterable[Parcel]) -> None:
+        for parcel in parcels:
+            heapq.heappush(self._waiting, parcel)
+
+    def take(self, before_ms: float = inf) -> list[Parcel]:
+        """Removes what is due before a time, in order, with one parcel for each relay's tick."""
+        due = []
+        while self._waiting and self._waiting[0].due_ms < before_ms:
+            due.append(heapq.heappop(self._waiting))
+        return [_merge(list(parts)) for _, parts in groupby(due, key=lambda parcel: (parcel.due_ms, parcel.relay))]
+
+
+def _merge(parts: list[Parcel]) -> Parcel:
+    return parts[0]._replace(lines=sum(part.lines for part in parts), body=b"".join(part.body for part in parts))
