@@ -19,7 +19,7 @@ class Window(NamedTuple):
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
-    """`clock` is where a replay clock starts, or None for the wall clock."""
+    """`clock` is where a replay clock starts, or None for the wall clock. `alias_s` defaults to `retain_s`."""
 
     lanes: int
     window_s: int = 150
@@ -27,6 +27,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     horizon_s: int = 900
     grace_s: float = 2.0
     retain_s: int = 86_400
+    alias_s: int | None = None
     oldest_s: int = 3_600
     clock: float | None = None
     merge: Merge = "rounds"
@@ -48,6 +49,11 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     def slots(self, start: float, end: float) -> range:
         """The slots that overlap `start <= ts < end`."""
         return range(self.slot(start), -self.slot(-end))
+
+    @property
+    def alias_life_s(self) -> int:
+        """How long an alias lasts."""
+        return self.retain_s if self.alias_s is None else self.alias_s
 
     @property
     def late_slots(self) -> int:
