@@ -21,7 +21,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """`ledger` is the path of a SQLite file, or the client URLs of etcd's members.
 
     `settings` and `founders` make the cluster the first time that any node starts; after that the ledger rules.
-    A node that is not a founder joins through `POST /v1/nodes`.
+    A node that is not a founder needs its own `url`, and joins through `POST /v1/nodes`.
     """
 
     format: Literal[1] = 1
@@ -29,6 +29,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     dir: str
     host: str = "127.0.0.1"
     port: int
+    url: str | None = None
     ledger: str | list[str]
     tls: Tls | None = None
     tokens: dict[Role, str]

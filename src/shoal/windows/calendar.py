@@ -1,0 +1,191 @@
+"""Which slots are open, closed or forgotten, and whose they are: one ledger entry that every node follows.
+
+    never opened --open--> open --close--> closed --floor rises--> forgotten
+    never opened --close--> empty for good
+
+A slot takes no write until the ledger shows it opened, and opening fixes its crews. Opening and closing swap the
+same entry, so a closed slot that was never opened is empty, and a node that restarts learns exactly which slots it
+may have held data for, whatever any clock says.
+"""
+
+import asyncio
+import bisect
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.ledger.interface import Entry, Ledger
+from shoal.windows.layout import Layout, Roster
+from shoal.windows.ports import Unavailable
+from shoal.windows.settings import Member, Settings
+from shoal.windows.tasks import Once, Signal, keep_trying
+
+KEY = "calendar"
+MOST_SPANS = 8192
+
+
+class Span(msgspec.Struct, array_like=True, frozen=True, order=True):
+    """Consecutive opened slots that share a layout."""
+
+    first: int
+    last: int
+    roster: int
+    away: tuple[str, ...]
+
+
+class Page(msgspec.Struct, frozen=True, kw_only=True):
+    """The calendar at one moment. Slots up to `closed` take no writes; slots below `floor` are forgotten."""
+
+    format: Literal[1] = 1
+    settings: Settings
+    first: int
+    closed: int
+    floor: int
+    clock: float | None
+    roster: int = 0
+    away: tuple[str, ...] = ()
+    opened: tuple[Span, ...] = ()
+
+    @property
+    def alias_floor(self) -> int:
+        """Aliases outlive messages, since the oldest retained message needs the aliases before it."""
+        return self.floor - len(self.settings.slots(0, self.settings.retain_s))
+
+    def span(self, slot: int) -> Span | None:
+        index = bisect.bisect_left(self.opened, slot, key=lambda span: span.last)
+        return self.opened[index] if index < len(self.opened) and self.opened[index].first <= slot else None
+
+    def opened_in(self, start: int, stop: int) -> Iterator[int]:
+        for span in self.opened:
+            yield from range(max(span.first, start), min(span.last + 1, stop))
+
+    def unopened(self, slots: Iterable[int]) -> list[int]:
+        return [slot for slot in slots if slot > self.closed and not self.span(slot)]
+
+    def opening(self, slots: Iterable[int]) -> "Page":
+        spans: list[Span] = []
+        for span in sorted([*self.opened, *(Span(s, s, self.roster, self.away) for s in self.unopened(slots))]):
+            if spans and (spans[-1].last + 1, spans[-1].roster, spans[-1].away) == (span.first, span.roster, span.away):
+                spans[-1] = replace(spans[-1], last=span.last)
+            else:
+                spans.append(span)
+        if len(spans) > MOST_SPANS:
+            raise Unavailable(f"records are scattered over more than {MOST_SPANS} stretches of time; move the clock on")
+        return replace(self, opened=tuple(spans))
+
+    def closing_at(self, now: float) -> "Page":
+        closed = self.settings.slot(now - self.settings.grace_s) - 1
+        return replace(self, closed=max(self.closed, closed), clock=None if self.clock is None else max(self.clock, now))
+
+    def forgetting_below(self, floor: int) -> "Page":
+        page = replace(self, floor=max(self.floor, floor))
+        return replace(page, opened=tuple(span for span in self.opened if span.last >= page.alias_floor))
+
+
+def _roster_key(number: int) -> str:
+    return f"roster/{number:08}"
+
+
+class Calendar:
+    """This node's view of the calendar. It only moves forward, and may lag the ledger."""
+
+    page: Page
+
+    def __init__(self, ledger: Ledger) -> None:
+        self.changed = Signal()
+        self.urls: dict[str, str] = {}
+        self._ledger, self._revision = ledger, 0
+        self._rosters: dict[int, Roster] = {}
+        self._layouts: dict[tuple[int, tuple[str, ...]], Layout] = {}
+        self._openings = Once[tuple[int, ...], Page]()
+
+    async def join(self, settings: Settings, founders: Sequence[Member], wall: float) -> None:
+        """Reads the calendar, first making it if the cluster is new."""
+        if await self._ledger.get(KEY) is None:
+            now = wall if settings.clock is None else settings.clock
+            first, floor = settings.slot(now), settings.slot(now - settings.retain_s)
+            page = Page(settings=settings, first=first, closed=first - 1, floor=floor, clock=settings.clock)
+            roster = msgspec.json.encode(Roster.founded(founders, settings.lanes))
+            await self._ledger.swap(KEY, 0, msgspec.json.encode(page), {_roster_key(0): roster})
+        await self.refresh()
+
+    @property
+    def settings(self) -> Settings:
+        return self.page.settings
+
+    def layout(self, slot: int | None = None) -> Layout:
+        """An opened slot's layout; otherwise the one that a slot opened now would get."""
+        source = (slot is not None and self.page.span(slot)) or self.page
+        key = source.roster, source.away
+        if key not in self._layouts:
+            self._layouts[key] = Layout(self._rosters[source.roster], source.away)
+        return self._layouts[key]
+
+    async def follow(self) -> None:
+        while True:
+            await keep_trying(self._follow_once, "follow the calendar")
+
+    async def _follow_once(self) -> None:
+        await self._accept(await self._ledger.watch(KEY, self._revision))
+
+    async def refresh(self) -> Page:
+        """A page at least as new as the ledger was when this was called."""
+        entry = await self._ledger.get(KEY)
+        if entry is None:
+            raise Unavailable("the ledger has no calendar")
+        await self._accept(entry)
+        return self.page
+
+    async def require(self, holds: Callable[[Page], object], otherwise: str) -> None:
+        """Catches up with a caller who has seen a newer page. The watch is usually only moments behind."""
+        if not holds(self.page):
+            await self.changed.after(self.changed.count, 0.05)
+        if not holds(self.page) and not holds(await self.refresh()):
+            raise Unavailable(otherwise)
+
+    async def open(self, slots: Iterable[int]) -> None:
+        """Afterwards each slot is opened or closed."""
+        if wanted := tuple(sorted(self.page.unopened(slots))):
+            await self._openings.run(wanted, lambda: self.update(lambda page: page.opening(wanted)))
+
+    async def update(self, change: Callable[[Page], Page]) -> Page:
+        """Applies a change to the newest page. It must be harmless to apply twice."""
+        while True:
+            page = await self.refresh()
+            if (changed := change(page)) == page or await self._swap(changed, {}):
+                return self.page
+            await asyncio.sleep(0.01)
+
+    async def update_roster(self, change: Callable[[Roster], Roster]) -> None:
+        while True:
+            page = await self.refresh()
+            if (roster := change(self._rosters[page.roster])) == self._rosters[page.roster]:
+                return
+            names = {member.name for member in roster.members}
+            changed = replace(page, roster=page.roster + 1, away=tuple(name for name in page.away if name in names))
+            if await self._swap(changed, {_roster_key(changed.roster): msgspec.json.encode(roster)}):
+                return
+
+    async def _swap(self, page: Page, also: dict[str, bytes]) -> bool:
+        value = msgspec.json.encode(page)
+        if revision := await self._ledger.swap(KEY, self._revision, value, also):
+            await self._accept(Entry(value, revision))
+        return revision is not None
+
+    async def _accept(self, entry: Entry) -> None:
+        if entry.revision <= self._revision:
+            return
+        page = msgspec.json.decode(entry.value, type=Page)
+        in_use = {(source.roster, source.away) for source in (page, *page.opened)}
+        for number in sorted({number for number, _ in in_use} - self._rosters.keys()):
+            roster = await self._ledger.get(_roster_key(number))
+            if roster is None:
+                raise Unavailable(f"the ledger has no roster {number}")
+            self._rosters[number] = msgspec.json.decode(roster.value, type=Roster)
+        if entry.revision > self._revision:
+            self.page, self._revision = page, entry.revision
+            self._layouts = {key: layout for key, layout in self._layouts.items() if key in in_use}
+            self.urls = {member.name: member.url for member in self._rosters[page.roster].members}
+            self.changed.fire()

@@ -1,0 +1,98 @@
+"""One node's part in keeping windows: the roles, wired together over a ledger, a network and a disk."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from functools import partial
+from typing import Any
+
+from shoal.ledger.interface import Ledger
+from shoal.windows.calendar import Calendar
+from shoal.windows.crew import CrewMember
+from shoal.windows.intake import Intake
+from shoal.windows.objects import Objects
+from shoal.windows.owner import Owner
+from shoal.windows.ports import Disk, Handlers, Network, Unavailable
+from shoal.windows.repair import Repair
+from shoal.windows.routing import Router
+from shoal.windows.sealer import Sealer
+from shoal.windows.seals import Seals
+from shoal.windows.settings import Member
+from shoal.windows.steward import Steward
+from shoal.windows.tasks import keep_trying
+
+GAP_PER_PEER_S = 0.006
+LONGEST_GAP_S = 0.25
+
+log = logging.getLogger(__name__)
+
+
+class Keeper:
+    """Made only once the calendar has been read and lists this node, so that it knows what it cannot vouch for."""
+
+    def __init__(
+        self, me: Member, calendar: Calendar, ledger: Ledger, network: Network, disk: Disk, wall: Callable[[], float]
+    ) -> None:
+        self.me, self.name = me, me.name
+        self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
+        self.member = CrewMember(calendar, disk)
+        self.seals = Seals(ledger, calendar)
+        self.objects = Objects(me.name, calendar, network, disk)
+        self.steward = Steward(me.name, calendar, network, wall)
+        self.owner = Owner(calendar, network, lambda: self._gap_s() / 2)
+        self.router = Router(me.name, calendar, network, self._gap_s)
+        self.intake = Intake(calendar, self.router, self.steward.now)
+        self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
+        self.repair = Repair(me.name, calendar, ledger, network, disk, self.objects, self.seals)
+        roles = (self.member, self.objects, self.steward, self.owner, self.router, self.sealer)
+        self.handlers: Handlers = {
+            call: partial(self._while_listed, handler) for role in roles for call, handler in role.handlers.items()
+        }
+
+    def _gap_s(self) -> float:
+        """A wave costs one call for each peer, so the more peers, the longer a wave gathers."""
+        grid = self.calendar.layout().grid
+        return min(GAP_PER_PEER_S * (len(grid.row(0)) + len(grid.column(0)) - 2), LONGEST_GAP_S)
+
+    @property
+    def is_listed(self) -> bool:
+        return self.calendar.urls.get(self.name) == self.me.url
+
+    @property
+    def backlog(self) -> int:
+        return self.router.entering.backlog + self.router.passing.backlog + self.owner.waves.backlog
+
+    async def _while_listed(self, handler: Callable[[Any], Any], call: object) -> object:
+        """A replaced node must not answer for its successor. It learns of the move with any later slot's fate."""
+        reply = await handler(call)
+        if not self.is_listed:
+            raise Unavailable(f"{self.name} has left the cluster")
+        return reply
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        """What runs for the node's whole life."""
+        steward = self.steward
+        return [
+            self.calendar.follow(),
+            steward.watch_mates(),
+            steward.mark_absences(),
+            steward.close_slots(),
+            self.sealer.run(),
+            self.repair.run(),
+        ]
+
+    async def until_retired(self) -> None:
+        """Ends when this node has been replaced, or has been drained and holds nothing that the cluster needs."""
+        while self.is_listed:
+            await asyncio.sleep(1)
+            if self.name in self.calendar.layout().roster.draining and self._is_empty():
+                await keep_trying(self._leave, "leave the cluster")
+        log.info("The roster no longer lists %s at %s, so it stops.", self.name, self.me.url)
+
+    async def _leave(self) -> None:
+        await self.calendar.update_roster(lambda now: now.left_by(self.name) if self.name in now.draining else now)
+
+    def _is_empty(self) -> bool:
+        page = self.calendar.page
+        crewed = self.sealer.crewed(page.floor, page.opened[-1].last + 1) if page.opened else []
+        return not self.disk.copies() and all(window in self.seals.known for window in crewed)

@@ -1,0 +1,60 @@
+"""An owner's side of a window: it merges copies, and acknowledges what two of the crew have synced.
+
+Acknowledgements count against the crew, not against the owner. Any node may therefore act as owner at any moment,
+and one that wakes from a pause can do no harm.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+
+from shoal.windows.calendar import Calendar
+from shoal.windows.crew import Append
+from shoal.windows.layout import quorum
+from shoal.windows.ports import Call, Handlers, Network
+from shoal.windows.settings import Window
+from shoal.windows.tasks import or_none, spawn, together
+from shoal.windows.waves import Parcels, Unsaved, Waves
+
+MOST_REMEMBERED = 1_000_000
+
+
+class Save(Call[Unsaved]):
+    traffic = "ingest"
+    parcels: Parcels
+
+
+class Owner:
+    def __init__(self, calendar: Calendar, network: Network, gap_s: Callable[[], float]) -> None:
+        self.waves = Waves(self._save_wave, gap_s)
+        self.handlers: Handlers = {Save: lambda call: self.waves.submit(call.parcels)}
+        self._calendar, self._network = calendar, network
+        self._saved: dict[Window, set[bytes]] = {}  # only spares the crew a copy: sealing takes a union anyway
+
+    async def _save_wave(self, parcels: Parcels) -> Unsaved:
+        closed = self._calendar.page.closed
+        self._saved = {window: records for window, records in self._saved.items() if window.slot > closed}
+        if sum(map(len, self._saved.values())) > MOST_REMEMBERED:
+            self._saved = {}
+        outcomes = await together(self._save(window, records) for window, records in parcels.items())
+        return {window: outcome for window, outcome in zip(parcels, outcomes, strict=True) if outcome != "saved"}
+
+    async def _save(self, window: Window, records: list[bytes]) -> Literal["saved", "closed", "unknown"]:
+        await self._calendar.require(lambda page: not page.unopened([window.slot]), "the slot is not open")
+        if window.slot <= self._calendar.page.closed:
+            return "closed"
+        saved = self._saved.setdefault(window, set())
+        fresh = set(records) - saved
+        if not fresh:
+            return "saved"
+        crew = self._calendar.layout(window.slot).crews[window.lane]
+        call = Append(window, msgspec.msgpack.encode(list(fresh)))
+        answers: list[bool | None] = []
+        for answer in asyncio.as_completed([spawn(or_none(self._network.call(name, call))) for name in crew]):
+            answers.append(await answer)
+            if answers.count(True) >= quorum(crew):
+                saved |= fresh
+                return "saved"
+        return "closed" if False in answers else "unknown"

@@ -1,0 +1,162 @@
+"""Keeps this node's disk in step with the ledger: fetches what its crews should hold, and drops what they need not."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Sequence
+from typing import Protocol
+
+from shoal.ledger.interface import Ledger
+from shoal.windows.calendar import Calendar
+from shoal.windows.objects import Holds, Objects
+from shoal.windows.ports import Copy, Disk, Network, Unavailable
+from shoal.windows.seals import Seal, Seals, Stored, change_holders
+from shoal.windows.tasks import PASSING, or_none
+
+EVERY_S = 2.0
+SCRUBS_A_PASS = 8
+
+log = logging.getLogger(__name__)
+
+
+class Catalog(Protocol):
+    """The ledger's entries for some kinds of object."""
+
+    kinds: Sequence[str]
+
+    async def entries(self, lanes: Sequence[int]) -> Sequence[Stored]:
+        """The retained entries of these lanes, newest first."""
+
+    def has_expired(self, copy: Copy) -> bool: ...
+
+    def learn(self, item: Stored) -> object:
+        """Takes note of an entry's new holders."""
+
+
+class SealCatalog:
+    kinds: Sequence[str] = ("messages", "aliases")
+
+    def __init__(self, calendar: Calendar, seals: Seals) -> None:
+        self._calendar, self._seals = calendar, seals
+        self._deleted_below: dict[int, int] = {}
+
+    async def entries(self, lanes: Sequence[int]) -> Sequence[Stored]:
+        page, known = self._calendar.page, self._seals.known
+        for window in [window for window in known if window.slot < page.alias_floor]:
+            del known[window]
+        slots = list(page.opened_in(page.alias_floor, page.closed + 1))
+        for lane in lanes:
+            await self._seals.catch_up(lane, slots)
+            if self._deleted_below.get(lane) != page.alias_floor:
+                await self._seals.delete_below(lane, page.alias_floor)
+                self._deleted_below[lane] = page.alias_floor
+        return [known[lane, slot] for slot in reversed(slots) for lane in lanes if (lane, slot) in known]
+
+    def has_expired(self, copy: Copy) -> bool:
+        page = self._calendar.page
+        return copy.serial < (page.alias_floor if copy.kind == "aliases" else page.floor)
+
+    def learn(self, item: Stored) -> None:
+        assert isinstance(item, Seal)
+        self._seals.learn(item)
+
+
+class Repair:
+    """One pass at a time, so that this node never adds itself as a holder while it is also letting go."""
+
+    def __init__(
+        self, name: str, calendar: Calendar, ledger: Ledger, network: Network, disk: Disk, objects: Objects, seals: Seals
+    ) -> None:
+        self.catalogs: list[Catalog] = [SealCatalog(calendar, seals)]
+        self.copies_short = 0
+        self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
+        self._disk, self._objects, self._seals = disk, objects, seals
+        self._unchecked = list(disk.copies())
+
+    async def run(self) -> None:
+        """Passes repeat while there is work, and otherwise follow the calendar. The pause lets sealing go first."""
+        while True:
+            seen, settled = self._calendar.changed.count, False
+            try:
+                settled = await self._pass()
+            except PASSING as error:
+                log.warning("Repair will try again: %s", error)
+            if settled:
+                await self._calendar.changed.after(seen, 5 * EVERY_S)
+            await asyncio.sleep(EVERY_S)
+
+    async def _pass(self) -> bool:
+        for digest in self._unchecked[-SCRUBS_A_PASS:]:
+            await or_none(self._objects.read(digest))
+        del self._unchecked[-SCRUBS_A_PASS:]
+        short = surplus = 0
+        for catalog in self.catalogs:
+            mine = self._calendar.layout().lanes_of(self._name)
+            held = [copy for copy in self._disk.copies().values() if copy.kind in catalog.kinds]
+            entries = await catalog.entries(sorted({*mine, *(copy.lane for copy in held)}))
+            await self._drop_unwanted(catalog, held, entries)
+            for item in entries:
+                copies = [copy for copy in item.copies if not catalog.has_expired(copy)]
+                if copies and self._name in self._calendar.layout().crews[item.lane]:
+                    short += not await self._hold(catalog, item, copies)
+                elif any(copy.digest in self._disk.copies() for copy in copies):
+                    surplus += not await self._hand_over(catalog, item, copies)
+        self.copies_short = short
+        unsealed = await self._drop_appends()
+        return not (short or surplus or unsealed or self._unchecked)
+
+    async def _drop_unwanted(self, catalog: Catalog, held: list[Copy], entries: Sequence[Stored]) -> None:
+        """Expired objects go, and so does a rival's, but only once the winner has been read."""
+        winners = {(item.lane, item.serial): {copy.digest for copy in item.copies} for item in entries}
+        for copy in held:
+            if catalog.has_expired(copy) or copy.digest not in winners.get((copy.lane, copy.serial), [copy.digest]):
+                await self._disk.remove(copy.digest)
+
+    async def _hold(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
+        lacking = [copy for copy in copies if copy.digest not in self._disk.copies()]
+        crew = self._calendar.layout().crews[item.lane]
+        gone = [name for name in item.holders if name not in self._calendar.urls]
+        try:
+            for copy in lacking:
+                await self._disk.put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
+        except Unavailable:
+            await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
+            return False
+        if lacking or gone or not set(crew) <= set(item.holders):
+            await self._change_holders(catalog, item, add=[self._name], remove=gone)
+        return True
+
+    async def _hand_over(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
+        """Lets go once the whole crew has copies. The ledger orders this, so that two nodes never rely on each other."""
+        crew, digests = self._calendar.layout().crews[item.lane], [copy.digest for copy in copies]
+        for name in crew:
+            if await or_none(self._network.call(name, Holds(digests))) != digests:
+                return False
+        changed = await change_holders(
+            self._ledger, item, lambda now: [n for n in now if n != self._name] if set(crew) <= set(now) else now
+        )
+        if changed and not set(crew) <= set(changed.holders):
+            return False
+        catalog.learn(changed or item)
+        for digest in digests:
+            await self._disk.remove(digest)
+        return True
+
+    async def _change_holders(
+        self, catalog: Catalog, item: Stored, add: Sequence[str] = (), remove: Sequence[str] = ()
+    ) -> None:
+        def change(holders: Sequence[str]) -> list[str]:
+            return [name for name in dict.fromkeys((*holders, *add)) if name not in remove]
+
+        catalog.learn(await change_holders(self._ledger, item, change) or item)
+
+    async def _drop_appends(self) -> int:
+        """A window's appends go once it is sealed or forgotten. Returns how many closed windows still need theirs."""
+        page, unsealed = self._calendar.page, 0
+        for window in self._disk.windows():
+            if window.slot < page.floor or window in self._seals.known:
+                with contextlib.suppress(Unavailable):
+                    await self._disk.discard(window)
+            else:
+                unsealed += window.slot <= page.closed
+        return unsealed

@@ -1,0 +1,79 @@
+"""The immutable objects that a sealed window becomes: its messages and heard relays, and its aliases."""
+
+import bisect
+import hashlib
+from collections.abc import Iterable
+from typing import Literal, NamedTuple
+
+import msgspec
+import zstandard
+
+from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIX, Alias, Heard, decode
+from shoal.windows.settings import Settings, Window
+
+
+class _Object(msgspec.Struct, array_like=True):
+    """Naming the window keeps the digests of different windows apart."""
+
+    format: Literal[1]
+    window: Window
+    records: list[bytes]
+
+
+class Contents(NamedTuple):
+    """Messages stay encoded, in byte order."""
+
+    messages: list[bytes]
+    aliases: list[Alias]
+    heard: list[Heard]
+
+
+class Packed(NamedTuple):
+    """`late` lists the earlier slots that messages belong to, and `late_alias` the earliest that an alias does."""
+
+    main: bytes
+    aliases: bytes | None
+    records: int
+    late: tuple[int, ...]
+    late_alias: int | None
+
+
+def digest_of(blob: bytes) -> str:
+    return hashlib.sha256(blob).hexdigest()[:32]
+
+
+def starting_with(records: list[bytes], prefix: bytes) -> list[bytes]:
+    """The run of sorted records that share a prefix."""
+    first = bisect.bisect_left(records, prefix)
+    return records[first : bisect.bisect_right(records, prefix, first, key=lambda record: record[: len(prefix)])]
+
+
+def pack(window: Window, records: Iterable[bytes], settings: Settings) -> Packed:
+    """The same set of records always gives the same objects."""
+    ordered = sorted(set(records))
+    messages, aliases, heard = (starting_with(ordered, kind) for kind in (MESSAGE_PREFIX, ALIAS_PREFIX, HEARD_PREFIX))
+    start = window.slot * settings.window_s
+
+    def late_slots(some: list[bytes]) -> list[int]:
+        return sorted({settings.slot(record.ts) for record in map(decode, some) if record.ts < start})
+
+    def blob(some: list[bytes]) -> bytes:
+        return zstandard.compress(msgspec.msgpack.encode(_Object(1, window, some)), 1)
+
+    main = heard + messages  # still in byte order
+    return Packed(
+        main=blob(main),
+        aliases=blob(aliases) if aliases else None,
+        records=len(messages) + len(aliases),
+        late=tuple(late_slots(main)),
+        late_alias=min(late_slots(aliases), default=None),
+    )
+
+
+def unpack(blob: bytes) -> Contents:
+    records = msgspec.msgpack.decode(zstandard.decompress(blob), type=_Object).records
+    return Contents(
+        starting_with(records, MESSAGE_PREFIX),
+        [msgspec.msgpack.decode(record, type=Alias) for record in starting_with(records, ALIAS_PREFIX)],
+        [msgspec.msgpack.decode(record, type=Heard) for record in starting_with(records, HEARD_PREFIX)],
+    )
