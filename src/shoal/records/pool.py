@@ -63,7 +63,7 @@ def pooled(paths: Sequence[str], lanes: int, window_s: int, on_rejected: OnRejec
                     on_rejected(dealt.source, rejected.line, rejected.reason)
                 pool.heard.update(dealt.heard)
                 on_progress(dealt.size_bytes)
-        for parcel, aliases in workers.map(_tabulate, piles, lambda _: 0):
+        for parcel, aliases in workers.map(_tabulate, piles, lambda pile: pile.stat().st_size):
             pool.tables.append(parcel.open())
             pool.aliases.append(aliases)
             on_progress(0)

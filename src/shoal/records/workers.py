@@ -79,7 +79,7 @@ def _follow_parent() -> None:
 
 @dataclass(frozen=True)
 class Parcel(Generic[T]):
-    """A value whose arrays wait in a file. Opened, they are mapped, so the system can drop them when memory is short."""
+    """A value whose arrays wait in a file. They are mapped, so the system can drop them when memory is short."""
 
     path: Path
     outline: bytes

@@ -1,0 +1,93 @@
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from shoal.records.keywords import keywords
+from shoal.records.parse import LONGEST_TEXT
+
+FAMILY = "👨\u200d👩\u200d👧"
+SCOTLAND = "🏴\U000e0067\U000e0062\U000e0073\U000e0063\U000e0074\U000e007f"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("", []),
+        (" ... !? \u200b", []),
+        ("See you, at NINE. you", ["see", "you", "at", "nine", "you"]),
+        ("Don't 'quote' don’t", ["don't", "quote", "don't"]),
+        ("@Alice: try file.txt v2.1 and/or my_name", ["alice", "try", "file.txt", "v2.1", "and", "or", "my_name"]),
+        ("#Vote #vote! ＃ＶＯＴＥ # #北京", ["#vote", "#vote", "#vote", "#北京"]),
+        ("Cafe\u0301 CAFÉ Straße 𝐅𝐑𝐄𝐄", ["café", "café", "strasse", "free"]),
+        ("नमस्ते दुनिया। हिन्दी", ["नमस्ते", "दुनिया", "हिन्दी"]),
+        ("Привет, мир 안녕하세요 여러분", ["привет", "мир", "안녕하세요", "여러분"]),
+        ("我们去北京。好", ["我们", "们去", "去北", "北京", "好"]),
+        ("ｺｰﾋｰを飲むiPhone版", ["コーヒー", "を飲", "飲む", "iphone", "版"]),
+        (f"{FAMILY}{FAMILY}go👍🏽🇩🇪🇫🇷{SCOTLAND}", [FAMILY, FAMILY, "go", "👍🏽", "🇩🇪", "🇫🇷", SCOTLAND]),
+        ("❤\ufe0f ❤ ❤\ufe0f\u200d🔥 👍\u200d", ["❤", "❤", "❤\u200d🔥", "👍"]),
+        ("\x0304,12free\x03 \x02co\x1din\x1fs\x0f \x0342024", ["free", "coins", "024"]),
+        ("\x04FF00AAhex \x1b[1;31mred\x1b[0m", ["hex", "red"]),
+        ("\x01ACTION waves\x01", ["waves"]),
+        ("one\ttwo\nthree\u00a0four\u3000five", ["one", "two", "three", "four", "five"]),
+    ],
+)
+def test_keywords(text, expected):
+    assert keywords(text) == expected
+
+
+@pytest.mark.parametrize(
+    "unseen", "\u200b\u200c\u200d\u2060\ufeff\u00ad\u034f\u202e\u3164\ufe0f\U000e0000\U000e0041\x00\x7f"
+)
+def test_invisible_characters_hide_nothing(unseen):
+    assert keywords(f"{unseen}fr{unseen}ee{unseen} co{unseen}{unseen}ins {unseen}") == ["free", "coins"]
+    assert keywords(f"北{unseen}京 https://ex{unseen}ample.com/a{unseen}") == ["北京", "example.com/a"]
+
+
+@pytest.mark.parametrize(
+    "link",
+    [
+        "https://example.com/Win-big",
+        "HTTP://WWW.Example.COM/Win-big/",
+        "example.com/Win-big?utm_source=a&fbclid=b",
+        "(https://example.com/Win-big?made_up=77#part).",
+        "<https://example.com/Win-big>,",
+        "www.example.com/Win-big!",
+    ],
+)
+def test_a_link_is_one_keyword_whatever_its_tail(link):
+    assert keywords(f"see {link} now") == ["see", "example.com/Win-big", "now"]
+
+
+def test_links_to_different_pages_differ():
+    assert keywords("https://tube.tv/watch?si=x&v=A1 tube.tv/watch?v=B2&t=9") == [
+        "tube.tv/watch?v=A1",
+        "tube.tv/watch?v=B2",
+    ]
+    assert keywords("example.com https://example.com/?ref=1 example.com?ref=2") == ["example.com"] * 3
+
+
+@pytest.mark.parametrize(
+    ("phrase", "before", "after"), [("今晚九点集合", "大家好", "不见不散"), ("ประท้วงพรุ่งนี้", "ไปร่วม", "นะครับ")]
+)
+def test_a_phrase_without_spaces_keeps_its_keywords_in_any_sentence(phrase, before, after):
+    assert len(keywords(phrase)) > 2
+    assert set(keywords(phrase)) < set(keywords(before + phrase + after))
+
+
+@given(st.text(st.sampled_from("aB7_ .'#/:,-@?=w")))
+def test_plain_text_takes_a_short_cut_to_the_same_keywords(text):
+    assert keywords(text) == keywords(text.replace(" ", "…¡") + "…¡") or "/" in text or "?" in text or "www." in text
+
+
+@given(st.text())
+def test_no_keyword_is_empty(text):
+    assert all(keywords(text))
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize(
+    "unit", ["a.", "a-", "a", "#", "a.com?", "http://", "\u0301", "ก่", "\u0e48", "👍\u200d", "🏴", "\x1b[1", "\ufdfa"]
+)
+def test_the_longest_repetitive_text_is_read(unit):
+    text = "é" + unit * (LONGEST_TEXT // len(unit)) + " end"
+    assert keywords(text)[-1] == "end"
