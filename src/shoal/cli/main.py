@@ -12,6 +12,7 @@ COMMANDS = {
     "analyze": "find the groups in files",
     "up": "run a cluster on this machine",
     "node": "run one node",
+    "etcd": "run one member of the ledger",
     "send": "send records to a cluster",
     "groups": "show a published result",
     "query": "find the groups in any sealed range",

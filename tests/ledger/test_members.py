@@ -1,0 +1,146 @@
+"""`shoal etcd`: members that return with good, old, empty or damaged disks."""
+
+import shutil
+import ssl
+import subprocess
+
+import aiohttp
+import pytest
+
+from shoal.cli.etcd_config import read_etcd_config
+from shoal.cli.etcd_local import client_tls, local_members
+from shoal.ledger.wal import log_position
+from shoal.node.tls import client_context
+from tests.support.etcd import etcd_cluster, patiently, until
+
+
+@pytest.fixture
+async def etcd(tmp_path):
+    with etcd_cluster(tmp_path / "etcd") as cluster:
+        await cluster.serving(0, 1, 2)
+        yield cluster
+
+
+async def put(etcd, key, *through):
+    async with etcd.ledger(*through) as ledger:
+        await patiently(ledger.swap, key, 0, b"kept")
+
+
+async def assert_kept(etcd, key, *members):
+    for number in members:
+        async with etcd.ledger(number) as ledger:
+            assert (await patiently(ledger.get, key)).value == b"kept"
+
+
+def empty(disk, _backup):
+    shutil.rmtree(disk)
+
+
+def old(disk, backup):
+    shutil.rmtree(disk)
+    backup.rename(disk)
+
+
+def damaged(disk, _backup):
+    for path in disk.glob("member/wal/*.wal"):
+        path.write_bytes(b"\xff" * 4096)
+
+
+def damaged_database(disk, _backup):
+    (disk / "member/snap/db").write_bytes(b"\xff" * 65536)
+
+
+def back_up(disk, backup):
+    subprocess.run(["cp", "-R", disk, backup], check=True)
+
+
+@pytest.mark.parametrize("spoil", [empty, old])
+async def test_a_member_that_returns_to_a_quorum_gets_a_new_identity(etcd, tmp_path, spoil):
+    identity = await etcd.identity(0)
+    back_up(etcd.disk(0), tmp_path / "backup")
+    await put(etcd, "a")
+    etcd.kill(0)
+    spoil(etcd.disk(0), tmp_path / "backup")
+    etcd.start(0)
+    await etcd.serving(0)
+    assert await etcd.identity(0) != identity
+    etcd.kill(1)
+    await assert_kept(etcd, "a", 0)
+
+
+@pytest.mark.parametrize("spoil", [empty, old, damaged])
+async def test_a_bad_disk_does_not_help_a_lagging_member_erase_a_write(etcd, tmp_path, spoil):
+    """Only 0 and 1 hold the write. Then 1 forgets it, and with 2 it could elect a leader that lacks it."""
+    back_up(etcd.disk(1), tmp_path / "backup")
+    etcd.kill(2)
+    await put(etcd, "a", 0, 1)
+    etcd.kill(0, 1)
+    spoil(etcd.disk(1), tmp_path / "backup")
+    etcd.start(1, 2)
+    await until(lambda: all("only with word from etcd0 is" in etcd.log(number) for number in (1, 2)))
+    assert etcd.etcd_process(1) is etcd.etcd_process(2) is None
+    etcd.start(0)
+    await assert_kept(etcd, "a", 0, 1, 2)
+
+
+async def test_a_whole_cluster_restarts_after_a_power_cut_even_if_the_longest_log_cannot_start(etcd):
+    await put(etcd, "a")
+    await assert_kept(etcd, "a", 0, 1, 2)
+    etcd.kill(0, 1, 2)
+    damaged_database(etcd.disk(max(range(3), key=lambda n: (log_position(etcd.disk(n)), n))), None)
+    etcd.start(0, 1, 2)
+    await assert_kept(etcd, "a", 0, 1, 2)
+
+
+async def test_two_members_return_to_one_that_kept_running(etcd):
+    await put(etcd, "a")
+    etcd.kill(1, 2)
+    etcd.start(1, 2)
+    await assert_kept(etcd, "a", 0, 1, 2)
+
+
+async def test_an_operator_can_vouch_for_disks_when_a_host_never_returns(etcd):
+    await put(etcd, "a")
+    etcd.kill(0, 1, 2)
+    etcd.start(0, 1, flags=["--trust-disk"])
+    await assert_kept(etcd, "a", 0, 1)
+
+
+async def test_a_crashed_etcd_is_started_again(etcd):
+    await put(etcd, "a")
+    etcd.etcd_process(0).kill()
+    await until(lambda: etcd.log(0).count("serving at") == 2)
+    await assert_kept(etcd, "a", 0)
+
+
+async def test_a_second_supervisor_leaves_a_running_member_alone(etcd):
+    identity = await etcd.identity(0)
+    second = subprocess.run(etcd.members[0].argv, capture_output=True, text=True)
+    assert second.returncode == 1
+    assert "already running" in second.stderr
+    assert await etcd.identity(0) == identity
+
+
+async def test_members_refuse_clients_without_the_clusters_certificate(etcd, tmp_path):
+    local_members(tmp_path / "other", range(6))
+    stranger = client_context(client_tls(tmp_path / "other"))
+    stranger.load_verify_locations(client_tls(etcd.directory).ca)
+    anonymous = ssl.create_default_context(cafile=client_tls(etcd.directory).ca)
+    member = read_etcd_config(etcd.directory / "etcd0.json").me
+    async with aiohttp.ClientSession() as session:
+        for url in (member.client_url, member.peer_url):
+            assert (await session.get(f"{url}/version", ssl=etcd.ssl_context)).status == 200
+            for context in (stranger, anonymous):
+                with pytest.raises(aiohttp.ClientError):
+                    await session.get(f"{url}/version", ssl=context)
+
+
+async def test_a_single_member_resumes_and_its_log_is_read_as_etcd_reads_it(tmp_path):
+    with etcd_cluster(tmp_path, size=1) as etcd:
+        assert log_position(tmp_path / "nowhere") is None
+        await put(etcd, "a")
+        status = await etcd.status(0)
+        etcd.kill(0)
+        assert log_position(etcd.disk(0)) == (int(status["raftTerm"]), int(status["raftIndex"]))
+        etcd.start(0)
+        await assert_kept(etcd, "a", 0)
