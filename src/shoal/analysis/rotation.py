@@ -11,14 +11,22 @@ from shoal.analysis.tensor import Array, Model
 MAX_CELLS = 8192
 MAX_STEPS = 100
 SETTLED = 1e-6
+EVEN = 1e-4
+"""A component whose users' scores are skewed less than this takes its sign from its loadings."""
 
 
 def rotate(model: Model, team: Team) -> Model:
-    """The same model, with components that load positively, roughly the strongest first."""
+    """The same model, with each component's strongest users positive, and roughly the strongest component first."""
     if not model.core.size:
         return model
     turn, core = team.broadcast(_turned(model) if team.is_root else None)
-    return dataclasses.replace(model, users=model.users @ turn, core=core)
+    users = model.users @ turn
+    signs = team.sum(np.sum(users * users * users, 0, np.float64), lambda skew: _signs(skew + EVEN))
+    return dataclasses.replace(model, users=users * signs, core=core * signs[:, None, None])
+
+
+def _signs(skew: Array) -> Array:
+    return np.where(skew < 0, np.float32(-1), np.float32(1))
 
 
 def _turned(model: Model) -> tuple[Array, Array]:
@@ -33,7 +41,7 @@ def _turned(model: Model) -> tuple[Array, Array]:
         len(model.keywords) * len(model.time),
     )
     turned = (loadings * tie_break) @ turn
-    turn = turn * np.where((turned * turned * turned).sum(0) < 0, np.float32(-1), np.float32(1))
+    turn = turn * _signs((turned * turned * turned).sum(0))
     turn = turn[:, np.argsort(-np.square(turned).sum(0))]
     return turn, np.tensordot(turn.T, model.core, 1)
 

@@ -1,0 +1,156 @@
+"""A team of real processes on loopback sockets, timed as if each had one core and a modest network to itself.
+
+Hundreds of seats share a few cores here, so the wall clock says little. Each seat keeps a clock of its own instead. It
+advances by the CPU time that the seat really uses, and by the modelled cost of each payload; a seat that receives a
+payload cannot go on before it would have arrived. The last clock to stop gives the critical path.
+"""
+
+import asyncio
+import multiprocessing
+import socket
+import struct
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from shoal.analysis.team import Team
+
+HOP_S = (0.001, 0.005)
+LINK_S_PER_BYTE = 8e-9
+CPU_S_PER_BYTE = 3e-9
+CPU_S_PER_PAYLOAD = 100e-6
+
+_HEADER = struct.Struct("<IIId")
+
+
+class Cost(NamedTuple):
+    """One seat's. `compute_s` is measured; `cpu_s` adds the modelled cost of its payloads, at both ends."""
+
+    clock_s: float
+    compute_s: float
+    cpu_s: float
+    received: int
+    payloads: int
+    answer: Any
+
+
+class SocketPost:
+    def __init__(self, seat: int, listener: socket.socket, addresses: list[tuple[str, int]], cores: Any) -> None:
+        self._seat, self._addresses, self._cores = seat, addresses, cores
+        self._hop_s = np.random.default_rng(seat).uniform(*HOP_S, len(addresses)).tolist()
+        self._loop = asyncio.new_event_loop()
+        self._writers: dict[int, asyncio.StreamWriter] = {}
+        self._inbox: dict[tuple[int, int], asyncio.Future] = defaultdict(self._loop.create_future)
+        self._loop.run_until_complete(asyncio.start_server(self._read, sock=listener, backlog=256))
+
+    def timed(self, work: Callable[[], Any]) -> Cost:
+        self._clock = self._link_free = self._compute = self._cpu = 0.0
+        self._received = self._payloads = 0
+        self._arrivals: dict[int, list[tuple[float, int]]] = defaultdict(list)
+        self._cores.acquire()
+        self._mark = time.thread_time()
+        try:
+            answer = work()
+            self._charge_compute()
+        finally:
+            self._cores.release()
+        return Cost(self._clock, self._compute, self._compute + self._cpu, self._received, self._payloads, answer)
+
+    def send(self, seat: int, step: int, payload: bytes) -> None:
+        self._charge_compute()
+        self._charge_payload(len(payload))
+        self._link_free = max(self._link_free, self._clock) + len(payload) * LINK_S_PER_BYTE
+        arrival = self._link_free + self._hop_s[seat]
+        if seat not in self._writers:
+            connect = asyncio.open_connection(*self._addresses[seat], local_addr=(self._addresses[self._seat][0], 0))
+            self._writers[seat] = self._loop.run_until_complete(connect)[1]
+        self._writers[seat].write(_HEADER.pack(self._seat, step, len(payload), arrival) + payload)
+        self._mark = time.thread_time()
+
+    def receive(self, seat: int, step: int) -> bytes:
+        self._charge_compute()
+        if not self._inbox[seat, step].done():
+            self._cores.release()
+            self._loop.run_until_complete(self._inbox[seat, step])
+            self._cores.acquire()
+        arrival, payload = self._inbox.pop((seat, step)).result()
+        self._arrivals[step].append((arrival, len(payload)))
+        self._clock = max(self._clock, _through_one_link(self._arrivals[step]))
+        self._charge_payload(len(payload))
+        self._received += len(payload)
+        self._payloads += 1
+        self._mark = time.thread_time()
+        return payload
+
+    def serve(self) -> None:
+        """Keep flushing, since others may still wait for our last payloads."""
+        self._loop.run_forever()
+
+    def _charge_compute(self) -> None:
+        spent = time.thread_time() - self._mark
+        self._clock += spent
+        self._compute += spent
+
+    def _charge_payload(self, size: int) -> None:
+        spent = CPU_S_PER_PAYLOAD + size * CPU_S_PER_BYTE
+        self._clock += spent
+        self._cpu += spent
+
+    async def _read(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            while True:
+                source, step, size, arrival = _HEADER.unpack(await reader.readexactly(_HEADER.size))
+                self._inbox[source, step].set_result((arrival, await reader.readexactly(size)))
+        except (asyncio.IncompleteReadError, ConnectionError):
+            writer.close()
+
+
+def _through_one_link(arrivals: list[tuple[float, int]]) -> float:
+    done = 0.0
+    for arrival, size in sorted(arrivals):
+        done = max(arrival, done + size * LINK_S_PER_BYTE)
+    return done
+
+
+def run_seats(size: int, cores: int, prepare: Callable[[int], Any], jobs: list[Callable]) -> list[list[Cost]]:
+    """For each `job(team, prepare(seat))` in turn, every seat's cost. At most `cores` seats compute at once."""
+    fork = multiprocessing.get_context("fork")
+    listeners = [
+        socket.create_server((f"127.7.{seat // 250}.{seat % 250 + 1}", 0), backlog=256) for seat in range(size)
+    ]
+    addresses = [listener.getsockname() for listener in listeners]
+    free_cores, reports = fork.Semaphore(cores), fork.Queue()
+
+    def sit(seat: int) -> None:
+        try:
+            post = SocketPost(seat, listeners[seat], addresses, free_cores)
+            team = Team(post, seat, range(size), size, root=0)
+            with free_cores:
+                data = prepare(seat)
+            reports.put([post.timed(lambda job=job: job(team, data)) for job in jobs])
+            post.serve()
+        except Exception as error:
+            reports.put(error)
+            raise
+
+    seats = [fork.Process(target=sit, args=(seat,)) for seat in range(size)]
+    for process in seats:
+        process.start()
+    try:
+        costs = [_report(reports) for _ in seats]
+    finally:
+        for process, listener in zip(seats, listeners, strict=True):
+            process.kill()
+            process.join()
+            listener.close()
+    return [list(of_job) for of_job in zip(*costs, strict=True)]
+
+
+def _report(reports: Any) -> list[Cost]:
+    report = reports.get()
+    if isinstance(report, Exception):
+        raise report
+    return report
