@@ -1,9 +1,11 @@
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from shoal.records.bulk import keyword_hashes
 from shoal.records.keywords import keywords
 from shoal.records.parse import LONGEST_TEXT
+from shoal.records.record import stable_hash
 
 FAMILY = "👨\u200d👩\u200d👧"
 SCOTLAND = "🏴\U000e0067\U000e0062\U000e0073\U000e0063\U000e0074\U000e007f"
@@ -74,9 +76,15 @@ def test_a_phrase_without_spaces_keeps_its_keywords_in_any_sentence(phrase, befo
     assert set(keywords(phrase)) < set(keywords(before + phrase + after))
 
 
-@given(st.text(st.sampled_from("aB7_ .'#/:,-@?=w")))
-def test_plain_text_takes_a_short_cut_to_the_same_keywords(text):
-    assert keywords(text) == keywords(text.replace(" ", "…¡") + "…¡") or "/" in text or "?" in text or "www." in text
+PARTS = [*"aB7_ .'#/:,-@?=\n\x1f\x03é北", "www", "WWW.", "http://", "a.com", "?v=1", "..", "\u200b"]
+
+
+@settings(max_examples=500, deadline=None)
+@given(st.lists(st.lists(st.sampled_from(PARTS), max_size=8).map("".join) | st.text(max_size=5)))
+def test_texts_in_bulk_give_the_same_keywords(texts):
+    words, lengths = keyword_hashes(texts)
+    assert lengths.tolist() == [len(keywords(text)) for text in texts]
+    assert words.tolist() == [stable_hash(word) for text in texts for word in keywords(text)]
 
 
 @given(st.text())

@@ -13,7 +13,7 @@ TEXTS = [
     "北京 #go go go",
     "it's a.b https://x.y/z?r=1",
 ]
-MESSAGES = [Message(f"u{i % 5}", f"m{i}", float(i), f"#{i % 3}", TEXTS[i % len(TEXTS)]) for i in range(700)]
+MESSAGES = [Message(f"u{i % 5}", f"m{i}", float(i), f"#{i % 3}", TEXTS[i % len(TEXTS)]) for i in range(2500)]
 
 
 def table_of(messages):
@@ -46,7 +46,7 @@ def test_texts_are_equal_when_their_keywords_are():
 def test_take_by_number_or_mask():
     table = table_of(MESSAGES)
     assert_holds(table.take([699, 5, 5, 1]), [MESSAGES[row] for row in (699, 5, 5, 1)])
-    assert_holds(table.take(np.arange(700) % 5 == 2), MESSAGES[2::5])
+    assert_holds(table.take(np.arange(2500) % 5 == 2), MESSAGES[2::5])
     assert_holds(table.take([]), [])
     assert_holds(table, MESSAGES)
 

@@ -12,10 +12,8 @@ from numpy.typing import NDArray
 from shoal.analysis.aliases import Aliases
 from shoal.analysis.findings import Question
 from shoal.analysis.team import Team
-from shoal.records.record import Alias, stable_hash, stable_hashes
+from shoal.records.record import Alias, mixed, stable_hash, stable_hashes
 from shoal.records.table import Table
-
-_ODD = np.uint64(0x9E3779B97F4A7C15)
 
 
 @dataclass(frozen=True)
@@ -92,7 +90,7 @@ def _aliased_rows(table: Table, aliases: Aliases) -> tuple[list[int], list[Alias
 def _first_copies(table: Table) -> NDArray[np.bool_]:
     """True for one row of each (person, id): the smallest (ts, room, text), then the smallest name that spoke."""
     keep = np.ones(len(table), np.bool_)
-    rows = _repeated(table.id + table.user.astype(np.uint64) * _ODD)
+    rows = _repeated(table.id + table.user.astype(np.uint64))
     if not len(rows):
         return keep
     rows = rows[np.lexsort((table.ts[rows], table.id[rows], table.user[rows]))]
@@ -122,9 +120,7 @@ def _repeated(keys: NDArray[np.uint64]) -> NDArray[np.intp]:
 
 def _hash(table: Table) -> int:
     """The sum, modulo 2**64, of a hash of each row's person, id, time, room and keywords."""
-    mixed = stable_hashes(table.names)[table.user]
+    hashes = stable_hashes(table.names)[table.user]
     for column in (table.id, table.ts.view(np.uint64), table.room, table.text):
-        mixed ^= column
-        mixed *= _ODD
-        mixed ^= mixed >> np.uint64(29)
-    return int(mixed.sum(dtype=np.uint64))
+        hashes = mixed(hashes) + column
+    return int(mixed(hashes).sum(dtype=np.uint64))

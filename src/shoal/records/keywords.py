@@ -1,10 +1,8 @@
 """A text's keywords: words, hashtags, links and emoji, spelled one way however they were typed."""
 
 import functools
-import string
 import unicodedata
 from collections.abc import Iterator
-from itertools import chain
 
 import regex
 
@@ -44,46 +42,25 @@ _CHARACTER = regex.compile(r"\X")
 
 # Anyone can invent a tracking parameter, so a link keeps only those that are known to choose the page.
 _PAGE_PARAMETERS = frozenset({"v", "id", "p", "q", "title", "topic", "article", "item", "story_fbid"})
-_LONGEST_CACHED = 64
-
-
-def _plain_table() -> bytes:
-    """Lower-cases letters, blanks what only ever separates words, and marks all else with a byte outside ASCII."""
-    table = bytearray(b"\xff" * 256)
-    for character in set(string.punctuation + string.whitespace) - set(".'#/"):
-        table[ord(character)] = ord(" ")
-    for character in string.ascii_letters + string.digits + "_":
-        table[ord(character)] = ord(character.lower())
-    return bytes(table)
-
-
-_PLAIN = _plain_table()
+_LONGEST_REMEMBERED = 64
 
 
 def keywords(text: str) -> list[str]:
-    """In text order, with repeats."""
-    return [word.decode() for word in encoded_keywords(text)]
-
-
-def encoded_keywords(text: str) -> list[bytes]:
-    """`keywords`, as UTF-8."""
-    plain = text.encode().translate(_PLAIN)
-    if plain.isascii():
-        return plain.split()
+    """In text order, with repeats. No keyword holds a space."""
     if not (text.isascii() and text.isprintable()):
         text = unicodedata.normalize("NFKC", _UNSEEN.sub(r"\1", text)).replace("\u2019", "'")
-    pieces = text.split()
-    short = len(text) <= _LONGEST_CACHED or max(map(len, pieces), default=0) <= _LONGEST_CACHED
-    return list(chain.from_iterable(map(_cached_piece if short else _piece, pieces)))
+    found: list[str] = []
+    for piece in text.split():
+        if piece.isascii() and piece.isalnum():
+            found.append(piece.lower())
+        else:
+            found += _remembered_tokens(piece) if len(piece) <= _LONGEST_REMEMBERED else _tokens(piece)
+    return found
 
 
-def _piece(piece: str) -> tuple[bytes, ...]:
-    """The keywords between two spaces."""
-    plain = piece.rstrip(".").encode().translate(_PLAIN)
-    return tuple(plain.split() if plain.isascii() else map(str.encode, _tokens(piece)))
-
-
-_cached_piece = functools.lru_cache(maxsize=1 << 15)(_piece)
+@functools.lru_cache(maxsize=1 << 15)
+def _remembered_tokens(piece: str) -> tuple[str, ...]:
+    return tuple(_tokens(piece))
 
 
 def _tokens(piece: str) -> Iterator[str]:

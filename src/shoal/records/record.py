@@ -62,3 +62,10 @@ def stable_hash(text: str) -> int:
 def stable_hashes(texts: Iterable[str]) -> NDArray[np.uint64]:
     """`stable_hash` of each text."""
     return np.fromiter(map(xxhash.xxh3_64_intdigest, map(str.encode, texts)), np.uint64)
+
+
+def mixed(numbers: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """A one-to-one scramble (SplitMix64's), so that sums of related numbers do not collide."""
+    numbers = (numbers ^ (numbers >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
+    numbers = (numbers ^ (numbers >> 27)) * np.uint64(0x94D049BB133111EB)
+    return numbers ^ (numbers >> 31)

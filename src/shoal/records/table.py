@@ -1,5 +1,6 @@
 """Messages as columns, which is how the analysis reads them."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from itertools import chain, count
@@ -7,14 +8,13 @@ from typing import Any
 
 import msgspec
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
-from shoal.records.keywords import encoded_keywords
-from shoal.records.record import Message, stable_hashes
+from shoal.records.bulk import keyword_hashes
+from shoal.records.record import Message, mixed, stable_hashes
 
 _decode = msgspec.msgpack.Decoder(Message).decode
-_BATCH = 256  # texts whose keywords are held as Python objects at once: few enough to stay in the CPU's cache
+_BATCH = 1024  # messages held as Python objects at once: few enough to stay in the CPU's cache
 _NAME_BYTES = 72  # a short string and its place in a list
 
 # Where a row's record is: which of the table's stores, and which bytes of it.
@@ -43,24 +43,14 @@ class Table:
     @classmethod
     def of(cls, records: Sequence[bytes]) -> "Table":
         """One row for each encoded Message, in order."""
-        messages = list(map(_decode, records))
-        names, user = _numbered([message.user for message in messages])
-        text, word_starts, words = _keyword_columns([message.text for message in messages])
+        numbers: dict[str, int] = defaultdict(count().__next__)
+        batches = [_columns(records[first : first + _BATCH], numbers) for first in range(0, len(records) or 1, _BATCH)]
+        user, id_, ts, room, text, lengths, words = map(np.concatenate, zip(*batches, strict=True))
         places = np.zeros(len(records), _PLACE)
         places["size"] = np.fromiter(map(len, records), np.uint32, len(records))
         places["start"] = _offsets(places["size"])[:-1]
-        return cls(
-            names=names,
-            user=user,
-            id=stable_hashes([message.id for message in messages]),
-            ts=np.array([message.ts for message in messages], np.float64),
-            room=stable_hashes([message.room for message in messages]),
-            text=text,
-            word_starts=word_starts,
-            words=words,
-            places=places,
-            stores=[np.frombuffer(b"".join(records), np.uint8)],
-        )
+        store = np.frombuffer(b"".join(records), np.uint8)
+        return cls(list(numbers), user, id_, ts, room, text, _offsets(lengths), words, places, [store])
 
     @classmethod
     def concat(cls, tables: Sequence["Table"]) -> "Table":
@@ -140,25 +130,35 @@ class Table:
         return sum(array.nbytes for array in [*arrays, self.places, *self.stores]) + _NAME_BYTES * len(self.names)
 
 
-def _keyword_columns(texts: list[str]) -> tuple[NDArray[np.uint64], NDArray[np.int64], NDArray[np.uint64]]:
-    digest = xxhash.xxh3_64_intdigest
-    text = np.empty(len(texts), np.uint64)
-    lengths = np.empty(len(texts), np.int64)
-    words = [np.empty(0, np.uint64)]
-    for first in range(0, len(texts), _BATCH):
-        batch = slice(first, first + _BATCH)
-        spelled = list(map(encoded_keywords, texts[batch]))
-        lengths[batch] = list(map(len, spelled))
-        text[batch] = np.fromiter(map(digest, map(b" ".join, spelled)), np.uint64, len(spelled))
-        words.append(np.fromiter(map(digest, chain.from_iterable(spelled)), np.uint64, lengths[batch].sum()))
-    text[lengths == 0] = 0
-    return text, _offsets(lengths), np.concatenate(words)
+def _columns(records: Sequence[bytes], numbers: dict[str, int]) -> tuple[NDArray[Any], ...]:
+    """user, id, ts, room, text, each row's count of keywords, and words. `numbers` gives a new name the next one."""
+    messages = list(map(_decode, records))
+    words, lengths = keyword_hashes([message.text for message in messages])
+    return (
+        np.fromiter([numbers[message.user] for message in messages], np.int32, len(messages)),
+        stable_hashes([message.id for message in messages]),
+        np.fromiter([message.ts for message in messages], np.float64, len(messages)),
+        stable_hashes([message.room for message in messages]),
+        _sequence_hashes(words, lengths),
+        lengths,
+        words,
+    )
+
+
+def _sequence_hashes(words: NDArray[np.uint64], lengths: NDArray[np.int64]) -> NDArray[np.uint64]:
+    """For each run of words, the sum of each word mixed with its position in the run."""
+    starts = _offsets(lengths)
+    positions = (np.arange(len(words)) - np.repeat(starts[:-1], lengths)).view(np.uint64)
+    sums = np.zeros(len(words) + 1, np.uint64)
+    np.cumsum(mixed(words + mixed(positions)), out=sums[1:])
+    return np.diff(sums[starts])
 
 
 def _numbered(names: list[str]) -> tuple[list[str], NDArray[np.int32]]:
     """The distinct names in order of first use, and each given name's place among them."""
-    numbers = dict(zip(dict.fromkeys(names), count()))
-    return list(numbers), np.fromiter(map(numbers.__getitem__, names), np.int32, len(names))
+    numbers: dict[str, int] = defaultdict(count().__next__)
+    places = np.fromiter(map(numbers.__getitem__, names), np.int32, len(names))
+    return list(numbers), places
 
 
 def _in_use(names: list[str], user: NDArray[np.int32]) -> tuple[list[str], NDArray[np.int32]]:
