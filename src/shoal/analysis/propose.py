@@ -1,0 +1,108 @@
+"""From screened entries to candidates: scale them into a tensor, run Tucker3, and read a seed from each component."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from shoal.analysis.bins import BIN_BITS
+from shoal.analysis.findings import Merge
+from shoal.analysis.index import Index
+from shoal.analysis.marks import FEWEST_USERS
+from shoal.analysis.runs import distinct, firsts, merge_rows, runs
+from shoal.analysis.screen import Entries
+from shoal.analysis.team import Team
+from shoal.analysis.tensor import Array
+from shoal.analysis.tucker import Model, Sparse, decompose, rotate
+
+RANKS = (48, 48, 20)
+MAX_KEYWORDS = 2048
+USER_FLOOR, CELL_FLOOR = 6, 12
+"""Added to a user's and a cell's weight before scaling, so that a few stray entries make a weak component."""
+
+_FIXED_POINT = 1 << 16
+
+
+@dataclass(frozen=True)
+class Seed:
+    """This seat's messages that a component stands for, and about how many users it has in the whole team."""
+
+    messages: Array
+    size: float
+
+
+@dataclass(frozen=True)
+class Proposal:
+    seeds: list[Seed]
+    fit: float
+
+
+def propose(index: Index, entries: Entries, merge: Merge, team: Team) -> Proposal:
+    with team.phase("scale", "counts"):
+        tensor, message = scaled_tensor(index, entries, team)
+    with team.phase("tucker", "factors"):
+        model = rotate(decompose(tensor, RANKS, team, merge), team)
+        return Proposal(_seeds(model, tensor, message, team), model.fit)
+
+
+def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, Array]:
+    """The tensor of the strongest keywords, and each entry's message.
+
+    Dividing by the roots of a user's and a cell's totals gives any tight group a singular value near 1, whatever its
+    size, so large groups do not crowd out small ones.
+    """
+    user, bin_ = index.user[entries.message], index.bin[entries.message]
+    user_total = np.bincount(user, entries.weight, len(index.activity)) + index.activity // 2 + USER_FLOOR
+    by_user = np.square(entries.weight) / user_total[user]
+    new_user = firsts(entries.word) | firsts(user)
+    values = np.stack([entries.weight, by_user * _FIXED_POINT, new_user], 1).astype(np.int32)
+    answers = team.keyed(entries.word << np.uint64(BIN_BITS) | bin_, values, _weigh, BIN_BITS)
+    cell_total, energy = answers.T
+    words = _strongest(entries.word, energy, team)
+
+    at = np.flatnonzero(np.isin(entries.word, words))
+    users = distinct(user[at])
+    tensor = Sparse(
+        user=np.searchsorted(users, user[at]),
+        keyword=np.searchsorted(words, entries.word[at]),
+        bin=bin_[at],
+        value=np.sqrt(by_user[at] / cell_total[at]),
+        shape=(len(users), len(words), len(index.bins)),
+    )
+    return tensor, entries.message[at]
+
+
+def _weigh(cells: Array, totals: Array) -> Array:
+    """Each cell's total, and the energy that its word's users share with each other."""
+    weight, by_user, users = totals.T
+    starts, lengths = runs(cells >> np.uint64(BIN_BITS))
+    energy = np.add.reduceat(by_user * np.maximum(weight - 2, 0) // (weight + CELL_FLOOR) // weight, starts)
+    energy *= np.add.reduceat(users, starts) >= FEWEST_USERS - 1
+    return np.stack([weight + CELL_FLOOR, np.repeat(energy, lengths)], 1).astype(np.int32)
+
+
+def _strongest(word: Array, energy: Array, team: Team) -> Array:
+    def top(parts: list[tuple[Array, Array, Array]]) -> tuple[Array, Array, Array]:
+        words, nothing, energies = merge_rows(parts)
+        best = np.argsort(-energies, kind="stable")[:MAX_KEYWORDS]
+        return words[best], nothing[best], energies[best]
+
+    at = np.flatnonzero(firsts(word) & (energy > 0))
+    return team.combine((word[at], np.zeros(len(at), np.uint8), energy[at]), top, lambda best: np.sort(best[0]))
+
+
+def _seeds(model: Model, tensor: Sparse, message: Array, team: Team) -> list[Seed]:
+    """A component's users are those near its typical score; their messages are those that load on it."""
+    scores = np.maximum(model.users, 0).astype(np.float64)
+    moments = team.sum(np.stack([(scores**power).sum(0) for power in (1, 2, 3)]))
+    by_bin = model.by_bin()
+    seeds = []
+    for component, (_, squares, cubes) in enumerate(moments.T):
+        if cubes > 0:
+            typical = cubes / squares
+            at = np.flatnonzero((scores[:, component] > 0.4 * typical)[tensor.user])
+            loading = np.einsum("ek,ek->e", model.keywords[tensor.keyword[at]], by_bin[tensor.bin[at], :, component])
+            best = np.zeros(tensor.shape[0], loading.dtype)
+            np.maximum.at(best, tensor.user[at], loading)
+            size = 2 ** np.ceil(np.log2(squares / typical**2))
+            seeds.append(Seed(distinct(message[at[loading > 0.3 * best[tensor.user[at]]]]), size))
+    return seeds
