@@ -146,7 +146,9 @@ class Rig:
         """Starts a node on a new port with an empty folder: a new one, or the replacement of a dead one."""
         (port,) = self.local.ports.take_free(1)
         folder = str(self.directory / f"{name}-{port}")
-        config = msgspec.structs.replace(self.local.configs["n0"], name=name, port=port, dir=folder)
+        config = msgspec.structs.replace(
+            self.local.configs["n0"], name=name, port=port, url=f"http://127.0.0.1:{port}", dir=folder
+        )
         write_private(self.local.layout.config_file(name), config)
         self.request("POST", "/v1/nodes", json={"name": name, "url": url_of(config)})
         self.local.configs[name] = config

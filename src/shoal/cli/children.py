@@ -28,8 +28,9 @@ class Children:
             start_new_session=True,
         )
 
-    def start(self, argv: Sequence[str], log: Path) -> subprocess.Popen[bytes]:
-        with log.open("ab") as output:
+    def start(self, argv: Sequence[str], log: Path | None) -> subprocess.Popen[bytes]:
+        """With no `log`, the child shares this process's output."""
+        with log.open("ab") if log else contextlib.nullcontext() as output:
             child = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
         self._running.append(child)
         self._tell_reaper(f"+{child.pid}")

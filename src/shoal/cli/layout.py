@@ -10,6 +10,7 @@ from typing import get_args
 import msgspec
 
 from shoal.cli.errors import CommandError
+from shoal.cli.etcd_local import client_tls
 from shoal.cli.manifest import write_private
 from shoal.cli.ports import HOST
 from shoal.node.config import NodeConfig, Role
@@ -20,6 +21,7 @@ class Layout:
     def __init__(self, directory: Path) -> None:
         self.directory = directory.resolve()
         self.ledger_file = self.directory / "ledger.db"
+        self.etcd = self.directory / "etcd"
         self._configs = self.directory / "config"
 
     def log(self, name: str) -> Path:
@@ -67,8 +69,11 @@ class Layout:
 
     def settle(self, config: NodeConfig) -> NodeConfig:
         """Points a node at this folder, so that a moved or copied cluster never writes to its old place."""
-        ledger = str(self.ledger_file) if isinstance(config.ledger, str) else config.ledger
-        settled = msgspec.structs.replace(config, dir=str(self.directory / config.name), ledger=ledger)
+        settled = msgspec.structs.replace(config, dir=str(self.directory / config.name))
+        if isinstance(config.ledger, str):
+            settled = msgspec.structs.replace(settled, ledger=str(self.ledger_file))
+        else:
+            settled = msgspec.structs.replace(settled, ledger_tls=client_tls(self.etcd))
         if settled != config:
             write_private(self.config_file(config.name), settled)
         return settled

@@ -12,6 +12,7 @@ from typing import Any
 
 from shoal.cli.children import Children, raise_open_file_limit
 from shoal.cli.errors import CommandError
+from shoal.cli.etcd_local import PORTS_NEEDED, LocalMember, local_members, local_ports
 from shoal.cli.layout import Layout, url_of
 from shoal.cli.manifest import FILE_NAME, ListedNode, Manifest, write_private
 from shoal.cli.options import SETTING_FLAGS, settings_for
@@ -24,12 +25,15 @@ STOP_GRACE_S = 5.0
 
 
 class LocalCluster:
-    """Made by `running` or `temporary`. `processes` holds the latest process of each node."""
+    """Made by `running` or `temporary`. `processes` holds the latest process of each node and etcd member."""
 
-    def __init__(self, layout: Layout, configs: list[NodeConfig], children: Children, ports: Ports) -> None:
+    def __init__(
+        self, layout: Layout, configs: list[NodeConfig], etcd: list[LocalMember], children: Children, ports: Ports
+    ) -> None:
         self.directory = layout.directory
         self.layout = layout
         self.configs = {config.name: config for config in configs}
+        self.etcd = {member.name: member for member in etcd}
         self.settings = configs[0].settings
         self.tokens = configs[0].tokens
         self.ports = ports
@@ -41,12 +45,14 @@ class LocalCluster:
         return [url_of(config) for config in self.configs.values()]
 
     def start(self, *names: str) -> None:
-        """Starts nodes, waits until they are ready, and then lists the cluster in cluster.json."""
+        """Starts nodes or etcd members, waits until the nodes are ready, and then lists the cluster in cluster.json."""
         for name in names:
-            self.processes[name] = self._children.start(self.layout.argv(name), self.layout.log(name))
+            argv = self.etcd[name].argv if name in self.etcd else self.layout.argv(name)
+            self.processes[name] = self._children.start(argv, self.layout.log(name))
+        nodes = [name for name in names if name in self.configs]
         deadline = time.monotonic() + 120 + 2 * len(names)
-        with progress("starting", len(names), " nodes") as bar:
-            for name in names:
+        with progress("starting", len(nodes), " nodes") as bar:
+            for name in nodes:
                 while not _is_ready(self.configs[name].port):
                     self.require_alive(*names)
                     if time.monotonic() > deadline:
@@ -70,8 +76,12 @@ class LocalCluster:
             ListedNode(name, url_of(config), self.processes[name].pid, config.dir, self.layout.argv(name))
             for name, config in self.configs.items()
         ]
+        etcd = [
+            ListedNode(name, url, self.processes[name].pid, folder, argv)
+            for name, url, folder, argv in self.etcd.values()
+        ]
         tokens = {str(role): token for role, token in self.tokens.items()}
-        return Manifest(token=tokens["admin"], tokens=tokens, nodes=nodes)
+        return Manifest(token=tokens["admin"], tokens=tokens, nodes=nodes, etcd=etcd)
 
     def _last_words(self, name: str) -> str:
         lines = self.layout.log(name).read_text(errors="replace").splitlines()
@@ -99,19 +109,18 @@ def running(
         stack.callback(manifest.unlink, missing_ok=True)
         if configs := layout.read():
             _require_same(configs, nodes, given, etcd)
-            configs = _resume(layout, configs, ports)
+            members = _resume(layout, configs, ports)
         else:
-            settings = settings_for(nodes or DEFAULT_NODES, **given)
-            configs = layout.create(ports.take_free(nodes or DEFAULT_NODES), settings, str(layout.ledger_file))
+            configs, members = _make(layout, nodes or DEFAULT_NODES, given, etcd, ports)
         (layout.directory / "logs").mkdir(mode=0o700, exist_ok=True)
-        cluster = LocalCluster(layout, configs, children, ports)
-        cluster.start(*cluster.configs)
+        cluster = LocalCluster(layout, [layout.settle(config) for config in configs], members, children, ports)
+        cluster.start(*cluster.etcd, *cluster.configs)
         yield cluster
 
 
-def temporary(nodes: int, **given: Any) -> contextlib.AbstractContextManager[LocalCluster]:
+def temporary(nodes: int, *, etcd: bool = False, **given: Any) -> contextlib.AbstractContextManager[LocalCluster]:
     """A cluster that leaves nothing behind, however this process ends."""
-    return running(Path(tempfile.mkdtemp(prefix="shoal-")), nodes, given, scratch=True)
+    return running(Path(tempfile.mkdtemp(prefix="shoal-")), nodes, given, etcd=etcd, scratch=True)
 
 
 @contextlib.contextmanager
@@ -142,11 +151,21 @@ def _require_same(configs: list[NodeConfig], nodes: int | None, given: Mapping[s
         )
 
 
-def _resume(layout: Layout, configs: list[NodeConfig], ports: Ports) -> list[NodeConfig]:
-    for config in configs:
-        if not ports.take(config.port):
-            raise CommandError(f"port {config.port} is in use; is {config.name} still running?")
-    return [layout.settle(config) for config in configs]
+def _make(
+    layout: Layout, nodes: int, given: Mapping[str, Any], etcd: bool, ports: Ports
+) -> tuple[list[NodeConfig], list[LocalMember]]:
+    settings = settings_for(nodes, **given)
+    members = local_members(layout.etcd, ports.take_free(PORTS_NEEDED)) if etcd else []
+    ledger = [member.url for member in members] or str(layout.ledger_file)
+    return layout.create(ports.take_free(nodes), settings, ledger), members
+
+
+def _resume(layout: Layout, configs: list[NodeConfig], ports: Ports) -> list[LocalMember]:
+    etcd_ports = [] if isinstance(configs[0].ledger, str) else local_ports(layout.etcd)
+    for port, user in ({config.port: config.name for config in configs} | dict.fromkeys(etcd_ports, "etcd")).items():
+        if not ports.take(port):
+            raise CommandError(f"port {port} is in use; is this cluster's {user} still running?")
+    return local_members(layout.etcd, etcd_ports) if etcd_ports else []
 
 
 def _is_ready(port: int) -> bool:

@@ -27,6 +27,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     tokens: dict[str, str] = {}
     ca: str | None = None
     nodes: list[ListedNode]
+    etcd: list[ListedNode] = []
 
 
 def read_manifest(directory: Path) -> Manifest:

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from http import HTTPStatus
 
-from shoal.cli.client import Cluster, Refused
+from shoal.cli.client import PATIENCE_S, Cluster, Refused
 from shoal.cli.terminal import progress
 
 POLL_S = 0.05
@@ -15,13 +15,14 @@ LONGEST_POLL_S = 2.0
 
 async def published(cluster: Cluster, version: int | None, wait_s: float) -> bytes:
     """The given version or the latest, as JSON."""
-    ask = partial(cluster.request, "GET", f"/v1/results/{version or 'latest'}")
+    ask = partial(cluster.request, "GET", f"/v1/results/{version or 'latest'}", patience_s=max(PATIENCE_S, wait_s))
     return await _when_ready(ask, HTTPStatus.NOT_FOUND, wait_s)
 
 
 async def queried(cluster: Cluster, query: Mapping[str, object], wait_s: float) -> bytes:
     """The answer to a query, as JSON."""
-    return await _when_ready(partial(cluster.request, "POST", "/v1/queries", json=query), HTTPStatus.CONFLICT, wait_s)
+    ask = partial(cluster.request, "POST", "/v1/queries", json=query, patience_s=max(PATIENCE_S, wait_s))
+    return await _when_ready(ask, HTTPStatus.CONFLICT, wait_s)
 
 
 async def _when_ready(ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float) -> bytes:

@@ -25,10 +25,8 @@ class Sent:
     rejected: int = 0
 
 
-async def send_chunks(
-    cluster: Cluster, chunks: Iterable[Chunk], *, lines: int | None = None, patience_s: float = math.inf
-) -> Sent:
-    """Returns once every line is saved, or reported as rejected. `lines` is their number, where that is known.
+async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: float = math.inf) -> Sent:
+    """Returns once every line is saved, or reported as rejected.
 
     If reading fails, what was read before is still saved.
     """
@@ -52,7 +50,7 @@ async def send_chunks(
     reader = asyncio.create_task(read())
     sent, rejects = Sent(), Rejects()
     try:
-        with progress("sending", lines, " lines") as bar:
+        with progress("sending", unit="B") as bar:
             while item := await saves.get():
                 chunk, save = item
                 receipt = await save
@@ -60,7 +58,7 @@ async def send_chunks(
                 room.release()
                 _report(chunk, receipt, rejects)
                 sent = Sent(sent.saved + receipt.saved, sent.late + receipt.late, rejects.count)
-                bar.update(receipt.saved)
+                bar.update(len(chunk.body))
         await reader
     finally:
         for task in (reader, *started):

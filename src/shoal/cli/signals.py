@@ -1,5 +1,6 @@
 """Turns a request to stop into an exception, so that a command tidies up on its way out."""
 
+import asyncio
 import signal
 from types import FrameType
 
@@ -16,7 +17,15 @@ def stop_on_signals() -> None:
     def stop(number: int, _frame: FrameType | None) -> None:
         for each in STOP_SIGNALS:
             signal.signal(each, signal.SIG_IGN)
-        raise Stopped(128 + number)
+        try:
+            loop = asyncio.get_running_loop()
+        except RuntimeError:
+            raise Stopped(128 + number) from None
+        loop.call_soon_threadsafe(_raise, Stopped(128 + number))  # between tasks, so that each is cancelled cleanly
 
     for number in STOP_SIGNALS:
         signal.signal(number, stop)
+
+
+def _raise(stopped: Stopped) -> None:
+    raise stopped
