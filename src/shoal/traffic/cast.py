@@ -88,7 +88,7 @@ def gather_decoys(people: Population, puppets: Ints, chance: Chance, period: int
     decoys = []
     for kind, crowd in DECOYS.items():
         size = min(max(round(crowd.share * people.users), crowd.least), crowd.most)
-        room = int(random.integers(max(1, np.count_nonzero(room_sizes >= 1.5 * size))))
+        room = int(random.integers(max(1, int(np.sum(room_sizes >= 1.5 * size)))))
         first, count = (0, people.users)
         if crowd.style.where == "one room":
             first, count = int(people.room_starts[room]), int(room_sizes[room])

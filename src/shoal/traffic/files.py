@@ -1,6 +1,7 @@
 """Writes a range of traffic as one file for each relay, beside its truth."""
 
 import multiprocessing
+import signal
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
@@ -40,6 +41,7 @@ def write_files(
     """Writes `relay-NNN.jsonl` for `relays` (by default all), and the whole network's `truth.json`."""
     network = Network(scenario)
     relays = range(scenario.relays) if relays is None else relays
+    network.check_relays(relays)
     end = start + seconds
     facts = truth(network, start, end, workers)
     paths = {relay: relay_file(out, relay) for relay in relays}
@@ -72,7 +74,8 @@ def _make_steps(network: Network, steps: list[range], relays: range, workers: in
     if workers < 2:
         yield from (_make_step(network, step, relays, step is steps[0]) for step in steps)
         return
-    with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as processes:
+    spawn = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(workers, spawn, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as processes:
         running: deque[Future[list[Parcel]]] = deque()
         for step in steps:
             running.append(processes.submit(_make_step_apart, network.scenario, step, relays, step is steps[0]))

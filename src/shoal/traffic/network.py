@@ -71,18 +71,21 @@ class Network:
         """About how long the network takes to say so many messages, from one second to one period."""
         return max(1, min(PERIOD_S, int(messages * PERIOD_S / max(1, self.scenario.users * self.scenario.messages))))
 
+    def check_relays(self, relays: range) -> None:
+        if relays.step != 1 or not 0 <= relays.start < relays.stop <= self.scenario.relays:
+            raise ValueError(f"relays are numbered from 0 to {self.scenario.relays - 1}")
+
     def parcels(self, start: int, end: int, relays: range, every_ms: int, opening: bool = False) -> list[Parcel]:
         """Every sighting by `relays` of what is said from `start` to `end`. Some fall due long after `end`.
 
         Each relay sends every `every_ms`. A stream's `opening` call also announces the renames already in force.
         """
         check_range(start, end)
-        if relays.step != 1 or not 0 <= relays.start < relays.stop <= self.scenario.relays:
-            raise ValueError(f"relays are numbered from 0 to {self.scenario.relays - 1}")
+        self.check_relays(relays)
         parcels: list[Parcel] = []
         for spell in self.weather.spells(start, end):
             sight = spell.sight(self.people, relays)
-            records = self._records(spell, sight.any(axis=0), opening and spell.start == start)
+            records = self._records(spell, np.logical_or.reduce(sight), opening and spell.start == start)
             for relay, cohorts in zip(relays, sight, strict=True):
                 parcels += self._deliver(records, np.flatnonzero(cohorts[records.cohort]), spell, relay, every_ms)
         return parcels

@@ -16,6 +16,9 @@ class Outbox:
         for parcel in parcels:
             heapq.heappush(self._waiting, parcel)
 
+    def next_due_ms(self) -> float:
+        return self._waiting[0].due_ms if self._waiting else inf
+
     def take(self, before_ms: float = inf) -> list[Parcel]:
         """Removes what is due before a time, in order, with one parcel for each relay's tick."""
         due = []

@@ -37,10 +37,11 @@ class Population:
         self.sees: Mask = np.zeros((scenario.relays, self.cohorts), bool)
         self.sees[self.cohort_relays, np.arange(self.cohorts)[:, None]] = True
         rates, self.is_bot = _rates(scenario, puppets, chance.stream(About.PEOPLE))
-        self._by_user = np.cumulative_sum(rates, include_initial=True)
         self._depth = -(-self.users // self.cohorts)
-        grid = np.pad(rates, (0, self._depth * self.cohorts - self.users)).reshape(self._depth, self.cohorts)
-        self._by_cohort = np.cumulative_sum(grid.T.ravel(), include_initial=True)
+        self._by_cohort = np.zeros(self._depth * self.cohorts + 1, np.int64)  # running totals of rates, as is _by_user
+        self._by_cohort[1:].reshape(self.cohorts, self._depth).T.flat[: self.users] = rates
+        np.cumsum(self._by_cohort, out=self._by_cohort)
+        self._by_user = np.cumulative_sum(rates, include_initial=True)
 
     def chatter(self, start: int, end: int, cohorts: Ints) -> Posts:
         """The ordinary messages of some cohorts. Candidates come at a steady rate, and are thinned into bursts."""

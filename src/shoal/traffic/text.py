@@ -9,10 +9,10 @@ from shoal.traffic.population import Population
 from shoal.traffic.spelling import CHEERS, COMMON, FIRST_CHEER, VOCABULARY, Posts, Texts, mention
 
 LENGTH = NormalDist(1.94, 0.97)  # of the logarithm of a message's words
-LONGEST = 80
+LONGEST = 60
 ZIPF, ZIPF_SHIFT = 1.14, 2.5
 TAIL_RANK, TAIL_ZIPF = 4000, 2.0  # a tail this steep leaves half of all distinct words said once
-MENTIONS, STOCK_PHRASES = 0.49, 0.01
+MENTIONS, STOCK_PHRASES = 0.52, 0.01
 BOT_LINES = 12
 TOPIC_STEP_S = 45  # a topic gains one word and loses one this often
 THOUGHT_S = 150
@@ -55,7 +55,8 @@ _SOURCE, _PLACE = _choices()
 def _pick_words(bits: Bits, content_only: Ints) -> Ints:
     index = quarter(bits, 0) + content_only * (_BINS + 1)
     low = _RANKS[index]
-    return (low + ((_RANKS[index + 1] - low) * quarter(bits, 1) >> 16)) >> 8
+    ranks: Ints = (low + ((_RANKS[index + 1] - low) * quarter(bits, 1) >> 16)) >> 8
+    return ranks
 
 
 def chat(posts: Posts, people: Population, chance: Chance) -> Texts:

@@ -48,7 +48,7 @@ def truth(network: Network, start: int, end: int, workers: int = 1) -> Truth:
     acted: dict[str, tuple[Troupe, set[int]]] = {}
     with ThreadPoolExecutor(workers) as threads:
         for spell in network.weather.spells(start, end):
-            sighted = spell.sight(network.people, range(network.scenario.relays)).any(axis=0)
+            sighted = np.logical_or.reduce(spell.sight(network.people, range(network.scenario.relays)))
             messages += _count_chatter(network, spell, np.flatnonzero(sighted), spoke, threads)
             script = network.script(spell.period)
             lines = script.between(spell.start, spell.end, sighted)

@@ -116,7 +116,8 @@ class Weather:
         behind = cut[people.cohort_relays[:, 0]]
         stranded = behind & (random.random(people.cohorts) * behind.mean() < outages.stranded_users)
         renamed = np.sort(random.choice(people.users, ceil(outages.renamed_users * people.users), replace=False))
-        rename_ms = start * 1000 + random.integers(length * 500, size=(len(renamed), 2)) + [0, length * 500]
+        rename_ms = random.integers(length * 500, size=(len(renamed), 2))
+        rename_ms += [start * 1000, start * 1000 + length * 500]
         rename_ms[random.random(len(renamed)) >= RENAMED_TWICE, 1] = NEVER
         witnesses = ~cut & self._listening(start // PERIOD_S).all(axis=0)
         return Split(start, start + length, cut, stranded, witnesses, renamed, rename_ms)

@@ -1,0 +1,89 @@
+"""Carries each relay's parcels to the cluster, several batches at a time, and keeps count of what still waits."""
+
+import asyncio
+import time
+from collections import Counter, defaultdict, deque
+from collections.abc import Awaitable, Callable, Iterator
+from math import inf
+from typing import NamedTuple
+
+from shoal.traffic.network import Parcel
+from shoal.traffic.report import Report
+
+BATCH_BYTES = 1 << 20
+IN_FLIGHT_PER_RELAY = 8
+QUEUED_BYTES, QUEUED_BYTES_PER_RELAY = 8 << 20, 1 << 20
+
+# Saves a relay's batch, however many tries that takes, and gives the numbers of late and rejected lines.
+Save = Callable[[bytes, int], Awaitable[tuple[int, int]]]
+
+
+class _Queued(NamedTuple):
+    since: float
+    body: bytes
+
+
+class Couriers:
+    def __init__(self, save: Save, report: Report, tasks: asyncio.TaskGroup) -> None:
+        self._save, self._report, self._tasks = save, report, tasks
+        self._queues: dict[int, deque[_Queued]] = defaultdict(deque)
+        self._busy: Counter[int] = Counter()
+        self._flying_since: list[float] = []
+        self._bytes = 0
+        self._answered = asyncio.Event()
+        self.waiting_lines = 0
+
+    def put(self, parcel: Parcel) -> None:
+        self._queues[parcel.relay].extend(_Queued(time.monotonic(), body) for body in _cut(parcel.body))
+        self._bytes += len(parcel.body)
+        self.waiting_lines += parcel.lines
+        if self._busy[parcel.relay] < IN_FLIGHT_PER_RELAY:
+            self._busy[parcel.relay] += 1
+            self._tasks.create_task(self._carry(parcel.relay))
+
+    def longest_wait_s(self) -> float:
+        """Batches leave in order, so the oldest is in flight."""
+        return max(0.0, time.monotonic() - min(self._flying_since, default=inf))
+
+    async def room(self) -> None:
+        """Waits until the queues can take more."""
+        await self._until_at_most(QUEUED_BYTES + QUEUED_BYTES_PER_RELAY * self._report.relays)
+
+    async def drain(self) -> None:
+        await self._until_at_most(0)
+
+    async def _until_at_most(self, waiting_bytes: int) -> None:
+        while self._bytes > waiting_bytes:
+            self._answered.clear()
+            await self._answered.wait()
+
+    async def _carry(self, relay: int) -> None:
+        queue = self._queues[relay]
+        while queue:
+            since, body = _next_batch(queue)
+            self._flying_since.append(since)
+            late, rejected = await self._save(body, relay)
+            self._flying_since.remove(since)
+            lines = body.count(b"\n")
+            self._report.note_answer(time.time(), time.monotonic() - since, lines, late, rejected)
+            self._bytes -= len(body)
+            self.waiting_lines -= lines
+            self._answered.set()
+        self._busy[relay] -= 1
+
+
+def _cut(body: bytes) -> Iterator[bytes]:
+    """Whole lines, a batch's worth at most."""
+    first = 0
+    while first < len(body):
+        last = body.rindex(b"\n", first, first + BATCH_BYTES) + 1
+        yield body[first:last]
+        first = last
+
+
+def _next_batch(queue: deque[_Queued]) -> _Queued:
+    since, bodies, size = queue[0].since, [], 0
+    while queue and size + len(queue[0].body) <= BATCH_BYTES:
+        bodies.append(queue.popleft().body)
+        size += len(bodies[-1])
+    return _Queued(since, b"".join(bodies))

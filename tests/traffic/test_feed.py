@@ -1,0 +1,110 @@
+import asyncio
+import json
+import time
+
+import msgspec
+import pytest
+
+from shoal.traffic import couriers
+from shoal.traffic.feed import Feed
+from shoal.traffic.network import Network
+from shoal.traffic.report import Report, Second, merge
+from shoal.traffic.scenario import DEFAULT_START as START
+from shoal.traffic.scenario import Scenario
+from shoal.traffic.truth import truth
+from shoal.windows.settings import Settings
+from tests.support.traffic import count_people
+
+SCENARIO = Scenario(users=2000, relays=6, outages="heavy")
+
+
+class Sink:
+    """Stands in for a cluster with a replay clock."""
+
+    def __init__(self):
+        self.records, self.moves, self.sizes, self.early_s = [], [], [], 0
+        self.open = asyncio.Event()
+        self.open.set()
+
+    async def save(self, body, relay):
+        self.sizes.append(len(body))
+        await self.open.wait()
+        await asyncio.sleep(0)
+        records = [json.loads(line) for line in body.splitlines()]
+        assert {record["relay"] for record in records} == {f"r{relay:03}"}
+        self.records += records
+        self.early_s = max(self.early_s, *(record["ts"] - time.time() for record in records))
+        closed = self.moves[-1] - 2 if self.moves else 0
+        return sum(record["ts"] < closed for record in records), 0
+
+    async def move_clock(self, now):
+        self.moves.append(now)
+
+
+async def until(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+async def test_a_replay_sends_everything_and_closes_each_window_in_turn():
+    network, sink = Network(SCENARIO), Sink()
+    feed = Feed(network, range(6), sink.save, START, START + 900)
+    await feed.replay(Settings(lanes=12, clock=START), sink.move_clock)
+    assert sink.moves == list(range(START + 2, START + 903, 150))
+    assert len(count_people(sink.records)) == truth(network, START, START + 900).unique_messages
+    assert feed.report.complete and feed.report.sent == len(sink.records)
+    assert 0 < feed.report.late < feed.report.sent / 5
+
+
+async def test_a_live_feed_backfills_never_runs_ahead_and_stops_on_a_whole_second():
+    network, sink, now = Network(SCENARIO), Sink(), int(time.time())
+    feed = Feed(network, range(6), sink.save, now - 200)
+    running = asyncio.create_task(feed.live())
+    await until(lambda: feed.report.end > now + 2)
+    feed.stop()
+    await running
+    assert feed.report.complete and feed.report.backlog == 0
+    assert len(count_people(sink.records)) == truth(network, now - 200, feed.report.end).unique_messages
+    assert sink.early_s < 0.01
+    assert sum(second.sent for second in feed.report.seconds.values()) == len(sink.records)
+
+
+async def test_a_stalled_cluster_shows_as_backlog_bounds_the_queue_and_loses_nothing(monkeypatch):
+    monkeypatch.setattr(couriers, "BATCH_BYTES", 5000)
+    monkeypatch.setattr(couriers, "QUEUED_BYTES", 0)
+    network, sink, now = Network(SCENARIO), Sink(), int(time.time())
+    sink.open.clear()
+    feed = Feed(network, range(6), sink.save, now - 1800, now)
+    running = asyncio.create_task(feed.live())
+    await until(lambda: len(feed.report.seconds) > 2 and len(sink.sizes) == 6 * couriers.IN_FLIGHT_PER_RELAY)
+    assert feed.report.end < now - 900 and feed.report.backlog > 0
+    assert max(second.behind_s for second in feed.report.seconds.values()) > 900
+    sink.open.set()
+    await running
+    assert max(sink.sizes) <= 5000 and feed.report.ack_s(1) >= 0.5
+    assert len(count_people(sink.records)) == truth(network, now - 1800, now).unique_messages
+
+
+async def test_a_refusal_ends_the_feed():
+    async def refuse(body, relay):
+        raise PermissionError
+
+    feed = Feed(Network(SCENARIO), range(1), refuse, int(time.time()) - 60)
+    with pytest.raises(ExceptionGroup) as raised:
+        await feed.live()
+    assert raised.group_contains(PermissionError) and not feed.report.complete
+
+
+def test_reports_merge_through_json():
+    one, two = Report(relays=1, start=0, end=10), Report(relays=2, start=1, end=12)
+    for _ in range(98):
+        one.note_answer(5.5, 0.0123, 10, 1, 0)
+    two.note_answer(5.9, 2.0, 7, 0, 2)
+    two.note_answer(6.0, 2.001, 1, 0, 0)
+    one.note_backlog(5.0, 30, 0.5)
+    two.note_backlog(5.0, 40, 0.25)
+    both = merge([msgspec.json.decode(msgspec.json.encode(report), type=Report) for report in (one, two)])
+    assert (both.relays, both.start, both.end, both.sent, both.late, both.rejected) == (3, 1, 10, 988, 98, 2)
+    assert [both.ack_s(share) for share in (0.5, 0.99, 1)] == [0.013, 2.0, 2.1]
+    assert both.seconds[5] == Second(sent=987, late=98, worst_ack_s=2.0, backlog=70, behind_s=0.5)
