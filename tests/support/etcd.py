@@ -58,10 +58,12 @@ class EtcdCluster:
         self.ssl_context = client_context(client_tls(directory))
         self.supervisors = {}
 
-    def ledger(self, *numbers, guard=None):
-        """One that knows only the given members, or all."""
-        urls = [self.urls[number] for number in numbers] or self.urls
-        return closing(EtcdLedger(urls, self.ssl_context, guard))
+    def ledger(self, *numbers, first=None):
+        """One that knows only the given members, or all, and starts at member `first`."""
+        ledger = EtcdLedger([self.urls[number] for number in numbers] or self.urls, self.ssl_context)
+        if first is not None:
+            ledger._gateway.member = self.urls[first]
+        return closing(ledger)
 
     def disk(self, number):
         return Path(self.members[number].dir)

@@ -88,7 +88,7 @@ class Supervisor:
                 while not (argv := await self._prepare()):
                     await asyncio.sleep(POLL_S)
             self._trust_disk = False
-            process = self._children.start(argv, Path("/dev/stderr"))
+            process = self._children.start(argv, None)
             served = await self._outlast(process)
             failures = 0 if served else failures + (process.returncode > 0)
             self._say(f"etcd stopped with status {process.returncode}")

@@ -31,8 +31,7 @@ class EtcdLedger:
         self._confirming = asyncio.Lock()
 
     async def get(self, key: str) -> Entry | None:
-        answer = await self._gateway.read({"key": key.encode()})
-        return _entry(answer.kvs[0]) if answer.kvs else None
+        return (await self.scan(key, key + "\0")).get(key)
 
     async def scan(self, start: str, stop: str) -> dict[str, Entry]:
         entries: dict[str, Entry] = {}

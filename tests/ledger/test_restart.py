@@ -1,0 +1,47 @@
+"""The restart rule, against every order in which members can act."""
+
+import itertools
+
+from shoal.ledger.restart import Step, Waiting, all_blank, quorum, without_quorum
+from shoal.ledger.wal import Position
+
+DISKS = [None, Position(0, 0), Position(1, 3), Position(2, 9), Position(2, 10), Position(3, 8)]
+
+
+def outcomes(reports):
+    """Every state in which no member has anything left to do, with the steps that led there."""
+    moved = False
+    for name, report in reports.items():
+        if report == "running":
+            continue
+        if all_blank(reports) and not report.saw_all_blank:
+            moved = True
+            yield from outcomes(reports | {name: Waiting(report.position, saw_all_blank=True)})
+        elif (step := without_quorum(name, reports)[0]) is not Step.WAIT:
+            moved = True
+            yield from (steps | {name: step} for steps in outcomes(reports | {name: "running"}))
+    if not moved:
+        yield {}
+
+
+def test_just_a_quorum_resumes_and_it_holds_the_longest_log():
+    for size in (1, 3, 5):
+        for disks in itertools.product(DISKS, repeat=size):
+            reports = {f"m{index}": Waiting(disk) for index, disk in enumerate(disks)}
+            if all_blank(reports):
+                continue
+            present = [disk for disk in disks if disk]
+            for steps in outcomes(reports):
+                assert list(steps.values()) == [Step.RESUME] * min(quorum(size), len(present))
+                assert max(reports[name].position for name in steps) == max(present)
+
+
+def test_blank_disks_found_a_ledger_together():
+    for disks in itertools.product([None, Position(1, 3)], repeat=3):
+        for steps in outcomes({f"m{index}": Waiting(disk) for index, disk in enumerate(disks)}):
+            assert list(steps.values()) == [Step.FOUND] * 3
+
+
+def test_empty_disks_never_found_a_rival_to_a_running_or_silent_member():
+    for third in ("running", "silent", Waiting(Position(0, 0))):
+        assert without_quorum("a", {"a": Waiting(None), "b": Waiting(None), "c": third})[0] is Step.WAIT
