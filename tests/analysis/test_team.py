@@ -111,9 +111,15 @@ def test_narrow_counts_do_not_overflow():
     assert totals[0].tolist() == [1200, 1200]
 
 
-def test_a_keyed_sum_refuses_floats():
-    with pytest.raises(ValueError, match="integer"):
-        Team.solo().keyed_sum(np.zeros(2, np.uint64), np.ones(2))
+def test_a_keyed_sum_refuses_keys_without_values():
+    with pytest.raises(ValueError, match="for each"):
+        Team.solo().keyed_sum(np.zeros(2, np.uint64), np.ones(3, int))
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_every_seat_gathers_every_part_in_one_order(size):
+    (gathered,) = {tuple(parts) for parts in run_team(size, lambda team: team.gather(team.seat))}
+    assert sorted(gathered) == list(range(size))
 
 
 @pytest.mark.parametrize("size", SIZES)

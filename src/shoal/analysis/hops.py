@@ -1,5 +1,6 @@
 """All-to-all traffic in two hops: along the sender's row to a corner, then along the target's column."""
 
+import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -48,6 +49,11 @@ class Hops:
         batches[seat] = items.get(seat, [])
         return [item for source in sorted(batches) for item in batches[source]]
 
+    def gather(self, part: object) -> list[Any]:
+        """Every seat's part, in an order that is the same on every seat. This runs the two hops backwards."""
+        of_column = self._wire.share(self._column, part, self._column)
+        return [each for parts in self._wire.share(self._feeders, of_column, self._corners) for each in parts]
+
     def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int) -> Array:
         """Seats own ranges of the scrambled keys, column after column, so sorted keys are cut and never regrouped."""
         column = self._wire.seat % self._grid.width
@@ -82,16 +88,20 @@ class Hops:
         return np.concatenate(self._wire.swap(askers, rows, targets))
 
 
-def add_up(keys: Keys, values: Array) -> tuple[Keys, NDArray[np.int64], NDArray[np.intp]]:
-    """The distinct keys in order, their totals, and each given key's place among them."""
+def add_up(keys: Keys, values: Array) -> tuple[Keys, Array, NDArray[np.intp]]:
+    """The distinct keys in order, their totals (int64, unless floats), and each given key's place among them."""
     order = np.argsort(keys)
     ordered = keys[order]
     is_first = np.ones(len(keys), bool)
-    is_first[1:] = ordered[1:] != ordered[:-1]
+    np.not_equal(ordered[1:], ordered[:-1], out=is_first[1:])
+    distinct = np.compress(is_first, ordered)
     place = np.empty(len(keys), np.intp)
     place[order] = np.cumsum(is_first) - 1
-    starts = np.flatnonzero(is_first)
-    return ordered[starts], np.add.reduceat(values[order], starts, dtype=np.int64), place
+    totals = np.zeros((len(distinct), *values.shape[1:]), values.dtype if values.dtype.kind == "f" else np.int64)
+    width = math.prod(values.shape[1:])
+    cells = place if width == 1 else (place[:, None] * width + np.arange(width)).ravel()
+    np.add.at(totals.ravel(), cells, values.astype(totals.dtype, copy=False).ravel())
+    return distinct, totals, place
 
 
 def _multiply(keys: Keys, odd: int, route_shift: int) -> Keys:

@@ -1,8 +1,10 @@
 """Tucker3 in rounds: alternating least squares, with every sum over users taken across the team.
 
 A sweep has two sums. The first gives the root the core, from which it derives the user and time factors. The second
-gives the next keyword factor. Subspaces move only by products with the last ones, from a seeded start, and are never
-cut out of a spectrum. So equal singular values leave nothing for rounding to decide, however the users are split.
+is keyed by keyword, and gives each seat the rows that it needs of the next keyword factor.
+
+Subspaces move only by products with the last ones, from a seeded start, and are never cut out of a spectrum. So
+equal singular values leave nothing for rounding to decide, however the users are split.
 """
 
 from typing import NamedTuple
@@ -27,6 +29,14 @@ class Start(NamedTuple):
     keywords: Array
     weights: Array
     time: Array
+
+
+class _KeywordFactor(NamedTuple):
+    """A seat's view of it: the rows that its users need, and those of the keywords that it adds up for the team."""
+
+    used_rows: Array
+    own: Array
+    own_rows: Array
 
 
 class _Sums(NamedTuple):
@@ -54,23 +64,33 @@ def seeded_start(keywords: int, bins: int, ranks: Ranks) -> Start:
 
 
 def in_rounds(shard: Shard, start: Start, team: Team, sweeps: int = SWEEPS) -> Model:
-    keywords, weights, time = start
+    _, weights, time = start
+    own = np.arange(team.seat, shard.keywords, team.size, dtype=np.uint64)
+    factor = _KeywordFactor(start.keywords[shard.used], own, start.keywords[own])
     for sweeps_left in reversed(range(sweeps)):
-        rows = keywords[shard.used]
-        scores = shard.scores(rows, weights)
+        scores = shard.scores(factor.used_rows, weights)
         said = shard.said_by(scores)
-        own = keywords[team.seat :: team.size]
-        sums = _Sums(shard.core(rows, said), gram(scores), gram(own), np.array(shard.energy))
+        sums = _Sums(shard.core(factor.used_rows, said), gram(scores), gram(factor.own_rows), np.array(shard.energy))
         step = _agree(sums, time, team, last=not sweeps_left)
         if not sweeps_left or not step.core.size:
             break
         time, weights = step.time, np.tensordot(step.time, step.core.T, 1)
         energy = np.square(step.core).sum((0, 2))
-        total = np.zeros((shard.keywords, len(energy)), np.float32)
-        total[shard.used] = shard.keyword_rows(said, weights @ step.user_mix.T / energy[:, None])
-        keywords = team.sum(total)
-    factor = team.broadcast(keywords @ step.keyword_mix if team.is_root else None)
-    return Model(scores @ step.user_mix, factor, step.time, step.core, step.fit)
+        factor = _add_rows(shard.used, shard.keyword_rows(said, weights @ step.user_mix.T / energy[:, None]), team)
+    keywords = np.zeros((shard.keywords, step.core.shape[1]), np.float32)
+    for own, rows in team.gather((factor.own, factor.own_rows @ step.keyword_mix)):
+        keywords[own] = rows
+    return Model(scores @ step.user_mix, keywords, step.time, step.core, step.fit)
+
+
+def _add_rows(used: Array, rows: Array, team: Team) -> _KeywordFactor:
+    owned = []
+
+    def keep(own: Array, own_rows: Array) -> Array:
+        owned.extend((own, own_rows))
+        return own_rows
+
+    return _KeywordFactor(team.keyed(used.astype(np.uint64), rows, keep), *owned)
 
 
 def _agree(sums: _Sums, time: Array, team: Team, last: bool) -> _Step:

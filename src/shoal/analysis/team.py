@@ -105,8 +105,12 @@ class Team:
             self._wire.send(child, payload)
         return cast(T, codec.decode(payload))
 
+    def gather(self, part: T) -> list[T]:
+        """Every seat's part, in the same order on every seat."""
+        return self._hops.gather(part)
+
     def keyed_sum(self, keys: Keys, values: Array) -> Array:
-        """The team's int64 totals for each of these keys, which may repeat. `values` has a number or a row a key."""
+        """The team's totals for these keys, which may repeat. `values` has a number or a row a key; integers widen."""
         return self.keyed(keys, values, lambda _, totals: totals)
 
     def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> Array:
@@ -114,8 +118,8 @@ class Team:
 
         Keys with equal `key >> route_shift` meet at one seat. Every seat runs `answer`, perhaps on no keys.
         """
-        if keys.dtype != np.uint64 or values.dtype.kind not in "biu" or values.shape[:1] != keys.shape:
-            raise ValueError("A keyed sum takes uint64 keys, and an integer or a row of integers for each.")
+        if keys.dtype != np.uint64 or values.dtype.kind not in "biuf" or values.shape[:1] != keys.shape:
+            raise ValueError("A keyed sum takes uint64 keys, and a number or a row of numbers for each.")
         if self.size > 1:
             return self._hops.keyed(keys, values, answer, route_shift)
         distinct, totals, place = add_up(keys, values)
