@@ -143,3 +143,27 @@ def test_an_unreadable_path_is_named(tmp_path, name):
 def test_damage_in_one_place_spares_the_rows_around_it(read, damage):
     records, _ = read(HEADER.encode() + b"a,1,#a,u,x\n" + b"".join(damage) + b"\nb,1,#a,u,x\n")
     assert {"a", "b"} <= {record.id for record in records.values()}
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        "2026/01/13 13:05:09",
+        "13.01.2026 13:05:09",
+        "1/13/2026 1:05:09 PM",
+        "13/01/2026 14:05:09 +01:00",
+        "13 Jan 2026 13:05:09",
+    ],
+)
+def test_a_date_that_reads_only_one_way_is_read(read, cell):
+    assert read(f"{HEADER}12.0,{cell},#a,34.0,x") == ({2: Message("34", "12", 1768309509.0, "#a", "x")}, {})
+
+
+def test_a_large_file_with_only_returns_is_read_whole(read):
+    records, rejected = read((HEADER + f"1,1,#a,u,{'x' * 1000}\n" * 3000).replace("\n", "\r"))
+    assert (len(records), rejected) == (3000, {})
+
+
+def test_quotes_that_never_pair_up_stop_the_reading(read):
+    with pytest.raises(BadFile, match="unpaired quotes"):
+        read(HEADER + 'a","b\n' * 100_000)

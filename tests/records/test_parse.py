@@ -121,7 +121,7 @@ BAD = {
     "Latin-1": (line(text="T").replace(b'"T"', b'"caf\xe9"'), "save or send it as UTF-8"),
     "deep": (line(extra="T").replace(b'"T"', b"[" * 100_000), "nested"),
     "cut short": (line()[:-5], "not valid JSON"),
-    "two on a line": (line() + line(), "not valid JSON"),
+    "two on a line": (line() + line(), "line feed"),
     "array": (b"[" + line() + b"]", "not a JSON object"),
 }
 

@@ -3,11 +3,11 @@
 import codecs
 import gzip
 import io
+import os
 import select
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from itertools import chain
 
 from shoal.records import spreadsheet
 from shoal.records.chunk import BadFile, Chunk
@@ -28,9 +28,10 @@ def chunks(path: str, size_bytes: int) -> Iterator[Chunk]:
     source = "standard input" if path == "-" else path
     try:
         with open(0 if path == "-" else path, "rb", closefd=path != "-") as stream:
+            os.set_blocking(stream.fileno(), True)  # or a quiet pipe would read as one that has ended
             zipped = stream.peek(2).startswith(b"\x1f\x8b")
             read = gzip.GzipFile(fileobj=stream).read if zipped else partial(_arrived, stream)
-            yield from _as_json_lines(source, _whole_lines(source, read, size_bytes), size_bytes)
+            yield from _as_json_lines(source, read, size_bytes)
     except BadFile:
         raise
     except (EOFError, zlib.error, gzip.BadGzipFile) as error:
@@ -47,14 +48,27 @@ def _arrived(stream: io.BufferedReader, most: int) -> bytes:
     return b"".join(parts)
 
 
-def _whole_lines(source: str, read: Callable[[int], bytes], size_bytes: int) -> Iterator[bytes]:
-    """Blocks that end where a line does. Of a line past the limit, only enough is kept to show that it is."""
-    block, rest = read(max(size_bytes, _LEAST_READ)), b""
+def _as_json_lines(source: str, read: Callable[[int], bytes], size_bytes: int) -> Iterator[Chunk]:
+    head = b""
+    while b"\n" not in head and len(head) < _LEAST_READ and (more := read(max(size_bytes, _LEAST_READ))):
+        head += more
     for marks, problem in _OTHER_FORMATS.items():
-        if block.startswith(marks):
+        if head.startswith(marks):
             raise BadFile(f"{source} {problem}")
+    head = head.removeprefix(codecs.BOM_UTF8)
+    if not head:
+        return
+    if source.lower().removesuffix(".gz").endswith((".csv", ".tsv")) or spreadsheet.has_header(head):
+        yield from spreadsheet.chunks(source, _whole_lines(head, read, size_bytes, or_return=True), size_bytes)
+    else:
+        yield from _numbered(source, _whole_lines(head, read, size_bytes, or_return=False), size_bytes)
+
+
+def _whole_lines(block: bytes, read: Callable[[int], bytes], size_bytes: int, or_return: bool) -> Iterator[bytes]:
+    """Blocks that end with a line feed, or a lone return. Of a line past the limit, only enough is kept to show it."""
+    rest = b""
     while block:
-        end = block.rfind(b"\n") + 1
+        end = block.rfind(b"\n") + 1 or (block.rfind(b"\r", 0, -1) + 1 if or_return else 0)
         if end:
             yield rest + memoryview(block)[:end]
             rest = block[end:]
@@ -63,16 +77,6 @@ def _whole_lines(source: str, read: Callable[[int], bytes], size_bytes: int) -> 
         block = read(max(size_bytes - len(rest), _LEAST_READ))
     if rest:
         yield rest
-
-
-def _as_json_lines(source: str, blocks: Iterator[bytes], size_bytes: int) -> Iterator[Chunk]:
-    first = next(blocks, b"").removeprefix(codecs.BOM_UTF8)
-    if not first:
-        return
-    if source.lower().removesuffix(".gz").endswith((".csv", ".tsv")) or spreadsheet.has_header(first):
-        yield from spreadsheet.chunks(source, chain([first], blocks), size_bytes)
-    else:
-        yield from _numbered(source, chain([first], blocks), size_bytes)
 
 
 def _numbered(source: str, blocks: Iterable[bytes], size_bytes: int) -> Iterator[Chunk]:

@@ -150,4 +150,6 @@ def _reason(error: Exception, line: bytes) -> str:
         return _missing(field[1]) if "missing" in detail else _must(field[1])
     if "surrogate" in detail or ("truncated" in detail and line.rstrip().endswith(b'"}') and _SURROGATE.search(line)):
         return r"a string holds half of a surrogate pair (\ud800 to \udfff), which is not a character"
+    if "trailing characters" in detail:
+        return "the line goes on after its record; end each record with a line feed and nothing else"
     return f"the line is not valid JSON: {detail.removeprefix('JSON is malformed: ').lower()}"

@@ -66,6 +66,6 @@ def stable_hashes(texts: Iterable[str]) -> NDArray[np.uint64]:
 
 def mixed(numbers: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """A one-to-one scramble (SplitMix64's), so that sums of related numbers do not collide."""
-    numbers = (numbers ^ (numbers >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
-    numbers = (numbers ^ (numbers >> 27)) * np.uint64(0x94D049BB133111EB)
-    return numbers ^ (numbers >> 31)
+    numbers = (numbers ^ (numbers >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    numbers = (numbers ^ (numbers >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return numbers ^ (numbers >> np.uint64(31))

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from shoal.records.cells import name_cell, time_cell
 from shoal.records.chunk import BadFile, Chunk
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, NOT_UTF8, Rejected
 
@@ -16,11 +17,7 @@ _ALIAS_COLUMNS = ("ts", "user", "same_as")
 _COLUMNS = frozenset({*_MESSAGE_COLUMNS, *_ALIAS_COLUMNS, "relay"})
 _DELIMITERS = ",;\t|"
 _HEADER_WITHIN = 30  # lines; a title and notes may stand above it
-
-_ROUNDED = re.compile(r"[0-9](?:[.,][0-9]+)?E\+[0-9]+")
-_GROUPED = re.compile(r"([0-9]{1,3}([,.' \u00a0\u202f\u2019])[0-9]{3}(?:\2[0-9]{3}){2,})(?:(?!\2)[.,]([0-9]+))?")
-_DECIMAL = re.compile(r"([0-9]+)(?:[.,]([0-9]+))?")
-_SERIAL_DAYS = range(36_526, 73_051)  # the years 2000 to 2099, as a spreadsheet counts days
+_MOST_REREAD = 200_000  # lines, beyond four for each line of the file
 
 
 @dataclass(frozen=True)
@@ -50,9 +47,10 @@ class _Header:
 class _Lines:
     """A file's lines, numbered. Those of a broken row can be put back, so that a stray quote swallows nothing."""
 
-    def __init__(self, blocks: Iterator[bytes]) -> None:
-        self._blocks = blocks
+    def __init__(self, source: str, blocks: Iterator[bytes]) -> None:
+        self._source, self._blocks = source, blocks
         self._taken: list[bytes] = []
+        self._taken_bytes = self._reread = 0
         self.waiting: deque[bytes] = deque()
         self.row_line = 1
 
@@ -63,15 +61,20 @@ class _Lines:
         while not self.waiting:
             self.waiting.extend(next(self._blocks).splitlines(keepends=True))
         self._taken.append(line := self.waiting.popleft())
-        if len(line) > LONGEST_LINE_BYTES:
-            raise ValueError(LINE_TOO_LONG)
+        self._taken_bytes += len(line)
+        if self._taken_bytes > LONGEST_LINE_BYTES:
+            raise csv.Error(LINE_TOO_LONG)
         return line.decode(errors="surrogateescape")
 
     def start_row(self) -> None:
         self.row_line += len(self._taken)
         self._taken.clear()
+        self._taken_bytes = 0
 
     def put_back_all_but_first(self) -> None:
+        self._reread += len(self._taken) - 1
+        if self._reread > _MOST_REREAD + 4 * self.row_line:
+            raise BadFile(f"{self._source} has too many unpaired quotes to be read, as on line {self.row_line}")
         self.waiting.extendleft(reversed(self._taken[1:]))
         del self._taken[1:]
 
@@ -86,7 +89,7 @@ def has_header(block: bytes) -> bool:
 
 def chunks(source: str, blocks: Iterator[bytes], size_bytes: int) -> Iterator[Chunk]:
     """`blocks` end where lines do. A chunk never waits for the next block, unless a quoted cell runs into it."""
-    lines = _Lines(blocks)
+    lines = _Lines(source, blocks)
     header = _find_header(source, lines)
     body, numbers, rejected = bytearray(), list[int](), list[Rejected]()
     for row in _rows(lines, header):
@@ -107,13 +110,14 @@ def _find_header(source: str, lines: _Lines) -> _Header:
     nearest = _Header(",", [])
     try:
         for _, line in zip(range(_HEADER_WITHIN), lines, strict=False):
+            lines.start_row()
             header = _Header.best_reading(line)
             if header.complete:
                 if twice := sorted(name for name in header.known if header.names.count(name) > 1):
                     raise BadFile(f'{source} has two columns named "{twice[0]}"; rename or remove one')
                 return header
             nearest = max(nearest, header, key=lambda reading: len(reading.known))
-    except ValueError as error:
+    except csv.Error as error:
         raise BadFile(f"{source} has no header row: {error}") from error
     missing = ", ".join(name for name in _MESSAGE_COLUMNS if name not in nearest.known)
     raise BadFile(f"{source} has no column named {missing}; its header row must name {', '.join(_MESSAGE_COLUMNS)}")
@@ -131,7 +135,7 @@ def _rows(lines: _Lines, header: _Header) -> Iterator[bytes | Rejected]:
             return
         except csv.Error as error:
             lines.put_back_all_but_first()
-            yield Rejected(lines.row_line, f"a quote is misplaced or never closed, or a cell is too long ({error})")
+            yield Rejected(lines.row_line, f"a quote is misplaced or never closed, or the row is too long ({error})")
         except ValueError as error:
             yield Rejected(lines.row_line, NOT_UTF8 if isinstance(error, UnicodeError) else str(error))
 
@@ -144,22 +148,11 @@ def _json_line(cells: list[str], places: dict[str, int], width: int) -> bytes:
     fields = {
         name: cells[at] if name == "text" else cells[at].strip() for name, at in places.items() if at < len(cells)
     }
-    if not any(map(str.strip, fields.values())) or (fields.get("ts", "").lower() == "ts"):
+    if not any(map(str.strip, fields.values())) or fields.get("ts", "").lower() == "ts":
         return b""  # an empty row, or the header again
-    for name in ("id", "ts", "user", "same_as"):
-        if "+" in fields.get(name, "") and _ROUNDED.fullmatch(fields[name]):
-            raise ValueError(f'"{name}" {fields[name]:.40} was rounded by a spreadsheet; format that column as text')
+    for name in ("id", "user", "same_as"):
+        if fields.get(name, "")[:1].isdigit():
+            fields[name] = name_cell(name, fields[name])
     if "ts" in fields:
-        fields["ts"] = _time(fields["ts"])
+        fields["ts"] = time_cell(fields["ts"])
     return msgspec.json.encode(fields) + b"\n"
-
-
-def _time(cell: str) -> str:
-    """Undoes a locale's digit groups and decimal comma. An epoch has three groups or more, so neither is in doubt."""
-    if grouped := _GROUPED.fullmatch(cell):
-        return f"{grouped[1].replace(grouped[2], '')}.{grouped[3] or 0}"
-    if number := _DECIMAL.fullmatch(cell):
-        if len(number[1]) == 5 and int(number[1]) in _SERIAL_DAYS:
-            raise ValueError(f'"ts" {cell:.40} may be seconds or a spreadsheet\'s count of days; write it as ISO 8601')
-        return cell.replace(",", ".")
-    return cell
