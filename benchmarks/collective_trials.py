@@ -226,6 +226,25 @@ def fans(job):
     return jobs | {"binomial": patched(job, (tree, "_within", binomial))}
 
 
+def tree_sums(floats):
+    jobs = fans(lambda team, _: (team.sum(np.ones(floats, np.float32)) == team.size).all())
+    return jobs, lambda _: (int, lambda checks: "right" if all(checks) else "WRONG")
+
+
+def one_sum_a_sweep(shard, start, sweeps):
+    """The fit when keywords move against the last sweep's core, so that a sweep's two sums could travel together."""
+    keywords, weights, time = np.linalg.qr(start.keywords[shard.used])[0], start.weights, start.time
+    for _ in range(sweeps):
+        scores = shard.scores(keywords, weights)
+        said = shard.said_by(scores)
+        sums = rounds._Sums(shard.core(keywords, said), rounds.gram(scores), rounds.gram(keywords), shard.energy)
+        step = rounds._solve(sums, time, rounds.ROUNDING)
+        moved, time = np.linalg.qr(shard.keyword_rows(said, weights))[0], step.time
+        keywords, weights = moved, moved.T @ keywords @ step.keyword_mix @ np.tensordot(time, step.core.T, 1)
+        weights = np.float32(weights @ rounds._whitening(rounds.gram(weights.reshape(-1, weights.shape[2]))))
+    return step.fit
+
+
 def packings(job):
     return {
         "raw": job,
@@ -255,8 +274,8 @@ def trials(name):
             "24-bit floats": patched(tucker, *as_codec(to_24_bits, from_24_bits, large_floats)),
         }, load
     return {
-        "fans": (fans(tucker), load),
-        "small": (fans(lambda team, _: team.sum(np.ones(1))[0] == team.size), lambda _: (int, lambda ok: str(all(ok)))),
+        "fans": tree_sums(75_000),
+        "small": tree_sums(1),
         "keys": (packings(collectives.keyed), collectives.keyed_load),
         "tokens": (packings(marks), token_load),
     }[name]
