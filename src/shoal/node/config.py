@@ -18,7 +18,8 @@ class Tls(msgspec.Struct, frozen=True):
 
 
 class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """`ledger` is the path of a SQLite file, or the client URLs of etcd's members.
+    """`ledger` is the path of a SQLite file, or the client URLs of etcd's members, reached with `ledger_tls` or
+    else `tls`. Relative paths start at this file's folder.
 
     `settings` and `founders` make the cluster the first time that any node starts; after that the ledger rules.
     A node that is not a founder needs its own `url`, and joins through `POST /v1/nodes`.
@@ -32,6 +33,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     url: str | None = None
     ledger: str | list[str]
     tls: Tls | None = None
+    ledger_tls: Tls | None = None
     tokens: dict[Role, str]
     peer_token: str
     settings: Settings

@@ -49,7 +49,10 @@ class Cost(msgspec.Struct):
 
 
 class Result(msgspec.Struct, kw_only=True):
-    """`other_names` maps a group member to the other names that they spoke under."""
+    """`other_names` maps a group member to the other names that they spoke under.
+
+    `signature` is a hash of the counted messages, the relays heard and the windows missed.
+    """
 
     version: int | None
     start: int = msgspec.field(name="from")
@@ -61,4 +64,5 @@ class Result(msgspec.Struct, kw_only=True):
     groups: list[Group]
     other_names: dict[str, list[str]] = {}
     coverage: Coverage
+    signature: str = ""
     cost: Cost | None = None

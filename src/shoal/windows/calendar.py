@@ -51,7 +51,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def alias_floor(self) -> int:
         """Aliases outlive messages, since the oldest retained message needs the aliases before it."""
-        return self.floor - len(self.settings.slots(0, self.settings.retain_s))
+        return self.floor - len(self.settings.slots(0, self.settings.alias_life_s))
 
     def span(self, slot: int) -> Span | None:
         index = bisect.bisect_left(self.opened, slot, key=lambda span: span.last)
@@ -77,7 +77,9 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
 
     def closing_at(self, now: float) -> "Page":
         closed = self.settings.slot(now - self.settings.grace_s) - 1
-        return replace(self, closed=max(self.closed, closed), clock=None if self.clock is None else max(self.clock, now))
+        return replace(
+            self, closed=max(self.closed, closed), clock=None if self.clock is None else max(self.clock, now)
+        )
 
     def forgetting_below(self, floor: int) -> "Page":
         page = replace(self, floor=max(self.floor, floor))
@@ -178,7 +180,7 @@ class Calendar:
         if entry.revision <= self._revision:
             return
         page = msgspec.json.decode(entry.value, type=Page)
-        in_use = {(source.roster, source.away) for source in (page, *page.opened)}
+        in_use = {(page.roster, page.away), *((span.roster, span.away) for span in page.opened)}
         for number in sorted({number for number, _ in in_use} - self._rosters.keys()):
             roster = await self._ledger.get(_roster_key(number))
             if roster is None:

@@ -4,7 +4,6 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable
 from itertools import compress
-from typing import cast
 
 import msgspec
 import numpy as np
@@ -67,7 +66,7 @@ class Intake:
         settings, age = self._calendar.settings, self._now() - parsed.ts
         untimely = {
             row: f"ts is {age[row]:.0f} s old, and the limit is {settings.oldest_s} s"
-            for row in cast(list[int], np.flatnonzero(age > settings.oldest_s).tolist())
+            for row in np.flatnonzero(age > settings.oldest_s).tolist()
         }
         if settings.clock is None:
             for row in np.flatnonzero(age < -settings.window_s).tolist():
@@ -79,7 +78,9 @@ class Intake:
         loop, moved = asyncio.get_running_loop(), dict[Window, Window]()
         give_up_at = None
         while pending:
-            await self._calendar.open({moved.get(own, own).slot for own in pending} if moved else {s for _, s in pending})
+            await self._calendar.open(
+                {moved.get(own, own).slot for own in pending} if moved else {s for _, s in pending}
+            )
             closed = self._calendar.page.closed
             if stale := [own for own in pending if own.slot <= closed and moved.get(own, own).slot <= closed]:
                 moved |= {own: self._later(own, closed + 1) for own in stale}

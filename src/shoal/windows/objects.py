@@ -12,7 +12,7 @@ from shoal.windows.sealed import digest_of
 from shoal.windows.tasks import first_answer, or_none, spawn
 
 LAST_COPY_WAIT_S = 0.5
-FETCH_PATIENCE_S = 2.0
+FETCH_PATIENCE_S = 0.5
 
 log = logging.getLogger(__name__)
 
@@ -73,6 +73,19 @@ class Objects:
 
     async def fetch(self, digest: str, holders: Sequence[str], lane: int | None = None) -> bytes:
         """From this node if it can, else from a holder or the lane's present crew."""
+        sources = (partial(self._network.call, name, Get(digest)) for name in self._sources(holders, lane))
+        return await first_answer(sources, FETCH_PATIENCE_S)
+
+    async def locate(self, digest: str, holders: Sequence[str], lane: int | None = None) -> str:
+        """A node that has the object."""
+
+        async def ask(name: str) -> str:
+            if not await self._network.call(name, Holds([digest])):
+                raise Unavailable(f"{name} has no copy of {digest}")
+            return name
+
+        return await first_answer((partial(ask, name) for name in self._sources(holders, lane)), FETCH_PATIENCE_S)
+
+    def _sources(self, holders: Sequence[str], lane: int | None) -> list[str]:
         crew = () if lane is None else self._calendar.layout().crews[lane]
-        nodes = dict.fromkeys((self._name, *holders, *crew))
-        return await first_answer((partial(self._network.call, name, Get(digest)) for name in nodes), FETCH_PATIENCE_S)
+        return list(dict.fromkeys((self._name, *holders, *crew)))

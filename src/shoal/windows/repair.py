@@ -11,6 +11,7 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.objects import Holds, Objects
 from shoal.windows.ports import Copy, Disk, Network, Unavailable
 from shoal.windows.seals import Seal, Seals, Stored, change_holders
+from shoal.windows.settings import Window
 from shoal.windows.tasks import PASSING, or_none
 
 EVERY_S = 2.0
@@ -50,7 +51,7 @@ class SealCatalog:
             if self._deleted_below.get(lane) != page.alias_floor:
                 await self._seals.delete_below(lane, page.alias_floor)
                 self._deleted_below[lane] = page.alias_floor
-        return [known[lane, slot] for slot in reversed(slots) for lane in lanes if (lane, slot) in known]
+        return [seal for slot in reversed(slots) for lane in lanes if (seal := known.get(Window(lane, slot)))]
 
     def has_expired(self, copy: Copy) -> bool:
         page = self._calendar.page
@@ -65,7 +66,14 @@ class Repair:
     """One pass at a time, so that this node never adds itself as a holder while it is also letting go."""
 
     def __init__(
-        self, name: str, calendar: Calendar, ledger: Ledger, network: Network, disk: Disk, objects: Objects, seals: Seals
+        self,
+        name: str,
+        calendar: Calendar,
+        ledger: Ledger,
+        network: Network,
+        disk: Disk,
+        objects: Objects,
+        seals: Seals,
     ) -> None:
         self.catalogs: list[Catalog] = [SealCatalog(calendar, seals)]
         self.copies_short = 0
@@ -127,7 +135,7 @@ class Repair:
         return True
 
     async def _hand_over(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
-        """Lets go once the whole crew has copies. The ledger orders this, so that two nodes never rely on each other."""
+        """Lets go once the whole crew has copies. The ledger orders this, so two nodes never rely on each other."""
         crew, digests = self._calendar.layout().crews[item.lane], [copy.digest for copy in copies]
         for name in crew:
             if await or_none(self._network.call(name, Holds(digests))) != digests:

@@ -33,7 +33,9 @@ class Settle(Call[Seal]):
 class Sealer:
     def __init__(self, name: str, calendar: Calendar, network: Network, seals: Seals, objects: Objects) -> None:
         self.sealed = Signal()
-        self.handlers: Handlers = {Settle: lambda call: self._sealing.run(call.window, partial(self._seal, call.window))}
+        self.handlers: Handlers = {
+            Settle: lambda call: self._sealing.run(call.window, partial(self._seal, call.window))
+        }
         self._name, self._calendar, self._network, self._seals, self._objects = name, calendar, network, seals, objects
         self._sealing, self._tending = Once[Window, Seal](), Once[Window, None]()
         self._room = asyncio.Semaphore(MOST_AT_ONCE)
@@ -75,7 +77,9 @@ class Sealer:
         if self._calendar.page.span(window.slot) is None:
             return self._seals.of_unopened(window)
         nodes = dict.fromkeys((*self._calendar.layout(window.slot).owners(window), self._name))
-        seal = await first_answer((partial(self._network.call, name, Settle(window)) for name in nodes), OWNER_PATIENCE_S)
+        seal = await first_answer(
+            (partial(self._network.call, name, Settle(window)) for name in nodes), OWNER_PATIENCE_S
+        )
         self._seals.learn(seal)
         self.sealed.fire()
         return seal

@@ -65,7 +65,9 @@ class Seal(Stored, frozen=True, kw_only=True):
 
     def has_late_for(self, slots: range) -> bool:
         """Whether this later window holds a record that a result over those slots must read."""
-        return any(slot in slots for slot in self.late) or (self.late_alias is not None and self.late_alias < slots.stop)
+        return any(slot in slots for slot in self.late) or (
+            self.late_alias is not None and self.late_alias < slots.stop
+        )
 
 
 def _key(lane: int, slot: int) -> str:

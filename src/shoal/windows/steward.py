@@ -95,7 +95,9 @@ class Steward:
     async def close_slots(self) -> None:
         """Nodes take turns to close a slot, each a little later than the last, so that they seldom race."""
         settings = self._calendar.settings
-        while settings.clock is None:
+        if settings.clock is not None:
+            await asyncio.Future()  # moving a replay clock closes its slots
+        while True:
             slot, layout = self._calendar.page.closed + 1, self._calendar.layout()
             turn = (layout.seats.get(self._name, 0) - slot) % len(layout.names)
             delay_s = CLOSING_TURN_S * min(turn, MOST_CLOSING_TURNS + turn / 20)

@@ -48,6 +48,19 @@ async def together(works: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
+async def first_done(*works: Awaitable[object], timeout_s: float | None = None) -> None:
+    """Runs until one of them ends or fails, or the time is up, and cancels the rest."""
+    tasks = [asyncio.ensure_future(work) for work in works]
+    try:
+        await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+        for task in tasks:
+            if task.done():
+                task.result()
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
 async def keep_trying(step: Callable[[], Awaitable[T]], what: str, longest_pause_s: float = 2.0) -> T:
     pause_s = 0.1
     while True:

@@ -1,0 +1,86 @@
+"""The calls that relays make: sending records, and moving a replay clock."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from shoal.node.parts import parts_of
+from shoal.node.web import Refusal, allow, json, read_body, read_json
+from shoal.records.parse import parse
+from shoal.windows.intake import Receipt
+from shoal.windows.ports import Unavailable
+from shoal.windows.tasks import spawn
+
+MOST_BODY_BYTES = 16 << 20
+MOST_BYTES_IN_FLIGHT = 64 << 20
+SLICE_BYTES = 1 << 20
+MOST_REJECTED = 100_000
+GIVE_UP_AFTER_S = 60.0
+
+Epoch = Annotated[float, msgspec.Meta(ge=0, le=1e11)]
+routes = web.RouteTableDef()
+
+
+@routes.post("/v1/records")
+@allow("relay", "admin")
+async def save_records(request: web.Request) -> web.Response:
+    parts, started = parts_of(request), time.perf_counter()
+    gauges, size = parts.gauges, min(request.content_length or SLICE_BYTES, MOST_BODY_BYTES)
+    if gauges.bytes_in_flight + size > MOST_BYTES_IN_FLIGHT:
+        raise Unavailable("this node is full; send the records again shortly, or to another node")
+    gauges.bytes_in_flight += size
+    saving: list[asyncio.Task[Receipt]] = []
+    try:
+        async with asyncio.timeout(GIVE_UP_AFTER_S):
+            body, rejected = await read_body(request, MOST_BODY_BYTES), 0
+            for first_line, lines in _slices(body):
+                parsed = parse(lines, first_line)
+                if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
+                    raise Refusal(400, f"over {MOST_REJECTED} lines are not records; send JSON Lines")
+                saving.append(spawn(parts.keeper.intake.take(parsed)))
+                await asyncio.sleep(0)  # a large body must not make this node look dead
+            receipts = await asyncio.gather(*saving)
+    except TimeoutError:
+        raise Unavailable("saving took too long; send the records again") from None
+    finally:
+        gauges.bytes_in_flight -= size
+        for task in saving:
+            task.cancel()
+    receipt = Receipt(
+        sum(each.saved for each in receipts),
+        sum(each.late for each in receipts),
+        [rejection for each in receipts for rejection in each.rejected],
+    )
+    parts.switchboard.count("clients", len(body))
+    gauges.note_receipt(receipt, time.perf_counter() - started)
+    return json(receipt)
+
+
+def _slices(body: bytes) -> Iterator[tuple[int, bytes]]:
+    """Runs of whole lines, each with its first line's number."""
+    start, line = 0, 1
+    while start < len(body):
+        stop = body.find(b"\n", start + SLICE_BYTES) + 1 or len(body)
+        yield line, body[start:stop]
+        start, line = stop, line + body.count(b"\n", start, stop)
+
+
+class _Time(msgspec.Struct):
+    now: Epoch
+
+
+@routes.post("/v1/clock")
+@allow("admin")
+async def move_clock(request: web.Request) -> web.Response:
+    calendar, now = parts_of(request).keeper.calendar, (await read_json(request, _Time)).now
+    if calendar.settings.clock is None:
+        raise Refusal(400, "this cluster follows the wall clock; only one made with --clock can be moved")
+    before = (await calendar.refresh()).clock or 0
+    if now < before:
+        raise Refusal(400, f"the clock is at {before:.3f}, and only moves forward")
+    page = await calendar.update(lambda page: page.closing_at(now))
+    return json({"now": page.clock})

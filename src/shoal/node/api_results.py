@@ -1,0 +1,115 @@
+"""The calls that read: results, queries, counted messages, and the sealed objects behind an audit."""
+
+import math
+
+import msgspec
+from aiohttp import web
+
+from shoal.node.api_records import Epoch
+from shoal.node.parts import parts_of
+from shoal.node.web import Refusal, allow, json, read_json, read_parameters
+from shoal.refresh import export
+from shoal.refresh.archive import Published
+from shoal.windows.tasks import PASSING, together
+
+routes = web.RouteTableDef()
+
+
+class Range(msgspec.Struct):
+    """Fractions of a second widen to whole seconds."""
+
+    start: Epoch = msgspec.field(name="from")
+    end: Epoch = msgspec.field(name="to")
+
+    def __post_init__(self) -> None:
+        if self.start >= self.end:
+            raise ValueError("`from` must be before `to`")
+
+    @property
+    def seconds(self) -> tuple[int, int]:
+        return math.floor(self.start), math.ceil(self.end)
+
+
+class _Query(Range):
+    rooms: tuple[str, ...] | None = None
+    allow_missing: bool = False
+
+
+class _Export(Range):
+    allow_missing: bool = False
+
+
+async def published(request: web.Request) -> Published:
+    """The version that the path names. `latest` is read from the ledger every time, so it never goes back."""
+    archive, name = parts_of(request).refresher.archive, request.match_info["version"]
+    found = await archive.read((await archive.fresh_head()).latest if name == "latest" else int(name))
+    if found is None:
+        raise Refusal(404, "no result has been published yet" if name == "latest" else f"there is no version {name}")
+    return found
+
+
+@routes.get("/v1/results/{version:latest|[0-9]{1,12}}")
+@allow("analyst", "admin")
+async def read_result(request: web.Request) -> web.Response:
+    return json((await published(request)).result)
+
+
+@routes.post("/v1/queries")
+@allow("analyst", "admin")
+async def run_query(request: web.Request) -> web.Response:
+    queries, query = parts_of(request).refresher.queries, await read_json(request, _Query)
+    return json(await queries.answer(*query.seconds, query.rooms or None, query.allow_missing))
+
+
+@routes.get("/v1/messages")
+@allow("admin")
+async def list_messages(request: web.Request) -> web.StreamResponse:
+    parts, asked = parts_of(request), read_parameters(request, _Export)
+    scope = await parts.refresher.queries.scope(*asked.seconds)
+    lanes = await export.survey(parts.keeper, parts.refresher.reader, scope)
+    windows = [] if asked.allow_missing else [window for lane in lanes for window in lane.windows]
+    await parts.refresher.queries.confirm(scope, windows)
+    response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
+    await response.prepare(request)
+    try:
+        async for messages in export.messages(parts.keeper, scope, lanes):
+            lines = [msgspec.structs.asdict(message) for message in messages if asked.start <= message.ts < asked.end]
+            await response.write(msgspec.json.Encoder().encode_lines(lines))
+    except (*PASSING, ConnectionError):
+        if request.transport:
+            request.transport.abort()  # the status has gone out, so only a broken body can say that the list is short
+    return response
+
+
+@routes.get("/v1/seals")
+@allow("admin")
+async def list_seals(request: web.Request) -> web.Response:
+    keeper, asked = parts_of(request).keeper, read_parameters(request, Range)
+    settings = keeper.calendar.settings
+    lanes = await together(keeper.seals.scan(lane, settings.slots(*asked.seconds)) for lane in range(settings.lanes))
+    return json(
+        [
+            {
+                "lane": seal.lane,
+                "start": seal.slot * settings.window_s,
+                "digest": seal.digest,
+                "aliases": seal.aliases,
+                "holders": seal.holders,
+                "late": [slot * settings.window_s for slot in seal.late],
+            }
+            for seals in lanes
+            for seal in seals
+            if seal.records
+        ]
+    )
+
+
+@routes.get("/v1/objects/{digest:[0-9a-f]+}")
+@allow("admin")
+async def read_object(request: web.Request) -> web.Response:
+    """Repair may have moved the object since its holders were listed, so their neighbours are asked too."""
+    keeper = parts_of(request).keeper
+    holders = request.query.get("holders", "").split(",")
+    mates = [name for crew in keeper.calendar.layout().crews if set(crew) & set(holders) for name in crew]
+    blob = await keeper.objects.fetch(request.match_info["digest"], holders + mates)
+    return web.Response(body=blob, content_type="application/octet-stream")

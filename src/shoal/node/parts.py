@@ -1,0 +1,37 @@
+"""What a ready node is made of, as its HTTP handlers see it."""
+
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from shoal.node.gauges import Gauges
+from shoal.node.switchboard import Switchboard
+from shoal.refresh.service import Refresher
+from shoal.windows.keeper import Keeper
+from shoal.windows.ports import Unavailable
+
+
+@dataclass(frozen=True)
+class Parts:
+    keeper: Keeper
+    refresher: Refresher
+    switchboard: Switchboard
+    gauges: Gauges
+
+
+@dataclass
+class Readiness:
+    """A node listens from its start, but has no parts until it has read the ledger."""
+
+    parts: Parts | None = None
+    waiting_for: str = "the ledger"
+
+
+READINESS = web.AppKey("readiness", Readiness)
+
+
+def parts_of(request: web.Request) -> Parts:
+    readiness = request.app[READINESS]
+    if readiness.parts is None:
+        raise Unavailable(f"this node is waiting for {readiness.waiting_for}")
+    return readiness.parts

@@ -1,0 +1,94 @@
+"""A node's life: listen, read the ledger, serve, and stop."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import signal
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from aiohttp import web
+
+from shoal.ledger.interface import Ledger
+from shoal.ledger.opening import open_ledger
+from shoal.node import api_cluster, api_records, api_results, status
+from shoal.node.config import NodeConfig
+from shoal.node.gauges import Gauges
+from shoal.node.links import Links
+from shoal.node.parts import READINESS, Parts, Readiness
+from shoal.node.switchboard import Switchboard
+from shoal.node.tls import client_context, server_context
+from shoal.node.web import TOKENS, errors_as_json
+from shoal.refresh.service import Refresher
+from shoal.windows.calendar import Calendar
+from shoal.windows.keeper import Keeper
+from shoal.windows.settings import Member
+from shoal.windows.store import Store
+from shoal.windows.tasks import first_done, keep_trying
+
+log = logging.getLogger(__name__)
+
+
+async def run(config: NodeConfig, me: Member) -> None:
+    """Ends on SIGINT or SIGTERM, or when the node is retired. A duty that fails ends it too, with that error."""
+    stop, folder = asyncio.Event(), Path(config.dir)
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(_sole_use_of(folder))
+        store = Store(folder)
+        stack.callback(store.close)
+        ledger_tls = config.ledger_tls or config.tls
+        ledger = open_ledger(
+            config.ledger, client_context(ledger_tls) if ledger_tls else None, folder / "ledger-revision"
+        )
+        stack.push_async_callback(ledger.close)
+        readiness = Readiness()
+        runner = web.AppRunner(
+            _application(config, readiness), access_log=None, shutdown_timeout=0.2, handler_cancellation=True
+        )
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        tls = server_context(config.tls) if config.tls else None
+        await web.TCPSite(runner, config.host, config.port, ssl_context=tls, backlog=2048).start()
+        await first_done(stop.wait(), _live(config, me, ledger, store, readiness))
+
+
+@contextlib.contextmanager
+def _sole_use_of(folder: Path) -> Iterator[None]:
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with (folder / "lock").open("a") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise OSError(f"another node is already running in {folder}") from None
+        yield
+
+
+def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
+    app = web.Application(middlewares=[errors_as_json])
+    app[READINESS] = readiness
+    app[TOKENS] = {"peer": config.peer_token} | {str(role): token for role, token in config.tokens.items()}
+    for api in (api_records, api_results, api_cluster):
+        app.add_routes(api.routes)
+    return app
+
+
+async def _live(config: NodeConfig, me: Member, ledger: Ledger, store: Store, readiness: Readiness) -> None:
+    calendar = Calendar(ledger)
+    await keep_trying(lambda: calendar.join(config.settings, config.founders, time.time()), "read the ledger")
+    while calendar.urls.get(me.name) != me.url:
+        readiness.waiting_for = f"the roster to list {me.name} at {me.url}"
+        await asyncio.sleep(0.5)
+        await keep_trying(calendar.refresh, "read the ledger")
+
+    switchboard, tls = Switchboard(), client_context(config.tls) if config.tls else None
+    links = Links(me.name, lambda name: calendar.urls.get(name), switchboard, config.peer_token, tls)
+    keeper = Keeper(me, calendar, ledger, links, store, time.time)
+    parts = Parts(keeper, Refresher(keeper), switchboard, Gauges())
+    switchboard.open(keeper.handlers | parts.refresher.handlers | status.handlers(parts))
+    readiness.parts = parts
+    log.info("%s is ready at %s.", me.name, me.url)
+    await first_done(keeper.until_retired(), links.watch(), *keeper.duties(), *parts.refresher.duties())

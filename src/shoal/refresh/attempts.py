@@ -1,0 +1,53 @@
+"""Gets a job done by the cluster, starting again without whichever nodes fail it."""
+
+import itertools
+import logging
+import time
+
+from msgspec.structs import replace
+
+from shoal.refresh.plan import Job, Plan
+from shoal.refresh.result import Result
+from shoal.refresh.worker import RollCall, Work
+from shoal.windows.keeper import Keeper
+from shoal.windows.ports import Unavailable
+
+MOST_ATTEMPTS = 5
+
+log = logging.getLogger(__name__)
+
+
+class Attempts:
+    def __init__(self, keeper: Keeper) -> None:
+        self._keeper = keeper
+        self._ids = (f"{keeper.name}-{time.time_ns()}-{number}" for number in itertools.count())
+
+    async def run(self, job: Job) -> Result | None:
+        """None only if the result would have the signature that the job excepts."""
+        name, network, calendar = self._keeper.name, self._keeper.network, self._keeper.calendar
+        layout = calendar.layout()
+        if name not in layout.seats:
+            raise Unavailable(f"{name} has left the cluster")
+        root = layout.seats[name]
+        seats = [root, *(seat for seat in range(len(layout.names)) if seat != root)]
+        absent, blamed = set(calendar.page.away), set[str]()
+        for number in range(1, MOST_ATTEMPTS + 1):
+            plan = Plan.made(next(self._ids), job, layout, name, absent | blamed)
+            outcome = await network.call(name, Work(plan, seats))
+            if outcome.busy:
+                raise Unavailable(f"{outcome.busy} is busy with other queries")
+            if outcome.blamed is None:
+                result = outcome.result
+                if result and result.cost:
+                    result.read_through, result.cost = (
+                        job.read_through,
+                        replace(result.cost, lead=name, attempts=number),
+                    )
+                return result
+            log.warning("%s failed attempt %d at the range that ends at %d.", outcome.blamed, number, job.question.end)
+            if outcome.blamed == name:
+                break
+            blamed.add(outcome.blamed)
+            if number > 1:  # one failure is the usual case, and needs no roll call
+                absent = set(await network.call(name, RollCall(layout.names, root, seats)))
+        raise Unavailable("too many nodes failed during the analysis")

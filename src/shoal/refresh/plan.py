@@ -1,0 +1,63 @@
+"""Who does what in one attempt at a result."""
+
+from collections import Counter
+from collections.abc import Collection
+
+import msgspec
+
+from shoal.analysis.findings import Question
+from shoal.analysis.grid import Grid
+from shoal.refresh.reading import Scope
+from shoal.windows.layout import Layout
+
+
+class Job(msgspec.Struct, frozen=True):
+    """`unless` is the signature of a result that need not be made again."""
+
+    question: Question
+    read_through: int
+    is_query: bool = False
+    unless: str | None = None
+
+    @property
+    def scope(self) -> Scope:
+        return Scope(self.question.start, self.question.end, self.read_through)
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """Each member has a seat on the grid. `hosts` names the node that fills each seat, and `lanes` each lane's seat.
+
+    An absent member's seat is filled by a crew mate, so every other seat keeps its place and its open links.
+    """
+
+    attempt: str
+    job: Job
+    hosts: list[str]
+    lanes: list[int]
+    root: int
+
+    @classmethod
+    def made(cls, attempt: str, job: Job, layout: Layout, lead: str, absent: Collection[str]) -> "Plan":
+        hosts, seats_filled = [], Counter[str]()
+        for name in layout.names:
+            present = (other for other in layout.ring_from(name) if other == lead or other not in absent)
+            host = next(present)
+            if seats_filled[host] > 1:  # a long run of absent members is shared out
+                host = min((host, *present), key=seats_filled.__getitem__)
+            hosts.append(name if name == lead or name not in absent else host)
+            seats_filled[hosts[-1]] += hosts[-1] != name
+        return cls(attempt, job, hosts, [layout.seats[home] for home in layout.roster.homes], layout.seats[lead])
+
+
+def branches(size: int, root: int, seats: list[int]) -> list[list[int]]:
+    """How the first of these seats passes word to the rest: each branch's first seat passes it on in turn.
+
+    The root tells one seat in each column, and each of those tells its column.
+    """
+    grid, (first, *rest) = Grid.of(size), seats
+    columns: dict[int, list[int]] = {}
+    for seat in rest:
+        columns.setdefault(seat % grid.width, []).append(seat)
+    own = columns.pop(first % grid.width, [])
+    others = [sorted(column, key=lambda seat: seat != grid.corner(root, seat)) for column in columns.values()]
+    return [*others, *([seat] for seat in own)]

@@ -1,0 +1,61 @@
+"""Answers for any retained range whose slots have closed."""
+
+import math
+from collections.abc import Awaitable, Callable, Iterable
+
+from shoal.analysis.findings import Question
+from shoal.refresh.archive import Archive
+from shoal.refresh.plan import Job
+from shoal.refresh.reading import Scope
+from shoal.refresh.result import CoveredWindow, Result
+from shoal.windows.keeper import Keeper
+
+MISSING_RETRY_S = 5
+
+
+class NotSealed(Exception):
+    def __init__(self, reason: str, retry_after_s: int) -> None:
+        super().__init__(reason)
+        self.retry_after_s = retry_after_s
+
+
+class NotRetained(Exception):
+    pass
+
+
+class Queries:
+    def __init__(self, keeper: Keeper, archive: Archive, run_job: Callable[[Job], Awaitable[Result | None]]) -> None:
+        self._keeper, self._archive, self._run_job = keeper, archive, run_job
+
+    async def answer(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
+        scope = await self.scope(start, end)
+        question = Question(start, end, rooms, self._keeper.calendar.settings.merge)
+        result = await self._run_job(Job(question, scope.read_through, is_query=True))
+        assert result is not None
+        await self.confirm(scope, () if allow_missing else result.coverage.windows)
+        (await self._archive.memory(await self._archive.fresh_head())).mark_silent(result)
+        return result
+
+    async def scope(self, start: int, end: int) -> Scope:
+        """Reads on as far as a closed window could hold a late record of the range."""
+        page = await self._keeper.calendar.refresh()
+        settings = page.settings
+        slots = settings.slots(start, end)
+        kept_from = max(page.floor, page.closed + 1 - len(settings.slots(0, settings.retain_s)))
+        if slots[-1] > page.closed:
+            closes_at = slots.stop * settings.window_s + settings.grace_s
+            wait_s = math.ceil(closes_at - self._keeper.steward.now()) if settings.clock is None else 1
+            raise NotSealed(f"the range is not sealed: its last window closes at {closes_at:.0f}", max(wait_s, 1))
+        if slots.start < kept_from:
+            raise NotRetained(f"messages from before {kept_from * settings.window_s} are no longer retained")
+        return Scope(start, end, min(page.closed + 1, slots.stop + settings.late_slots) * settings.window_s)
+
+    async def confirm(self, scope: Scope, windows: Iterable[CoveredWindow]) -> None:
+        """After reading: the range was not forgotten meanwhile, and none of these windows of it is missing."""
+        page = await self._keeper.calendar.refresh()
+        if page.settings.slot(scope.start) < page.floor:
+            raise NotRetained("the range expired while it was being read")
+        if missing := sum(window.state == "missing" and window.start < scope.end for window in windows):
+            raise NotSealed(
+                f"{missing} windows of the range are missing; allow_missing answers without them", MISSING_RETRY_S
+            )

@@ -1,0 +1,27 @@
+"""One node's part in making and serving results, wired together."""
+
+from collections.abc import Coroutine
+from typing import Any
+
+from shoal.refresh.archive import Archive, ResultCatalog
+from shoal.refresh.attempts import Attempts
+from shoal.refresh.lead import Lead
+from shoal.refresh.queries import Queries
+from shoal.refresh.reading import Reader
+from shoal.refresh.tables import Tables
+from shoal.refresh.worker import Worker
+from shoal.windows.keeper import Keeper
+from shoal.windows.ports import Handlers
+
+
+class Refresher:
+    def __init__(self, keeper: Keeper) -> None:
+        self.archive, self.reader, self.tables = Archive(keeper), Reader(keeper), Tables(keeper)
+        attempts = Attempts(keeper)
+        self.queries = Queries(keeper, self.archive, attempts.run)
+        self._lead = Lead(keeper, self.archive, attempts.run)
+        self.handlers: Handlers = self._lead.handlers | Worker(keeper, self.reader, self.tables).handlers
+        keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.lanes))
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        return [self.archive.follow(), self.tables.keep_ready(), self._lead.run()]

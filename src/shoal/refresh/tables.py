@@ -1,0 +1,61 @@
+"""Sealed windows as tables of keywords. They are made as each window seals, so a refresh finds most of them ready."""
+
+import asyncio
+from functools import partial
+from typing import NamedTuple
+
+from shoal.records.record import Heard
+from shoal.records.table import Table
+from shoal.windows.keeper import Keeper
+from shoal.windows.sealed import unpack
+from shoal.windows.seals import Seal
+from shoal.windows.settings import Window
+from shoal.windows.tasks import Once
+
+
+class Loaded(NamedTuple):
+    table: Table
+    heard: list[Heard]
+
+
+def _loaded(blob: bytes) -> Loaded:
+    contents = unpack(blob)
+    return Loaded(Table.of(contents.messages), contents.heard)
+
+
+class Tables:
+    def __init__(self, keeper: Keeper) -> None:
+        self._keeper = keeper
+        self._ready: dict[Window, Loaded] = {}
+        self._loading = Once[Window, Loaded]()
+        self._one_at_a_time = asyncio.Lock()  # more threads would only take turns with the event loop
+
+    async def load(self, seal: Seal) -> Loaded:
+        return self._ready.get(seal.window) or await self._loading.run(seal.window, partial(self._make, seal))
+
+    async def _make(self, seal: Seal) -> Loaded:
+        blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+        async with self._one_at_a_time:
+            loaded = await asyncio.to_thread(_loaded, blob)
+        if seal.slot >= self._oldest_kept():
+            self._ready[seal.window] = loaded
+        return loaded
+
+    def _oldest_kept(self) -> int:
+        """Enough for the next refresh, and for reissuing the last one."""
+        settings = self._keeper.calendar.settings
+        span_s = settings.horizon_s + min(settings.every_s, settings.horizon_s)
+        return self._keeper.calendar.page.closed + 1 - span_s // settings.window_s
+
+    async def keep_ready(self) -> None:
+        keeper = self._keeper
+        while True:
+            seen, page, oldest = keeper.sealer.sealed.count, keeper.calendar.page, self._oldest_kept()
+            self._ready = {window: loaded for window, loaded in self._ready.items() if window.slot >= oldest}
+            lanes = [lane for lane, crew in enumerate(keeper.calendar.layout().crews) if crew[0] == keeper.name]
+            horizon = page.settings.horizon_s // page.settings.window_s
+            for slot in page.opened_in(page.closed + 1 - horizon, page.closed + 1):
+                for window in (Window(lane, slot) for lane in lanes):
+                    if (seal := keeper.seals.known.get(window)) and seal.records and window not in self._ready:
+                        self._loading.start(window, partial(self._make, seal))
+            await keeper.sealer.sealed.after(seen)
