@@ -56,11 +56,10 @@ def central_result(
     times = [float(ts) for table in pool.tables if len(table) for ts in (table.ts.min(), table.ts.max())]
     settings, start, end = replay_plan(min(times, default=None), max(times, default=None))
     heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
-    holdings = Holdings(tables=pool.tables, aliases=list(chain.from_iterable(pool.aliases)), heard=list(heard))
+    windows = _windows(pool, settings, settings.slots(start, end))
+    holdings = Holdings(pool.tables, list(chain.from_iterable(pool.aliases)), list(heard), windows)
     result = examined_centrally(holdings, Question(start, end, merge=merge), settings)
-    result.version = 1
-    result.coverage.windows = _windows(pool, settings, settings.slots(start, end))
-    return result
+    return msgspec.structs.replace(result, version=1, cost=None)
 
 
 def examined_centrally(holdings: Holdings, question: Question, settings: Settings) -> Result:

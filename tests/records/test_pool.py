@@ -1,0 +1,48 @@
+import json
+import tempfile
+
+import pytest
+
+from shoal.records import pool, workers
+from shoal.records.files import BadFile
+from shoal.records.record import Alias, Heard, stable_hash
+
+
+@pytest.fixture(params=["in this process", "in workers"])
+def paths(request, tmp_path, monkeypatch):
+    """Two relays' overlapping sightings, an early alias, and a bad line at the end of each."""
+    monkeypatch.setattr(pool, "CHUNK_BYTES", 20_000)
+    monkeypatch.setattr(workers, "MOST_WORKERS", 2 if request.param == "in workers" else 1)
+    monkeypatch.setattr(workers, "WORTH_WORKERS_BYTES", 30_000)
+    (tmp_path / "scratch").mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "scratch"))
+    for relay, ids in (("a", range(1000)), ("b", range(500, 1500))):
+        lines = [
+            {"id": i, "ts": 1000 + i / 10, "relay": relay, "room": "#r", "user": f"u{i % 97}", "text": "x"} for i in ids
+        ]
+        lines += [{"ts": 5, "user": "guest", "same_as": "u1"}, {"ts": 9e9}]
+        (tmp_path / relay).write_text("\n".join(map(json.dumps, lines)))
+    yield [str(tmp_path / relay) for relay in "ab"]
+    assert not list((tmp_path / "scratch").glob("shoal-*"))
+
+
+def test_each_lane_gets_one_copy_of_its_records(paths):
+    rejected = []
+    pooled = pool.pooled(paths, 5, 100, lambda *where: rejected.append(where[:2]), lambda _: None)
+    assert sorted(int(table.message(row).id) for table in pooled.tables for row in range(len(table))) == list(
+        range(1500)
+    )
+    assert [{stable_hash(name) % 5 for name in table.names} for table in pooled.tables] == [{lane} for lane in range(5)]
+    assert pooled.aliases[stable_hash("guest") % 5] == [Alias("guest", 5.0, "u1")]
+    assert pooled.heard == {Heard("a", 1000.0), Heard("b", 1000.0), Heard("b", 1100.0)}
+    assert rejected == [(paths[0], 1002), (paths[1], 1002)]
+
+
+def test_only_messages_make_the_span(paths):
+    assert pool.message_span(paths) == (1000.0, 1149.9)
+    assert pool.message_span([]) == (None, None)
+
+
+def test_a_bad_file_stops_the_work(paths):
+    with pytest.raises(BadFile, match="absent"):
+        pool.pooled([*paths, "absent"], 5, 100, lambda *_: None, lambda _: None)
