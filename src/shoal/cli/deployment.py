@@ -58,6 +58,7 @@ class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     def write_node(self, folder: Path, name: str, host: Host) -> None:
         config = NodeConfig(
             name=name,
+            url=host.url(),
             dir=f"{self.data}/{name}",
             host=host.listen,
             port=host.port or NODE_PORT,

@@ -70,8 +70,10 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _keep_running(services: list[Service], children: Children) -> None:
-    while True:
+    """A service that ends with status 0, as a drained node does, has finished."""
+    while services:
         ended = children.reap()
+        services = [each for each in services if not (each.process and each.process.returncode == 0)]
         for service in services:
             if service.process and service.process in ended:
                 service.stopped(service.process.returncode)

@@ -14,13 +14,13 @@ from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Entry, LedgerUnavailable
 
 PAGE = 5_000
-QUIET_S = 1.5
-TICK_S = 0.25
+PROGRESS_S = 1
+SILENT_S = 2.5 * PROGRESS_S  # etcd skips the report that follows an event
 UNWANTED_S = 60.0
 
 
 class EtcdLedger:
-    """Make it inside the running loop."""
+    """Make it inside the running loop. Members should report each watch's progress every PROGRESS_S seconds."""
 
     def __init__(
         self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None, guard: Guard | None = None
@@ -28,7 +28,6 @@ class EtcdLedger:
         self._guard = guard or Guard()
         self._gateway = Gateway(endpoints, ssl_context, self._guard)
         self._followers: dict[str, Follower] = {}
-        self._confirming = asyncio.Lock()
 
     async def get(self, key: str) -> Entry | None:
         return (await self.scan(key, key + "\0")).get(key)
@@ -58,7 +57,7 @@ class EtcdLedger:
         self._guard.floor()
         self._followers = {name: each for name, each in self._followers.items() if not each.task.done()}
         if key not in self._followers:
-            self._followers[key] = Follower(key, self._gateway, self._guard, self._confirming)
+            self._followers[key] = Follower(key, self._gateway, self._guard)
         return await self._followers[key].above(seen)
 
     async def close(self) -> None:
@@ -84,14 +83,16 @@ class StreamLine(msgspec.Struct):
     result: Events | None = None
 
 
+STREAM_LINE = msgspec.json.Decoder(StreamLine, strict=False)
+
+
 class Follower:
     """Keeps one stream open on a key between calls to `watch`, since each new stream costs a TLS handshake."""
 
-    def __init__(self, key: str, gateway: Gateway, guard: Guard, confirming: asyncio.Lock) -> None:
+    def __init__(self, key: str, gateway: Gateway, guard: Guard) -> None:
         self._key = key.encode()
         self._gateway = gateway
         self._guard = guard
-        self._confirming = confirming
         self._latest: Entry | None = None
         self._changed = asyncio.Event()
         self._waiters = 0
@@ -124,27 +125,16 @@ class Follower:
             with suppress(LedgerUnavailable):
                 answer = await self._gateway.read({"key": self._key})
                 self._publish(_entry(answer.kvs[0]) if answer.kvs else None)
-                await self._listen_while_sound(self._gateway.member, answer.header.revision + 1)
+                await self._listen(answer.header.revision + 1)
             await asyncio.sleep(RETRY_S)
 
-    async def _listen_while_sound(self, member: str, revision: int) -> None:
-        """A paused member's stream looks like a quiet one, so leave it as soon as reads go to another."""
-        listening = asyncio.create_task(self._listen(member, revision))
-        try:
-            while self._wanted() and self._gateway.member == member and not listening.done():
-                async with self._confirming:
-                    await self._gateway.confirm(QUIET_S)
-                await asyncio.wait([listening], timeout=TICK_S)
-        finally:
-            listening.cancel()
-            await asyncio.gather(listening, return_exceptions=True)
-
-    async def _listen(self, member: str, revision: int) -> None:
-        request = {"create_request": {"key": self._key, "start_revision": revision}}
-        async with aclosing(self._gateway.stream(member, "watch", request)) as lines:
+    async def _listen(self, revision: int) -> None:
+        """Ends when the stream does, or falls silent: only progress reports tell a paused member from a quiet key."""
+        request = {"create_request": {"key": self._key, "start_revision": revision, "progress_notify": True}}
+        async with aclosing(self._gateway.stream("watch", request, SILENT_S)) as lines:
             async for line in lines:
-                result = msgspec.json.decode(line, type=StreamLine, strict=False).result
-                if result is None or result.canceled:
+                result = STREAM_LINE.decode(line).result
+                if result is None or result.canceled or not self._wanted():
                     return
                 for event in result.events:
                     self._guard.saw(event.kv.mod_revision)

@@ -1,6 +1,8 @@
 """Calls to etcd's JSON gateway, with fail-over between its members."""
 
 import asyncio
+import itertools
+import math
 import random
 import ssl
 import time
@@ -55,13 +57,10 @@ class Gateway:
             raise ValueError("an etcd ledger needs at least one endpoint")
         self._members = [endpoint.rstrip("/") for endpoint in random.sample(endpoints, len(endpoints))]
         self._guard = guard
-        self._answered_at = -float("inf")
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, keepalive_timeout=KEEP_ALIVE_S),
-            headers=HEADERS,
-            skip_auto_headers=["Accept-Encoding"],
-            timeout=aiohttp.ClientTimeout(),
-        )
+        self._reads: set[asyncio.Task[Answer]] = set()
+        self._answered_at = -math.inf
+        self._session = _session(ssl_context)
+        self._streams = _session(ssl_context)  # a stream would take the warm connection from the next call
         self.member = self._members[0]
 
     async def read(self, request: Json) -> Answer:
@@ -69,55 +68,41 @@ class Gateway:
         first = self._members.index(self.member)
         asked: dict[asyncio.Task[Answer], str] = {}
         trouble = "no answer in time"
-        turn = 0
-        try:
+        with suppress(TimeoutError):
             async with asyncio.timeout(TIMEOUT_S):
-                while True:
-                    member = self._members[(first + turn) % len(self._members)]
-                    turn += 1
-                    asked[asyncio.create_task(self._post(member, "kv/range", request))] = member
+                for turn in itertools.count(1):
+                    member = self._members[(first + turn - 1) % len(self._members)]
+                    asked[self._ask(member, request)] = member
                     done, _ = await asyncio.wait(asked, timeout=HEDGE_S, return_when=asyncio.FIRST_COMPLETED)
                     for task in done:
-                        member = asked.pop(task)
                         try:
-                            return self._answered(member, task.result())
+                            return self._answered(asked.pop(task), task.result())
                         except LedgerUnavailable as error:
                             trouble = str(error)
                     if done and turn >= len(self._members):
                         await asyncio.sleep(RETRY_S)
-        except TimeoutError:
-            raise LedgerUnavailable(f"etcd: {trouble}") from None
-        finally:
-            for task in asked:
-                if not task.cancel() and not task.cancelled():
-                    task.exception()
+        raise LedgerUnavailable(f"etcd: {trouble}")
 
     async def write(self, path: str, request: Json) -> Answer:
         """Sends a write once, to a member that has just answered. A second copy could land long after the first."""
-        try:
+        with suppress(TimeoutError):
             async with asyncio.timeout(TIMEOUT_S):
                 while True:
-                    await self.confirm(FRESH_S)
-                    member = self.member
+                    if time.monotonic() - self._answered_at > FRESH_S:
+                        await self.read({"key": b"/", "count_only": True})
                     try:
-                        return self._answered(member, await self._post(member, path, request))
+                        return self._answered(member := self.member, await self._post(member, path, request))
                     except LedgerUnavailable as error:
-                        self._answered_at = -float("inf")
+                        self._answered_at = -math.inf
                         if not isinstance(error.__cause__, aiohttp.ClientConnectorError):
                             raise
-        except TimeoutError:
-            self._answered_at = -float("inf")
-            raise LedgerUnavailable("etcd: no answer in time") from None
+        raise LedgerUnavailable("etcd: no answer in time")
 
-    async def confirm(self, within_s: float) -> None:
-        """Makes sure that `member` has answered within the last `within_s` seconds."""
-        if time.monotonic() - self._answered_at > within_s:
-            await self.read({"key": b"/", "count_only": True})
-
-    async def stream(self, member: str, path: str, request: Json) -> AsyncGenerator[bytes, None]:
-        """The lines of a streamed answer, until it ends or breaks. aiohttp's own line reader refuses long ones."""
+    async def stream(self, path: str, request: Json, silent_s: float) -> AsyncGenerator[bytes, None]:
+        """The lines of a streamed answer, until it ends, breaks or falls silent. aiohttp's reader refuses long ones."""
+        url, timeout = f"{self.member}/v3/{path}", aiohttp.ClientTimeout(connect=TIMEOUT_S, sock_read=silent_s)
         with suppress(aiohttp.ClientError, OSError):
-            async with self._session.post(f"{member}/v3/{path}", data=msgspec.json.encode(request)) as response:
+            async with self._streams.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
                 rest = b""
                 async for chunk in response.content.iter_any():
                     *lines, rest = (rest + chunk).split(b"\n")
@@ -125,7 +110,17 @@ class Gateway:
                         yield line
 
     async def close(self) -> None:
-        await self._session.close()
+        await asyncio.gather(self._session.close(), self._streams.close())
+        if self._reads:
+            await asyncio.wait(self._reads)
+
+    def _ask(self, member: str, request: Json) -> asyncio.Task[Answer]:
+        """A read that loses runs on. Cancelling it would close its connection, just when handshakes cost most."""
+        task = asyncio.create_task(self._post(member, "kv/range", request))
+        self._reads.add(task)
+        task.add_done_callback(self._reads.discard)
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        return task
 
     def _answered(self, member: str, answer: Answer) -> Answer:
         self.member, self._answered_at = member, time.monotonic()
@@ -142,6 +137,15 @@ class Gateway:
                 raise LedgerUnavailable(f"{member} answered {response.status}: {body[:200].decode(errors='replace')}")
             answer = ANSWER.decode(body)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise LedgerUnavailable(f"{member}: {error}") from error
+            raise LedgerUnavailable(f"{member}: {str(error) or 'no answer in time'}") from error
         self._guard.check(floor, answer.header.revision)
         return answer
+
+
+def _session(ssl_context: ssl.SSLContext | None) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, keepalive_timeout=KEEP_ALIVE_S),
+        headers=HEADERS,
+        skip_auto_headers=["Accept-Encoding"],
+        timeout=aiohttp.ClientTimeout(total=TIMEOUT_S),
+    )
