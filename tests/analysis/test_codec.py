@@ -36,6 +36,21 @@ def test_arrays_arrive_bit_for_bit(array):
     assert_survives(array.T)
 
 
+@pytest.mark.parametrize("dtype", ["?", "i1", "u2", "i4", ">i4", "i8", "u8"])
+@pytest.mark.parametrize("bits", [0, 7, 20, 64])
+def test_long_integer_arrays_arrive_bit_for_bit(dtype, bits):
+    array = np.random.default_rng(0).integers(0, 2**bits, 6000, np.uint64).astype(dtype)
+    for variant in array, np.unique(array), np.sort(array), array[::2], array.reshape(-1, 3).T:
+        assert_survives(variant)
+
+
+def test_sorted_keys_and_small_counts_are_compact():
+    rng = np.random.default_rng(0)
+    words = rng.integers(0, 2**59, (1000, 1), np.uint64)
+    keys = np.unique(words << 5 | rng.integers(0, 30, (1000, 12), np.uint64))
+    assert len(encode((keys, rng.zipf(2, len(keys))))) < 4 * len(keys)
+
+
 def test_numpy_scalars_keep_their_types():
     back = decode(encode({np.int64(1): (np.float32(0.1), np.uint64(2**63))}))
     assert repr(back) == repr({1: (np.float32(0.1), np.uint64(2**63))})
@@ -53,7 +68,9 @@ def test_other_objects_do_not_travel(value):
 
 
 def test_a_damaged_payload_raises_only_malformed_payload():
-    payload = encode({"a": (np.arange(300).reshape(2, -1) ** 2, np.ones(3), [2**70, np.float32(1)], "text")})
+    payload = encode(
+        {"a": (np.arange(300).reshape(2, -1) ** 2, np.arange(3), np.ones(3), [2**70, np.float32(1)], "text")}
+    )
     for at in range(len(payload)):
         with pytest.raises(MalformedPayload):
             decode(payload[:at])

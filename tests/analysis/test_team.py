@@ -29,6 +29,20 @@ def test_a_sum_reaches_every_seat_from_any_root(size):
         assert all(answer.tolist() == [size, sum(range(size))] for answer in answers)
 
 
+@pytest.mark.parametrize("size", SIZES)
+def test_a_large_sum_reaches_every_seat_from_any_root(size):
+    arrays = [np.arange(1001, dtype=np.float32).reshape(7, -1), np.array(0.5), np.zeros((0, 3))]
+
+    def work(team):
+        return team.sum_large([array * (team.seat + 1) for array in arrays], lambda totals: (team.seat, totals))
+
+    for root in {0, size // 2, size - 1}:
+        for finisher, totals in run_team(size, work, root=root):
+            assert finisher == root
+            for total, array in zip(totals, arrays, strict=True):
+                np.testing.assert_array_equal(total, array * sum(range(size + 1)), strict=True)
+
+
 def test_only_the_root_finishes_and_collects():
     assert run_team(8, lambda team: team.sum(np.ones(1), lambda _: team.seat), root=5) == [5] * 8
     collected = run_team(8, lambda team: team.collect([team.seat], joined), root=5)
@@ -62,11 +76,12 @@ def test_a_seat_may_hold_several_lanes_or_none():
 @pytest.mark.parametrize(
     ("belief", "complaint"), [([0, 1, 1], r"Missing lanes: \[2\]"), ([0, 2, 2], r"Extra lanes: \[1\]")]
 )
-def test_the_root_refuses_a_sum_without_each_lane_once(belief, complaint):
+@pytest.mark.parametrize("large", [False, True])
+def test_the_root_refuses_a_sum_without_each_lane_once(belief, complaint, large):
     def work(team):
         if team.seat == 2:
             team = Team(team._wire._post, 2, belief, 3, 0)
-        return team.sum(np.ones(1))
+        return team.sum_large([np.ones(9)], list) if large else team.sum(np.ones(1))
 
     with pytest.raises(LaneError, match=complaint):
         run_team(3, work)
@@ -129,6 +144,26 @@ def test_an_exchange_delivers_in_the_order_of_the_senders(size):
 
     for seat, items in enumerate(run_team(size, work)):
         assert items == [(source, seat) for source in range(size) if (source + seat) % 3]
+
+
+@pytest.mark.parametrize("size", [17, 24, 50])
+def test_all_traffic_keeps_to_the_grid(size):
+    grid, links = Grid.of(size), set()
+
+    def work(team):
+        send = team._wire.send
+        team._wire.send = lambda target, payload: (links.add((team.seat, target)), send(target, payload))
+        team.sum(np.ones(1))
+        team.sum_large([np.ones(99)], list)
+        team.gather(None)
+        team.keyed_sum(*zipf_keys(team.seat))
+        team.exchange({target: [0] for target in range(size)})
+
+    for root in 0, size - 1:
+        run_team(size, work, root=root)
+    assert len(links) > size
+    for source, target in links:
+        assert target in (*grid.column(source), *grid.corners(source)) or source in grid.corners(target)
 
 
 def test_phases_count_seconds_and_bytes():

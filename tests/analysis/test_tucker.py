@@ -113,6 +113,13 @@ def test_identical_groups_give_the_same_answer_on_every_split(groups, bins_of):
         assert agree(model, expected)
 
 
+def test_faint_groups_are_told_apart_beside_many_loud_ones():
+    tensor = scripted(40, lambda group: range(30), members=5, words=12)
+    tensor = dataclasses.replace(tensor, value=tensor.value * np.where(tensor.user < 50, 0.1, 1))
+    groups = np.arange(200).reshape(40, 5)
+    assert best_f1(groups, groups_of(model_of(tensor, RANKS, split(tensor, 3)))).min() == 1
+
+
 def test_the_order_of_users_and_entries_does_not_matter(reference):
     order = np.random.default_rng(1).permutation(len(TENSOR.value))
     user = TENSOR.shape[0] - 1 - TENSOR.user[order]

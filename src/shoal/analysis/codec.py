@@ -4,15 +4,14 @@ from typing import Any
 
 import msgspec
 import numpy as np
+import zstandard
 from msgspec.msgpack import Ext
-from numpy.typing import NDArray
+
+from shoal.analysis import packing
 
 FORMAT = b"\x01"
 _ARRAY, _SCALAR, _TUPLE, _LONG = range(4)
 _PLAIN = {type(None), bool, float, str, bytes}
-_ARRAY_KINDS = "biufSU"
-
-_array_decoder = msgspec.msgpack.Decoder(tuple[str, tuple[int, ...], memoryview])
 
 
 class MalformedPayload(ValueError):
@@ -29,7 +28,7 @@ def decode(payload: bytes) -> Any:
         raise MalformedPayload("A seat sent a payload in an unknown format.")
     try:
         return _unpack(memoryview(payload)[1:])
-    except (ValueError, TypeError, SyntaxError, OverflowError, RecursionError) as error:
+    except (ValueError, TypeError, SyntaxError, OverflowError, RecursionError, zstandard.ZstdError) as error:
         raise MalformedPayload(f"A seat sent a malformed payload: {error}") from error
 
 
@@ -38,9 +37,9 @@ def _extended(value: object) -> object:
         return value
     match value:
         case np.ndarray():
-            return Ext(_ARRAY, _pack_array(value))
+            return Ext(_ARRAY, packing.pack(value))
         case np.generic():
-            return Ext(_SCALAR, _pack_array(np.asarray(value)))
+            return Ext(_SCALAR, packing.pack(np.asarray(value)))
         case int():
             fits = -(2**63) <= value < 2**64
             return value if fits else Ext(_LONG, value.to_bytes(value.bit_length() // 8 + 1, "little", signed=True))
@@ -65,25 +64,11 @@ def _unpack(data: memoryview) -> Any:
 
 def _unpack_extension(code: int, data: memoryview) -> object:
     if code == _ARRAY:
-        return _unpack_array(data)
+        return packing.unpack(data)
     if code == _SCALAR:
-        return _unpack_array(data)[()]
+        return packing.unpack(data)[()]
     if code == _TUPLE:
         return tuple(_unpack(data))
     if code == _LONG:
         return int.from_bytes(data, "little", signed=True)
     raise ValueError(f"extension {code} is unknown")
-
-
-def _pack_array(array: NDArray[Any]) -> bytes:
-    if array.dtype.kind not in _ARRAY_KINDS:
-        raise TypeError(f"An array of {array.dtype} cannot travel between seats.")
-    return msgspec.msgpack.encode((array.dtype.str, array.shape, array.tobytes()))
-
-
-def _unpack_array(data: memoryview) -> NDArray[Any]:
-    name, shape, items = _array_decoder.decode(data)
-    dtype = np.dtype(name)
-    if dtype.kind not in _ARRAY_KINDS:
-        raise ValueError(f"arrays of {dtype} are not allowed")
-    return np.frombuffer(items, dtype).reshape(shape).copy()

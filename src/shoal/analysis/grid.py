@@ -31,3 +31,12 @@ class Grid:
         if seat < self.size:
             return seat
         return source % (self.size // self.width) * self.width + target % self.width
+
+    def corners(self, source: int) -> list[int]:
+        """The source's corner for each column."""
+        return [self.corner(source, column) for column in range(self.width)]
+
+    def feeders(self, corner: int) -> list[int]:
+        """The seats whose corner this is: its row, and any that borrow it."""
+        nearby = sorted({*self.row(corner), *self.row(self.size - 1)})
+        return [source for source in nearby if self.corner(source, corner) == corner]

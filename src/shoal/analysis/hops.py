@@ -25,9 +25,7 @@ class Hops:
     def __init__(self, wire: Wire, grid: Grid) -> None:
         self._wire, self._grid = wire, grid
         seat = wire.seat
-        self._corners = [grid.corner(seat, column) for column in range(grid.width)]
-        nearby = sorted({*grid.row(seat), *grid.row(grid.size - 1)})
-        self._feeders = [source for source in nearby if grid.corner(source, seat) == seat]
+        self._corners, self._feeders = grid.corners(seat), grid.feeders(seat)
         self._column = grid.column(seat)
         self._seats_before = np.cumsum([0, *(len(grid.column(column)) for column in range(grid.width))]).tolist()
 

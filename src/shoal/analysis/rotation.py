@@ -8,9 +8,10 @@ from shoal.analysis.rounds import SEED, gram
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array, Model
 
-MAX_CELLS = 8192
-MAX_STEPS = 100
-SETTLED = 1e-6
+MAX_CELLS = 2048
+MAX_STEPS = 200
+MOMENTUM = 0.7
+SETTLED = 2e-6
 EVEN = 1e-4
 """A component whose users' scores are skewed less than this takes its sign from its loadings."""
 
@@ -19,50 +20,56 @@ def rotate(model: Model, team: Team) -> Model:
     """The same model, with each component's strongest users positive, and roughly the strongest component first."""
     if not model.core.size:
         return model
-    turn, core = team.broadcast(_turned(model) if team.is_root else None)
+    turn = team.broadcast(_turn(model) if team.is_root else None)
     users = model.users @ turn
-    signs = team.sum(np.sum(users * users * users, 0, np.float64), lambda skew: _signs(skew + EVEN))
-    return dataclasses.replace(model, users=users * signs, core=core * signs[:, None, None])
+
+    def signed(skews: list[Array]) -> tuple[Array, Array]:
+        signs = _signs(skews[0] + EVEN)
+        return signs, np.tensordot((turn * signs).T, model.core, 1)
+
+    signs, core = team.sum_large([np.sum(users * users * users, 0, np.float64)], signed)
+    return dataclasses.replace(model, users=users * signs, core=core)
 
 
 def _signs(skew: Array) -> Array:
     return np.where(skew < 0, np.float32(-1), np.float32(1))
 
 
-def _turned(model: Model) -> tuple[Array, Array]:
+def _turn(model: Model) -> Array:
     """Seeded weights on the cells tell equal groups apart, so that rounding picks neither the start nor the order."""
     loadings = model.loadings().reshape(-1, len(model.core))
-    tie_break = 1 + np.random.default_rng(SEED).random((len(loadings), 1), np.float32) / 4
-    strongest, weights = _strongest(loadings, tie_break[:, 0])
-    loadings, tie_break = loadings[strongest] * weights[:, None], tie_break[strongest]
-    turn = _varimax(
-        loadings,
-        np.linalg.eigh(gram(loadings * tie_break))[1].astype(np.float32),
-        len(model.keywords) * len(model.time),
-    )
+    draws = 1 - np.random.default_rng(SEED).random(len(loadings), np.float32)
+    cells, weights = _sample(loadings, np.square(model.core).sum((1, 2)), draws)
+    loadings, tie_break = loadings[cells] * weights[:, None], 1 + draws[cells, None] / 4
+    start = np.linalg.eigh(gram(loadings * tie_break))[1].astype(np.float32)
+    turn = _varimax(loadings, start, cells=len(model.keywords) * len(model.time))
     turned = (loadings * tie_break) @ turn
     turn = turn * _signs((turned * turned * turned).sum(0))
-    turn = turn[:, np.argsort(-np.square(turned).sum(0))]
-    return turn, np.tensordot(turn.T, model.core, 1)
+    return turn[:, np.argsort(-np.square(turned).sum(0))]
 
 
-def _strongest(loadings: Array, tie_break: Array) -> tuple[Array, Array]:
-    """The cells that decide a criterion of fourth powers, with weights that fade to zero at the cut."""
-    strength = np.einsum("ca,ca->c", loadings, loadings) * tie_break
-    cut = np.partition(strength, -MAX_CELLS)[-MAX_CELLS] if len(strength) > MAX_CELLS else 0
-    cells = np.flatnonzero(strength > cut)
-    return cells, np.minimum(1, 4 * (1 - cut / strength[cells]))
+def _sample(loadings: Array, energy: Array, draws: Array) -> tuple[Array, Array]:
+    """A priority sample of cells, fair to weak components, and weights that keep sums of fourth powers about right.
+
+    Weights fade to zero at the cut, so it hardly matters which side of it rounding puts a cell.
+    """
+    leverage = np.einsum("ca,ca,a->c", loadings, loadings, 1 / energy)
+    priority = leverage / draws
+    cut = np.partition(priority, -MAX_CELLS)[-MAX_CELLS] if len(priority) > MAX_CELLS else 0
+    cells = np.flatnonzero(priority > cut)
+    fade = np.minimum(1, 8 * (1 - cut / priority[cells]))
+    return cells, fade * np.maximum(1, cut / leverage[cells]) ** 0.25
 
 
 def _varimax(loadings: Array, turn: Array, cells: int) -> Array:
-    last = 0.0
+    """Runs until the turn itself stands still. The criterion levels off sooner, at a step that rounding would pick."""
+    moved = np.zeros_like(turn)
     for _ in range(MAX_STEPS):
-        turned = loadings @ turn
-        squares = turned * turned
-        gradient = loadings.T @ (turned * (squares - squares.sum(0) / cells))
-        left, values, right = np.linalg.svd(gradient.astype(np.float64))
-        turn = (left @ right).astype(np.float32)
-        if values.sum() < last * (1 + SETTLED):
+        turned = loadings @ (turn + MOMENTUM * moved)
+        turned *= np.square(turned) - np.einsum("ca,ca->a", turned, turned) / cells
+        left, _, right = np.linalg.svd((loadings.T @ turned).astype(np.float64))
+        last, turn = turn, (left @ right).astype(np.float32)
+        moved = turn - last
+        if np.abs(moved).max() < SETTLED:
             break
-        last = values.sum()
     return turn

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shoal.analysis.team import Team, add
+from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array, Model, Ranks, Shard
 
 SEED = 0
@@ -94,10 +94,8 @@ def _add_rows(used: Array, rows: Array, team: Team) -> _KeywordFactor:
 
 
 def _agree(sums: _Sums, time: Array, team: Team, last: bool) -> _Step:
-    def merge(parts: list[_Sums]) -> _Sums:
-        return _Sums(*(add(list(arrays)) for arrays in zip(*parts, strict=True)))
-
-    return _Step(*team.combine(sums, merge, lambda total: _solve(total, time, FAINT if last else ROUNDING)))
+    cutoff = FAINT if last else ROUNDING
+    return _Step(*team.sum_large(sums, lambda totals: _solve(_Sums(*totals), time, cutoff)))
 
 
 def _solve(sums: _Sums, time: Array, cutoff: float) -> _Step:

@@ -11,6 +11,7 @@ import numpy as np
 from shoal.analysis import codec
 from shoal.analysis.grid import Grid
 from shoal.analysis.hops import Answer, Array, Hops, Keys, add_up
+from shoal.analysis.stripes import Stripes
 from shoal.analysis.tree import Branch
 from shoal.analysis.wire import Kind, Post, Wire
 
@@ -37,6 +38,7 @@ class Team:
         self._wire = Wire(post, seat)
         self._branch = Branch.of(grid, root, seat)
         self._hops = Hops(self._wire, grid)
+        self._stripes = Stripes(self._wire, grid, root)
         self._own_lanes = np.flatnonzero(np.array(self.lanes) == seat).astype(np.int32)
 
     @classmethod
@@ -93,6 +95,15 @@ class Team:
     def sum(self, array: Array, finish: Callable[[Array], R]) -> R: ...
     def sum(self, array: Array, finish: Callable[[Array], Any] = np.asarray) -> Any:
         return self.combine(array, add, finish)
+
+    def sum_large(self, arrays: Sequence[Array], finish: Callable[[list[Array]], R]) -> R:
+        """Like `sum`, for several arrays. It is quicker when they or the answer pass about 50 kB."""
+        if self.size == 1:
+            return finish(list(arrays))
+        lanes_by_stripe, totals = self._stripes.up(self._own_lanes, arrays)
+        for lanes in lanes_by_stripe:
+            self._check_each_once(lanes)
+        return cast(R, self._stripes.down(finish(totals) if self.is_root else None))
 
     def broadcast(self, value: T | None) -> T:
         """The root's value, on every seat. The others' values are ignored."""
