@@ -1,0 +1,102 @@
+"""No node collects the others' data, and the analysis moves no message text."""
+
+import asyncio
+import contextlib
+import statistics
+from collections import Counter
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from shoal.cli import local
+from shoal.cli.layout import Layout
+from shoal.cli.manifest import write_private
+from shoal.cli.options import settings_for
+from shoal.cli.ports import Ports
+from shoal.windows.settings import Member
+from tests.support.cluster import Rig, json_lines, rig, wait_for
+from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists
+
+MARK = "onlyinmessagetext"
+
+
+def received(cluster, measure, kind):
+    return [node[measure].get(kind, 0) for node in cluster.status()["nodes"]]
+
+
+def test_every_node_receives_about_its_share():
+    nodes, records = 24, chatter(12_000) + bots(3)
+    with rig(nodes, clock=START) as cluster:
+        for index in range(nodes):
+            cluster.request("POST", "/v1/records", body=json_lines(records[index::nodes]).encode(), prefer=index)
+        cluster.close_through(END)
+        assert cluster.latest()["messages"] == len(records)
+
+        everything = [sum(node["bytes_received"].values()) for node in cluster.status()["nodes"]]
+        calls = [sum(node["messages_received"].values()) for node in cluster.status()["nodes"]]
+        for counts in (everything, calls, received(cluster, "bytes_received", "ingest")):
+            assert min(counts) > 0 and max(counts) < 5 * statistics.mean(counts), counts
+        analysis = received(cluster, "bytes_received", "analysis")
+        assert min(analysis) > 0 and max(analysis) < sum(analysis) / 4, analysis
+        held = Counter()
+        for window in cluster.latest()["coverage"]["windows"]:
+            held.update(dict.fromkeys(window["holders"], window["records"]))
+        assert max(held.values()) < 1.2 * 3 * len(records) / nodes
+
+
+def tap(session, port, frames):
+    """Stands between a node and its peers, and keeps every frame that passes in either direction."""
+
+    async def copy(source, target):
+        with contextlib.suppress(ConnectionError):
+            async for frame in source:
+                frames.append(frame.data)
+                await target.send_bytes(frame.data)
+        await target.close()
+
+    async def relay(request):
+        url, token = f"http://127.0.0.1:{port}{request.rel_url}", {"Authorization": request.headers["Authorization"]}
+        try:
+            node = await session.ws_connect(url, headers=token)
+        except aiohttp.ClientError:
+            return web.Response(status=503)
+        peer = web.WebSocketResponse()
+        await peer.prepare(request)
+        await asyncio.gather(copy(peer, node), copy(node, peer))
+        return peer
+
+    return RawTestServer(relay)
+
+
+def analyse_while_tapped(directory, frames):
+    records = [record | {"text": f"{record['text']} {MARK}{index}"} for index, record in enumerate(chatter(2000))]
+    with local.running(directory, None, {}) as running:
+        cluster = Rig(running)
+        cluster.save(records + bots(2))
+        assert any(MARK.encode() in frame for frame in frames), "the tap should see text on its way to be saved"
+        cluster.close_through(END)
+        cluster.latest()
+        wait_for(lambda: cluster.status()["healthy"], "every copy to be in place")
+
+        frames.clear()
+        before = {kind: sum(received(cluster, "bytes_received", kind)) for kind in ("ingest", "sealing", "analysis")}
+        assert member_lists(cluster.query(START, END - 1)) == [bot_names(0), bot_names(1)]
+        moved = {kind: sum(received(cluster, "bytes_received", kind)) - count for kind, count in before.items()}
+        assert sum(map(len, frames)) >= moved["analysis"] > 0
+        assert not any(MARK.encode() in frame for frame in frames)
+        assert moved["ingest"] == 0 and moved["sealing"] < len(records), "nor do compressed windows move"
+
+
+async def test_the_analysis_carries_no_message_text(tmp_path):
+    layout, frames = Layout(tmp_path), []
+    with Ports() as ports:
+        configs = layout.create(ports.take_free(5), settings_for(5, clock=START), str(layout.ledger_file))
+    async with contextlib.AsyncExitStack() as stack:
+        session = await stack.enter_async_context(aiohttp.ClientSession())
+        taps = [await stack.enter_async_context(tap(session, config.port, frames)) for config in configs]
+        founders = [Member(config.name, str(each.make_url(""))) for config, each in zip(configs, taps, strict=True)]
+        for config in configs:
+            write_private(layout.config_file(config.name), msgspec.structs.replace(config, founders=founders))
+        await asyncio.to_thread(analyse_while_tapped, tmp_path, frames)
