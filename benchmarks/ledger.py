@@ -18,7 +18,6 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from benchmarks.ledger_rivals import RIVALS
 from shoal.cli.children import Children, raise_open_file_limit
 from shoal.cli.etcd_local import PORTS_NEEDED, client_tls, local_members
 from shoal.cli.ports import Ports
@@ -29,14 +28,13 @@ from shoal.node.tls import client_context
 
 PROCESSES = 4
 IDLE_S = 5.0
-KINDS = {"sqlite": SqliteLedger, **RIVALS}
 
 
 def opener(kind, folder, urls):
     if kind == "etcd":
         context = client_context(client_tls(folder))
         return lambda: EtcdLedger(urls, context)
-    return lambda: KINDS[kind](folder / "ledger.db")
+    return lambda: SqliteLedger(folder / "ledger.db")
 
 
 async def ready(ledger):
@@ -169,7 +167,7 @@ async def measure(place, arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("kinds", nargs="+", choices=[*KINDS, "etcd"])
+    parser.add_argument("kinds", nargs="+", choices=["sqlite", "etcd"])
     parser.add_argument("--nodes", type=int, default=400)
     parser.add_argument("--spread", type=float, default=0.0)
     parser.add_argument("--repeats", type=int, default=3)

@@ -1,7 +1,6 @@
 """An EtcdLedger whose members die, pause, lose their quorum or forget."""
 
 import asyncio
-import contextlib
 import shutil
 
 import aiohttp
@@ -63,17 +62,10 @@ async def test_without_a_quorum_calls_give_up_and_watches_carry_on(etcd):
 
 async def test_a_stream_ends_when_its_member_loses_the_quorum(etcd):
     async with closing(Gateway(etcd.urls[:1], etcd.ssl_context, Guard())) as gateway, asyncio.timeout(30):
-        lines = gateway.stream("watch", {"create_request": {"key": b"k"}}, silent_s=60)
+        lines = gateway.stream("watch", {"create_request": {"key": b"k"}})
         assert b'"created":true' in await anext(lines)
         etcd.kill(1, 2)
         assert [line async for line in lines] == []
-
-
-async def test_members_report_progress_on_a_quiet_key(etcd):
-    request = {"create_request": {"key": b"k", "progress_notify": True}}
-    gateway = Gateway(etcd.urls, etcd.ssl_context, Guard())
-    async with closing(gateway), contextlib.aclosing(gateway.stream("watch", request, silent_s=30)) as lines:
-        assert all([b'"result"' in await anext(lines) for _ in range(3)])
 
 
 async def test_a_swap_that_landed_unheard_is_unknown_and_not_lost(etcd, monkeypatch):

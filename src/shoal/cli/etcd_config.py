@@ -10,7 +10,6 @@ from yarl import URL
 
 from shoal.cli.certificates import located
 from shoal.cli.errors import CommandError
-from shoal.ledger.etcd import PROGRESS_S
 from shoal.node.config import Tls
 
 CHECKOUT_TOOLS = Path(__file__).parents[3] / ".tools"  # where scripts/get-etcd puts it
@@ -74,7 +73,6 @@ def etcd_argv(config: EtcdConfig, state: Literal["new", "existing"], peer_urls: 
         "initial-cluster-state": state,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": HISTORY,
-        "experimental-watch-progress-notify-interval": f"{PROGRESS_S}s",
         "snapshot-count": 10_000,
         "pre-vote": "true",  # a member that was cut off does not unseat the leader when it returns
         "strict-reconfig-check": "false",  # it refuses to take a member back while any other is down

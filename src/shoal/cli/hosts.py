@@ -10,7 +10,7 @@ from yarl import URL
 from shoal.cli.errors import CommandError
 
 HOST = re.compile(
-    r"(?:\[(?P<v6>[0-9a-f:.]+)\]|(?P<name>[a-z0-9][a-z0-9_.-]{0,239}))(?::(?P<port>[0-9]{1,5}))?"
+    r"(?:\[(?P<v6>[0-9a-f]*:[0-9a-f:.]+)\]|(?P<name>[a-z0-9][a-z0-9_.-]{0,239}))(?::(?P<port>[0-9]{1,5}))?"
     r"(?:[,\s]\s*(?P<zone>[\w.-]+))?",
     re.IGNORECASE | re.ASCII,
 )

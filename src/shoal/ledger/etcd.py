@@ -14,13 +14,12 @@ from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Entry, LedgerUnavailable
 
 PAGE = 5_000
-PROGRESS_S = 1
-SILENT_S = 2.5 * PROGRESS_S  # etcd skips the report that follows an event
+QUIET_S = 2.0
 UNWANTED_S = 60.0
 
 
 class EtcdLedger:
-    """Make it inside the running loop. Members should report each watch's progress every PROGRESS_S seconds."""
+    """Make it inside the running loop."""
 
     def __init__(
         self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None, guard: Guard | None = None
@@ -125,16 +124,27 @@ class Follower:
             with suppress(LedgerUnavailable):
                 answer = await self._gateway.read({"key": self._key})
                 self._publish(_entry(answer.kvs[0]) if answer.kvs else None)
-                await self._listen(answer.header.revision + 1)
+                await self._listen_while_sound(answer.header.revision + 1)
             await asyncio.sleep(RETRY_S)
 
+    async def _listen_while_sound(self, revision: int) -> None:
+        """A paused member's stream looks like a quiet one, so keep reading, and leave when reads go elsewhere."""
+        member = self._gateway.member
+        listening = asyncio.create_task(self._listen(revision))
+        try:
+            while self._wanted() and self._gateway.member == member and not listening.done():
+                await asyncio.wait([listening], timeout=max(0, QUIET_S - self._gateway.quiet_s))
+                await self._gateway.confirm(QUIET_S - RETRY_S)
+        finally:
+            listening.cancel()
+            await asyncio.gather(listening, return_exceptions=True)
+
     async def _listen(self, revision: int) -> None:
-        """Ends when the stream does, or falls silent: only progress reports tell a paused member from a quiet key."""
-        request = {"create_request": {"key": self._key, "start_revision": revision, "progress_notify": True}}
-        async with aclosing(self._gateway.stream("watch", request, SILENT_S)) as lines:
+        request = {"create_request": {"key": self._key, "start_revision": revision}}
+        async with aclosing(self._gateway.stream("watch", request)) as lines:
             async for line in lines:
                 result = STREAM_LINE.decode(line).result
-                if result is None or result.canceled or not self._wanted():
+                if result is None or result.canceled:
                     return
                 for event in result.events:
                     self._guard.saw(event.kv.mod_revision)

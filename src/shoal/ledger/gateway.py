@@ -21,6 +21,7 @@ HEDGE_S = 0.5
 RETRY_S = 0.1
 FRESH_S = 0.25
 KEEP_ALIVE_S = 600.0
+SILENT_S = 60.0  # a firewall may drop an idle connection without a word
 # Without this header, a member that has lost its quorum holds calls and watches in silence.
 HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
 
@@ -57,11 +58,16 @@ class Gateway:
             raise ValueError("an etcd ledger needs at least one endpoint")
         self._members = [endpoint.rstrip("/") for endpoint in random.sample(endpoints, len(endpoints))]
         self._guard = guard
+        self._confirming = asyncio.Lock()
         self._reads: set[asyncio.Task[Answer]] = set()
         self._answered_at = -math.inf
         self._session = _session(ssl_context)
         self._streams = _session(ssl_context)  # a stream would take the warm connection from the next call
         self.member = self._members[0]
+
+    @property
+    def quiet_s(self) -> float:
+        return time.monotonic() - self._answered_at
 
     async def read(self, request: Json) -> Answer:
         """Asks the usual member, then another whenever one fails or is slow. The first answer wins."""
@@ -88,8 +94,7 @@ class Gateway:
         with suppress(TimeoutError):
             async with asyncio.timeout(TIMEOUT_S):
                 while True:
-                    if time.monotonic() - self._answered_at > FRESH_S:
-                        await self.read({"key": b"/", "count_only": True})
+                    await self.confirm(FRESH_S)
                     try:
                         return self._answered(member := self.member, await self._post(member, path, request))
                     except LedgerUnavailable as error:
@@ -98,9 +103,15 @@ class Gateway:
                             raise
         raise LedgerUnavailable("etcd: no answer in time")
 
-    async def stream(self, path: str, request: Json, silent_s: float) -> AsyncGenerator[bytes, None]:
+    async def confirm(self, within_s: float) -> None:
+        """Makes sure that `member` has answered lately. Callers that come together share one read."""
+        async with self._confirming:
+            if self.quiet_s > within_s:
+                await self.read({"key": b"/", "count_only": True})
+
+    async def stream(self, path: str, request: Json) -> AsyncGenerator[bytes, None]:
         """The lines of a streamed answer, until it ends, breaks or falls silent. aiohttp's reader refuses long ones."""
-        url, timeout = f"{self.member}/v3/{path}", aiohttp.ClientTimeout(connect=TIMEOUT_S, sock_read=silent_s)
+        url, timeout = f"{self.member}/v3/{path}", aiohttp.ClientTimeout(connect=TIMEOUT_S, sock_read=SILENT_S)
         with suppress(aiohttp.ClientError, OSError):
             async with self._streams.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
                 rest = b""
