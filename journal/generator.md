@@ -29,7 +29,8 @@ message, and the truth pays for that too: 15 s on one core for 45 million messag
 
 Rates are fixed-point integers and distributions are integer tables, because `exp` and `log` may differ in the last
 bit between processors. Floats are still rounded once, when the tables are built, so a disagreement is very unlikely
-rather than impossible.
+rather than impossible. With numpy's AVX2 and AVX-512 code turned off, plain powers did give other bits, while the
+tables and a minute of two relays' traffic were identical.
 
 ## Making the text
 
@@ -78,3 +79,6 @@ a day, and their number would grow with messages and not with renames.
 
 A batch is timed from when it is queued, not from when it is sent. Otherwise a stalled cluster with 8 batches in flight
 would hide the wait of all those behind them. When a full queue stops generation, `behind_s` shows the rest.
+
+The report's `backlog` was first sampled just after each dispatch, so a healthy feed almost never showed 0, and a test
+that waited for 0 took up to 117 s. It is now counted down as each answer arrives.

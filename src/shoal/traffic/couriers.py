@@ -31,12 +31,11 @@ class Couriers:
         self._flying_since: list[float] = []
         self._bytes = 0
         self._answered = asyncio.Event()
-        self.waiting_lines = 0
 
     def put(self, parcel: Parcel) -> None:
         self._queues[parcel.relay].extend(_Queued(time.monotonic(), body) for body in _cut(parcel.body))
         self._bytes += len(parcel.body)
-        self.waiting_lines += parcel.lines
+        self._report.backlog += parcel.lines
         if self._busy[parcel.relay] < IN_FLIGHT_PER_RELAY:
             self._busy[parcel.relay] += 1
             self._tasks.create_task(self._carry(parcel.relay))
@@ -67,7 +66,7 @@ class Couriers:
             lines = body.count(b"\n")
             self._report.note_answer(time.time(), time.monotonic() - since, lines, late, rejected)
             self._bytes -= len(body)
-            self.waiting_lines -= lines
+            self._report.backlog -= lines
             self._answered.set()
         self._busy[relay] -= 1
 

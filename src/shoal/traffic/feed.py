@@ -60,7 +60,7 @@ class Feed:
                 closing = (settings.slot(self.report.end - grace_s) + 1) * settings.window_s + grace_s
                 await self._make(closing, couriers)
                 self._dispatch(couriers, self.report.end)
-                self.report.note_backlog(time.time(), couriers.waiting_lines, couriers.longest_wait_s())
+                self.report.note_backlog(time.time(), couriers.longest_wait_s())
                 if move_clock and self.report.end == closing:
                     await couriers.drain()
                     await move_clock(closing)
@@ -90,7 +90,7 @@ class Feed:
             now = time.time()
             self._dispatch(couriers, now)
             unmade_s = now - self.report.end if self.report.end < self._end else 0.0
-            self.report.note_backlog(now, couriers.waiting_lines, max(0.0, unmade_s) + couriers.longest_wait_s())
+            self.report.note_backlog(now, max(0.0, unmade_s) + couriers.longest_wait_s())
             due_in_s = self._outbox.next_due_ms() / 1000 - now
             await asyncio.sleep(min(due_in_s + 0.002, LONGEST_NAP_S) if due_in_s >= 0 else LONGEST_NAP_S)
 
@@ -98,5 +98,4 @@ class Feed:
         for parcel in self._outbox.take():
             couriers.put(parcel)
         await couriers.drain()
-        self.report.backlog = 0
         self.report.complete = True

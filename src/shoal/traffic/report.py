@@ -51,10 +51,9 @@ class Report(msgspec.Struct, kw_only=True):
         second.late += late
         second.worst_ack_s = max(second.worst_ack_s, round(waited_s, 3))
 
-    def note_backlog(self, now: float, backlog: int, behind_s: float) -> None:
-        self.backlog = backlog
+    def note_backlog(self, now: float, behind_s: float) -> None:
         second = self._second(now)
-        second.backlog = max(second.backlog, backlog)
+        second.backlog = max(second.backlog, self.backlog)
         second.behind_s = max(second.behind_s, round(behind_s, 3))
 
     def _second(self, now: float) -> Second:
