@@ -13,16 +13,23 @@ from shoal.node.status import cluster_status
 from shoal.node.web import Refusal, allow, json, read_json
 from shoal.windows.calendar import Calendar
 from shoal.windows.layout import Roster
+from shoal.windows.ports import Unavailable
 from shoal.windows.settings import Member
 
 PEER_HEARTBEAT_S = 20.0
+LINKS_RETURN_S = 1.5 * links.RECONNECT_PAUSE_S
+CATCH_UP_WAIT_S = 5.0
 
 routes = web.RouteTableDef()
 
 
 @routes.get("/healthz")
 async def health(request: web.Request) -> web.Response:
-    return json({"ready": True, "node": parts_of(request).keeper.name})
+    """A node that cannot catch up, because a mate is down, is ready all the same after a while: it can take writes."""
+    keeper = parts_of(request).keeper
+    if keeper.steward.uptime_s < (LINKS_RETURN_S if keeper.caught_up.is_set() else CATCH_UP_WAIT_S):
+        raise Unavailable("this node is catching up with its crews")
+    return json({"ready": True, "node": keeper.name})
 
 
 @routes.get("/metrics")

@@ -36,7 +36,10 @@ class Span(msgspec.Struct, array_like=True, frozen=True, order=True):
 
 
 class Page(msgspec.Struct, frozen=True, kw_only=True):
-    """The calendar at one moment. Slots up to `closed` take no writes; slots below `floor` are forgotten."""
+    """The calendar at one moment. Slots up to `closed` take no writes; slots below `floor` are forgotten.
+
+    `epoch` rises when a restarted node catches up on open windows.
+    """
 
     format: Literal[1] = 1
     settings: Settings
@@ -44,6 +47,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     closed: int
     floor: int
     clock: float | None
+    epoch: int = 0
     roster: int = 0
     away: tuple[str, ...] = ()
     opened: tuple[Span, ...] = ()

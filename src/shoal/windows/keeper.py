@@ -35,7 +35,8 @@ class Keeper:
     ) -> None:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
-        self.member = CrewMember(calendar, disk)
+        self.member = CrewMember(me.name, calendar, network, disk)
+        self.caught_up = asyncio.Event()
         self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
         self.steward = Steward(me.name, calendar, network, wall)
@@ -73,6 +74,7 @@ class Keeper:
         """What runs for the node's whole life."""
         steward = self.steward
         return [
+            self._catch_up(),
             self.calendar.follow(),
             steward.watch_mates(),
             steward.mark_absences(),
@@ -80,6 +82,11 @@ class Keeper:
             self.sealer.run(),
             self.repair.run(),
         ]
+
+    async def _catch_up(self) -> None:
+        await self.member.catch_up()
+        self.caught_up.set()
+        await asyncio.Future()
 
     async def until_retired(self) -> None:
         """Ends when this node has been replaced, or has been drained and holds nothing that the cluster needs."""

@@ -5,6 +5,7 @@ and one that wakes from a pause can do no harm.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from typing import Literal
 
@@ -15,7 +16,7 @@ from shoal.windows.crew import Append
 from shoal.windows.layout import quorum
 from shoal.windows.ports import Call, Handlers, Network
 from shoal.windows.settings import Window
-from shoal.windows.tasks import or_none, spawn, together
+from shoal.windows.tasks import PASSING, spawn, together
 from shoal.windows.waves import Parcels, Unsaved, Waves
 
 MOST_REMEMBERED = 1_000_000
@@ -50,11 +51,12 @@ class Owner:
         if not fresh:
             return "saved"
         crew = self._calendar.layout(window.slot).crews[window.lane]
-        call = Append(window, msgspec.msgpack.encode(list(fresh)))
-        answers: list[bool | None] = []
-        for answer in asyncio.as_completed([spawn(or_none(self._network.call(name, call))) for name in crew]):
-            answers.append(await answer)
-            if answers.count(True) >= quorum(crew):
-                saved |= fresh
-                return "saved"
-        return "closed" if False in answers else "unknown"
+        call = Append(window, self._calendar.page.epoch, msgspec.msgpack.encode(list(fresh)))
+        epochs: list[int | None] = []
+        for answer in asyncio.as_completed([spawn(self._network.call(name, call)) for name in crew]):
+            with contextlib.suppress(*PASSING):
+                epochs.append(epoch := await answer)
+                if epoch is not None and epochs.count(epoch) >= quorum(crew):
+                    saved |= fresh
+                    return "saved"
+        return "closed" if None in epochs else "unknown"

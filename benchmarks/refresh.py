@@ -1,0 +1,174 @@
+"""The main job: refresh lag under full ingest, what it costs, and whether the answer is right.
+
+    python -m benchmarks.refresh --nodes 25 --faults kill-lead,kill-owner,pause
+    python -m benchmarks.refresh --cluster D --users 2000000 --relays 400 --reports 'reports/*.json'
+
+The first form runs a cluster and its relays on this machine. The second watches a cluster that `shoal generate` is
+already feeding with the same network.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import glob
+import json
+import math
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.refresh_figures import Refresh, print_acknowledgements, print_answers, print_costs, print_refresh
+from shoal.cli import local
+from shoal.cli.client import Cluster, Refused
+from shoal.node.status import Status
+from shoal.refresh.result import Result
+from shoal.traffic.network import Network
+from shoal.traffic.report import Report, merge
+from shoal.traffic.scenario import Scenario
+
+SHOAL = [sys.executable, "-m", "shoal"]
+FAULTS = ("kill-lead", "kill-owner", "pause")
+USERS_A_NODE = 5000
+
+
+def read_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("--cluster", type=Path, help="watch this cluster, and start nothing")
+    add("--reports", help="with --cluster: a pattern for the files of `shoal generate --report`")
+    add("--nodes", type=int, default=25)
+    add("--users", type=int, help=f"default: {USERS_A_NODE} a node")
+    add("--relays", type=int, default=400, help="each user is seen by 5%% of them")
+    add("--seed", type=int, default=0)
+    add("--window", type=int, default=150, help="also the time between refreshes")
+    add("--horizon", type=int, default=900, help="this much is sent first, so that every refresh is full size")
+    add("--refreshes", type=int, default=4, help="with no fault")
+    add("--faults", type=lambda text: text.split(","), default=[], help=f"one more refresh for each: {FAULTS}")
+    add("--feeders", type=int, default=4, help="processes that play the relays")
+    add("--etcd", action="store_true")
+    add("--verify", action=argparse.BooleanOptionalAction, default=True, help="check the last refresh centrally")
+    arguments = parser.parse_args()
+    arguments.users = arguments.users or USERS_A_NODE * arguments.nodes
+    return arguments
+
+
+@contextlib.contextmanager
+def relays_feeding(arguments, directory):
+    """Splits the relays between a few processes, and leaves their reports where `--reports` says."""
+    arguments.reports, feeders = str(directory / "report-*.json"), []
+    bounds = [arguments.relays * part // arguments.feeders for part in range(arguments.feeders + 1)]
+    network = ["--users", arguments.users, "--relays", arguments.relays, "--seed", arguments.seed]
+    span = ["--start", int(time.time()), "--backfill", arguments.horizon]
+    try:
+        for first, stop in zip(bounds, bounds[1:], strict=False):
+            part = ["--relay", f"{first}-{stop - 1}", "--report", directory / f"report-{first}.json"]
+            argv = [*SHOAL, "generate", "--cluster", directory, *network, *span, *part]
+            feeders.append(subprocess.Popen(list(map(str, argv)), stdout=subprocess.DEVNULL))
+        while len(sent := reports(arguments)) < len(feeders) or not all(map(has_caught_up, sent)):
+            assert all(feeder.poll() is None for feeder in feeders), "a relay stopped"
+            time.sleep(1)
+        yield
+    finally:
+        for feeder in feeders:
+            feeder.terminate()
+        for feeder in feeders:
+            feeder.wait()
+
+
+def reports(arguments):
+    return [msgspec.json.decode(Path(path).read_bytes(), type=Report) for path in glob.glob(arguments.reports or "")]
+
+
+def has_caught_up(report):
+    return report.end > time.time() - 3 and report.seconds and report.seconds[max(report.seconds)].behind_s < 2
+
+
+async def first_result(cluster, end, version, node):
+    """Asks for each next version until one is for this range. Only a result that has been read whole counts."""
+    while True:
+        try:
+            body = await cluster.request("GET", f"/v1/results/{version + 1}", prefer=node, patience_s=math.inf)
+        except Refused:
+            await asyncio.sleep(0.05)
+            continue
+        lag_s, result = time.time() - end, msgspec.json.decode(body, type=Result)
+        if result.end >= end:
+            return result, lag_s
+        version += 1
+
+
+@contextlib.contextmanager
+def fault_at_period_end(fault, running, name):
+    if fault is None:
+        yield
+        return
+    process = running.processes[name]
+    process.send_signal(signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+    yield
+    if fault == "pause":
+        process.send_signal(signal.SIGCONT)
+    else:
+        process.wait()
+        running.start(name)
+
+
+async def watch(arguments, directory, running):
+    """Returns the refreshes, and the nodes' own counts at the ends of the stretch that had no fault."""
+    async with Cluster.open(directory) as cluster:
+        status = await cluster.get("/v1/status", Status)
+        every, names = status.settings.every_s, [node.name for node in status.nodes]
+        end, refreshes, counts = (int(time.time() + 3) // every + 1) * every, [], []
+        for number, fault in enumerate([None] * arguments.refreshes + arguments.faults):
+            if number in (0, arguments.refreshes):
+                await asyncio.sleep(end - 3 - time.time())
+                counts.append((time.time(), await cluster.get("/v1/status", Status)))
+            await asyncio.sleep(end - time.time())
+            lead = end // every % len(names)
+            victim = names[lead if fault == "kill-lead" else (lead + len(names) // 2) % len(names)]
+            with fault_at_period_end(fault, running, victim):
+                result, lag_s = await first_result(cluster, end, status.latest_version or 0, lead + 1)
+            refreshes.append(Refresh(result, lag_s, fault))
+            print_refresh(refreshes[-1])
+            status.latest_version, end = result.version, result.end + every
+        if len(counts) < 2:
+            await asyncio.sleep(end - 3 - time.time())
+            counts.append((time.time(), await cluster.get("/v1/status", Status)))
+        return refreshes, counts
+
+
+def verified(directory, version):
+    argv = [*SHOAL, "verify", "--cluster", str(directory), "--version", str(version), "--json"]
+    started, report = time.time(), json.loads(subprocess.run(argv, stdout=subprocess.PIPE, check=False).stdout)
+    print(f"version {version} against a central run, in {time.time() - started:.0f} s: ok={report['ok']}")
+    print(f"  cluster {report['result']}\n  central {report['central']}")
+    return report["ok"]
+
+
+def main():
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    sys.stdout.reconfigure(line_buffering=True)
+    arguments, running = read_arguments(), None
+    with contextlib.ExitStack() as stack:
+        if not arguments.cluster:
+            times = {"window_s": arguments.window, "every_s": arguments.window, "horizon_s": arguments.horizon}
+            running = stack.enter_context(local.temporary(arguments.nodes, etcd=arguments.etcd, **times))
+        directory = arguments.cluster or running.directory
+        with relays_feeding(arguments, directory) if running else contextlib.nullcontext():
+            refreshes, counts = asyncio.run(watch(arguments, directory, running))
+        print_costs(*counts)
+        if sent := reports(arguments):
+            print_acknowledgements(merge(sent), counts[0][0], counts[1][0], refreshes)
+        network = Network(Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed))
+        right = print_answers(refreshes, network)
+        right &= not arguments.verify or verified(directory, refreshes[-1].result.version)
+    print(f"answers right: {right}; worst lag {max(refresh.lag_s for refresh in refreshes):.2f} s")
+    sys.exit(not right)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,80 @@
+"""What the refresh benchmark prints."""
+
+import statistics
+from typing import NamedTuple
+
+from shoal.refresh.result import Result
+from shoal.traffic.score import score
+from shoal.traffic.truth import truth
+
+LEAST_SHARE = 0.99
+
+
+class Refresh(NamedTuple):
+    result: Result
+    lag_s: float
+    fault: str | None
+
+
+def print_refresh(refresh):
+    result, cost = refresh.result, refresh.result.cost
+    phases = ", ".join(f"{name} {seconds:.2f}" for name, seconds in cost.seconds.items())
+    kinds = ", ".join(f"{kind} {size / 1e6:.0f}" for kind, size in cost.bytes.items())
+    print(f"version {result.version} ({refresh.fault or 'no fault'}): lag {refresh.lag_s:.2f} s, ", end="")
+    print(f"{result.messages:,} messages, {len(result.groups)} groups, lead {cost.lead}, attempt {cost.attempts}")
+    print(
+        f"  seconds: {phases}; grace, failed attempts and publishing {refresh.lag_s - sum(cost.seconds.values()):.2f}"
+    )
+    print(f"  MB in all: {kinds}; busiest node {cost.busiest_node_bytes / 1e6:.1f}")
+
+
+def print_costs(first, last):
+    """From the nodes' own counts, over whole refresh periods."""
+    seconds = last[0] - first[0]
+    pairs = [(a, b) for a, b in zip(first[1].nodes, last[1].nodes, strict=True) if a.state == b.state == "up"]
+
+    def spread(label, values, unit):
+        print(f"{label}: median node {statistics.median(values):.3f}, busiest {max(values):.3f} {unit}")
+
+    saved, cpu_s = sum(b.saved - a.saved for a, b in pairs), [b.cpu_s - a.cpu_s for a, b in pairs]
+    print(f"{len(pairs)} nodes over {seconds:.0f} s: {saved / seconds:,.0f} sightings a second, ", end="")
+    print(f"{sum(cpu_s) / seconds:.2f} cores, {saved / sum(cpu_s):,.0f} sightings a core-second")
+    spread("CPU", [each / seconds for each in cpu_s], "cores")
+    spread("peak memory", [b.memory_bytes / 2**30 for _, b in pairs], "GiB")
+    for kind in sorted({kind for _, b in pairs for kind in b.bytes_received}):
+        received = [b.bytes_received.get(kind, 0) - a.bytes_received.get(kind, 0) for a, b in pairs]
+        spread(f"received, {kind}", [each / seconds / 1e6 for each in received], "MB/s")
+
+
+def print_acknowledgements(report, start, stop, refreshes):
+    """Shares are of sightings, each charged the slowest acknowledgement anywhere in its second: an upper bound."""
+    steady = sorted((s.worst_ack_s, s.sent) for at, s in report.seconds.items() if start <= at < stop)
+    total, passed, bounds = sum(sent for _, sent in steady), 0, {}
+    for worst_s, sent in steady:
+        passed += sent
+        bounds |= {share: worst_s for share in (0.5, 0.99, 1) if share not in bounds and passed >= share * total}
+    print(f"acknowledged within: half {bounds[0.5]} s, 99% {bounds[0.99]} s, all {bounds[1]} s; ", end="")
+    print(f"relays at most {max(s.behind_s for at, s in report.seconds.items() if start <= at < stop)} s behind")
+    for refresh in refreshes:
+        if refresh.fault:
+            end = refresh.result.end
+            worst_s = max(s.worst_ack_s for at, s in report.seconds.items() if end <= at < end + refresh.lag_s + 10)
+            print(f"slowest acknowledgement after {refresh.fault}: {worst_s} s")
+
+
+def print_answers(refreshes, network):
+    """Holds each result against the generator's truth."""
+    right = True
+    for refresh in refreshes:
+        result = refresh.result
+        facts = truth(network, result.start, result.end, workers=4)
+        marks = score(facts, [group.members for group in result.groups])
+        share = result.messages / facts.unique_messages
+        missing = sum(window.state == "missing" for window in result.coverage.windows)
+        right &= LEAST_SHARE <= share <= 1 and not missing
+        print(
+            f"version {result.version}: {share:.2%} of sighted messages, {missing} windows missing; "
+            f"F1 plain {marks.mean_f1('plain'):.3f}, hard {marks.mean_f1('hard'):.3f}; "
+            f"{len(marks.false_groups)} false groups"
+        )
+    return right
