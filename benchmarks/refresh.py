@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import contextlib
 import glob
+import itertools
 import json
 import math
 import os
@@ -65,7 +66,7 @@ def relays_feeding(arguments, directory):
     network = ["--users", arguments.users, "--relays", arguments.relays, "--seed", arguments.seed]
     span = ["--start", int(time.time()), "--backfill", arguments.horizon]
     try:
-        for first, stop in zip(bounds, bounds[1:], strict=False):
+        for first, stop in itertools.pairwise(bounds):
             part = ["--relay", f"{first}-{stop - 1}", "--report", directory / f"report-{first}.json"]
             argv = [*SHOAL, "generate", "--cluster", directory, *network, *span, *part]
             feeders.append(subprocess.Popen(list(map(str, argv)), stdout=subprocess.DEVNULL))
