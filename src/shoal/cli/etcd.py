@@ -90,7 +90,7 @@ class Supervisor:
             self._trust_disk = False
             process = self._children.start(argv, None)
             served = await self._outlast(process)
-            failures = 0 if served else failures + (process.returncode > 0)
+            failures = 0 if served else failures + (process.returncode >= 0)  # a signal says nothing of the disk
             self._say(f"etcd stopped with status {process.returncode}")
             await asyncio.sleep(RESTART_S)
 
