@@ -8,12 +8,14 @@ doubles its stride each round.
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import count
+from itertools import chain, count
 from operator import attrgetter
-from typing import Any, NamedTuple
+from typing import Any
+
+import msgspec
 
 from shoal.analysis.team import Team
-from shoal.records.record import Alias, stable_hash
+from shoal.records.record import Alias, stable_hashes
 
 # Most aliases are old and most chains short, so at first only the aliases that are asked about walk. A walk then gains
 # just one link a round; if any is unfinished after this many, all aliases walk, and the rest takes log(length) rounds.
@@ -22,27 +24,28 @@ _LAZY_ROUNDS = 4
 _time_of = attrgetter("ts")
 
 
-class _Walk(NamedTuple):
-    """Has reached `name`, to be resolved at `ts`. `least` is the smallest (ts, user) among the aliases passed."""
+class _Walk(msgspec.Struct, gc=False):
+    """Has reached `name`, to be resolved at `ts`. Of the aliases passed, `least` is the smallest by (ts, user).
+
+    Time never rises along a chain, so that alias's time is `ts` too.
+    """
 
     name: str
     ts: float
-    least: tuple[float, str]
+    least: str
     finished: bool
 
     @classmethod
     def along(cls, alias: Alias) -> "_Walk":
-        return cls(alias.same_as, alias.ts, (alias.ts, alias.user), alias.same_as == alias.user)
+        return cls(alias.same_as, alias.ts, alias.user, alias.same_as == alias.user)
 
-    def then(self, rest: "_Walk | None") -> "_Walk":
-        """This walk, followed by that of the alias which it has reached, if any."""
-        if rest is None:
-            return self._replace(finished=True)
-        if rest.finished:
-            return rest
-        if rest.least == self.least:  # passed twice, so it is on a loop; a loop has one time, so it is the least name
-            return self._replace(name=self.least[1], finished=True)
-        return rest._replace(least=min(self.least, rest.least))
+    def take_over(self, name: str, ts: float, least: str, finished: bool) -> None:
+        """Adds the progress of the alias that this walk has reached."""
+        if not finished and ts == self.ts:
+            if least == self.least:  # passed twice, so it is on a loop, and no name on the loop is smaller
+                name, finished = least, True
+            least = min(least, self.least)
+        self.name, self.ts, self.least, self.finished = name, ts, least, finished
 
 
 class Aliases:
@@ -71,37 +74,32 @@ class Aliases:
         walks = {alias: _Walk.along(alias) for alias in wanted}
         if not team.combine(bool(walks), any):
             return None
-        unfinished = set(walks)
+        unfinished = list(walks.values())
         for rounds in count(1):
             self._advance(walks, team)
-            unfinished = {alias for alias in unfinished if not walks[alias].finished}
+            unfinished = [walk for walk in unfinished if not walk.finished]
             if not team.combine(bool(unfinished), any):
                 break
             if rounds == _LAZY_ROUNDS:
-                idle = (alias for history in self._by_name.values() for alias in history if alias not in walks)
-                walks.update({alias: _Walk.along(alias) for alias in idle})
+                for alias in chain.from_iterable(self._by_name.values()):
+                    walks.setdefault(alias, _Walk.along(alias))
         return {alias: walk.name for alias, walk in walks.items() if walk.finished}
 
     def _advance(self, walks: dict[Alias, _Walk], team: Team) -> None:
         """Every unfinished walk asks the seat of the name that it has reached."""
-        waiting: dict[tuple[str, float], list[Alias]] = defaultdict(list)
-        for alias, walk in walks.items():
-            if not walk.finished:
-                waiting[walk.name, walk.ts].append(alias)
+        waiting = [walk for walk in walks.values() if not walk.finished]
         asks: dict[int, list[Any]] = defaultdict(list)
-        for name, ts in waiting:
-            asks[team.seat_of(stable_hash(name))].append((team.seat, name, ts))
+        seats = team.seats_of(stable_hashes([walk.name for walk in waiting])).tolist()
+        for number, (seat, walk) in enumerate(zip(seats, waiting, strict=True)):
+            asks[seat].append((team.seat, number, walk.name, walk.ts))
 
         answers: dict[int, list[Any]] = defaultdict(list)
-        for seat, name, ts in team.exchange(asks):
-            if reached := self.in_force(name, ts):  # no answer means that the name has no alias
-                walk = walks.setdefault(reached, _Walk.along(reached))
-                answers[seat].append((name, ts, walk.name, walk.ts, *walk.least, walk.finished))
+        for seat, number, name, ts in team.exchange(asks):
+            if reached := self.in_force(name, ts):
+                walk = walks.get(reached) or walks.setdefault(reached, _Walk.along(reached))
+                answers[seat].append((number, walk.name, walk.ts, walk.least, walk.finished))
 
-        heard = {
-            (name, ts): _Walk(next_name, next_ts, (least_ts, least_user), finished)
-            for name, ts, next_name, next_ts, least_ts, least_user, finished in team.exchange(answers)
-        }
-        for place, aliases in waiting.items():
-            for alias in aliases:
-                walks[alias] = walks[alias].then(heard.get(place))
+        for walk in waiting:
+            walk.finished = True  # no answer means that the name has no alias
+        for number, name, ts, least, finished in team.exchange(answers):
+            waiting[number].take_over(name, ts, least, finished)
