@@ -186,6 +186,13 @@ class Archive:
         pointer = await self.pointer(version)  # outside the shared run, which may have begun before it was published
         return await self._reading.run(version, lambda: self._fetch(pointer)) if pointer else None
 
+    async def latest(self) -> Published | None:
+        """Read from the ledger every time, so it never goes back. None only if nothing has been published."""
+        version = (await self.fresh_head()).latest
+        if (published := await self.read(version)) is None and version:
+            raise Unavailable(f"version {version} expired while it was being read")
+        return published
+
     async def _fetch(self, pointer: Pointer) -> Published:
         blob = await self._keeper.objects.fetch(pointer.digest, pointer.holders, pointer.lane)
         published = msgspec.json.decode(await asyncio.to_thread(zstandard.decompress, blob), type=Published)

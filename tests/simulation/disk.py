@@ -1,0 +1,103 @@
+"""A disk that syncs some time after each write, and can fill up, rot or lose power."""
+
+from collections import Counter, deque
+
+from shoal.windows.ports import Unavailable
+from tests.simulation.loop import settle
+
+
+class Platter:
+    """What survives a power cut. A damaged batch is None."""
+
+    def __init__(self, batches=(), objects=()):
+        self.batches = {window: list(some) for window, some in dict(batches).items()}
+        self.objects = dict(objects)  # digest: (copy, blob)
+
+    def snapshot(self):
+        return Platter(self.batches, self.objects)
+
+    def rot(self, random):
+        if random.random() < 0.3:
+            self.batches.clear()  # the file is too damaged to open, and is set aside
+        for some in self.batches.values():
+            some[:] = [None if random.random() < 0.5 else batch for batch in some]
+        for digest, (copy, blob) in self.objects.items():
+            if random.random() < 0.5:
+                self.objects[digest] = copy, blob[:-1]
+
+
+class Disk:
+    """Implements `Disk` for one process. Requests finish in order, unless the process dies first."""
+
+    def __init__(self, world, node):
+        self._world, self._node, self._machine, self._platter = world, node, node.machine, node.machine.platter
+        self._copies = {digest: copy for digest, (copy, _) in self._platter.objects.items()}
+        self._queue, self._appended = deque(), Counter()
+
+    def append(self, window, batch):
+        def write():
+            self._platter.batches.setdefault(window, []).append(batch)
+            self._appended[window] += 1
+            self._world.promises.batch_synced(self._machine, window, batch)
+
+        self._need_room()
+        return self._request(write)
+
+    async def read(self, window):
+        def read():
+            batches = self._platter.batches.get(window, [])
+            sound = [batch for batch in batches if batch is not None]
+            return sound, len(batches) == len(sound) >= self._appended[window]
+
+        return await self._request(read)
+
+    async def discard(self, window):
+        def discard():
+            self._platter.batches.pop(window, None)
+            self._appended.pop(window, None)
+            self._world.promises.batches_discarded(window)
+
+        await self._request(discard)
+
+    def windows(self):
+        return sorted(self._platter.batches)
+
+    async def put(self, copy, blob):
+        def write():
+            self._platter.objects[copy.digest], self._copies[copy.digest] = (copy, blob), copy
+            self._world.promises.object_synced(self._machine, copy, blob)
+
+        self._need_room()
+        await self._request(write)
+
+    async def get(self, digest):
+        return await self._request(lambda: self._platter.objects[digest][1] if digest in self._copies else None)
+
+    async def remove(self, digest):
+        def remove():
+            self._copies.pop(digest, None)
+            if held := self._platter.objects.pop(digest, None):
+                self._world.promises.object_removed(*held)
+
+        self._copies.pop(digest, None)
+        await self._request(remove)
+
+    def copies(self):
+        return self._copies
+
+    def _need_room(self):
+        if self._machine.full:
+            raise Unavailable("the disk is full")
+
+    def _request(self, work):
+        self._node.still_alive()
+        done = self._world.loop.create_future()
+        self._queue.append((work, done))
+        if len(self._queue) == 1:
+            self._world.loop.after(self._world.random.uniform(0.001, self._machine.sync_s), self._sync)
+        return done
+
+    def _sync(self):
+        while self._queue and self._node.alive:
+            work, done = self._queue.popleft()
+            settle(done, work())

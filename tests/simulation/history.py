@@ -1,0 +1,54 @@
+"""What has truly happened, as no node can know it: every ledger write, every sync and every acknowledgement."""
+
+from collections import defaultdict
+
+import msgspec
+import zstandard
+
+from shoal.records.record import Alias, Message, decode, encode
+from shoal.refresh.archive import Head, Published
+from shoal.refresh.result import Result
+from shoal.windows.sealed import unpack
+
+
+class History:
+    def __init__(self, settings):
+        self.settings = settings
+        self.page, self.roster, self.head = None, None, Head()
+        self.opened = set()  # slots, kept after the calendar forgets them
+        self.seals, self.pointers = {}, {}  # by window, and by version
+        self.blobs = {}  # by digest
+        self.results, self.newest = {}, {}  # by version, and by the range's end
+        self.synced = defaultdict(set)  # the names of those who ever synced a (window, record), or a digest
+        self.acknowledged = defaultdict(set)  # the records of each window
+        self.receipted = set()  # the records that a client was told are saved
+        self._contents = {}
+
+    def contents(self, window):
+        """A sealed window's messages and aliases, encoded."""
+        if window not in self._contents:
+            parts = [unpack(self.blobs[copy.digest]) for copy in self.seals[window].copies]
+            self._contents[window] = {
+                record for part in parts for record in (*part.messages, *map(encode, part.aliases))
+            }
+        return self._contents[window]
+
+    def result_in(self, digest):
+        published = msgspec.json.decode(zstandard.decompress(self.blobs[digest]), type=Published)
+        return msgspec.json.decode(published.result, type=Result)
+
+    def countable(self, records, start, end):
+        """The labels of those records that a result over the range should count."""
+        records, earliest = list(map(decode, records)), start - self.settings.alias_life_s
+        return {each.id for each in records if isinstance(each, Message) and start <= each.ts < end} | {
+            each.same_as for each in records if isinstance(each, Alias) and earliest <= each.ts < end
+        }
+
+    def is_retained(self, copy):
+        if copy.kind == "result":
+            return copy.serial >= self.head.oldest
+        return copy.serial >= (self.page.alias_floor if copy.kind == "aliases" else self.page.floor)
+
+
+def counted_in(result):
+    return {*result.other_names["messages"], *result.other_names["aliases"]}

@@ -1,0 +1,106 @@
+"""A machine, and the real node code that runs on it. Only the detector is left out: a result is a plain count."""
+
+import asyncio
+
+import msgspec
+import xxhash
+
+from shoal.records.record import decode
+from shoal.refresh.archive import Archive, ResultCatalog
+from shoal.refresh.lead import Lead
+from shoal.refresh.queries import Queries
+from shoal.refresh.reading import Reader
+from shoal.refresh.result import Coverage, Result
+from shoal.windows.calendar import Calendar
+from shoal.windows.keeper import Keeper
+from shoal.windows.sealed import unpack
+from shoal.windows.settings import Member
+from shoal.windows.tasks import first_done, keep_trying, together
+from tests.simulation.disk import Disk, Platter
+from tests.simulation.ledger import LedgerLink
+from tests.simulation.loop import Process
+from tests.simulation.network import Links
+
+
+class Machine:
+    def __init__(self, name, url):
+        self.member, self.name = Member(name, url), name
+        self.platter, self.node = Platter(), None
+        self.full, self.sync_s, self.skew_s = 0, 0.01, 0.0
+
+    def __repr__(self):
+        return self.member.url
+
+
+class Node(Process):
+    """One life of a machine's process, wired as `shoal.node.process` wires it."""
+
+    def __init__(self, world, machine):
+        super().__init__(world.loop)
+        self.world, self.machine, self.name, self.handlers = world, machine, machine.name, {}
+        self.start(self._live()).add_done_callback(self._ended, context=world.loop.outside.context)
+
+    def wall(self):
+        return self.world.wall() + self.machine.skew_s
+
+    async def answer(self, call):
+        reply = await self.handlers[type(call)](call)
+        self.still_alive()
+        self.world.answered(self, call, reply)
+        return reply
+
+    async def _live(self):
+        world, me, ledger = self.world, self.machine.member, LedgerLink(self.world, self)
+        calendar = self.calendar = Calendar(ledger)
+        await keep_trying(lambda: calendar.join(world.settings, world.founders, self.wall()), "read the ledger")
+        while calendar.urls.get(me.name) != me.url:
+            await asyncio.sleep(0.5)
+            await keep_trying(calendar.refresh, "read the ledger")
+        keeper = self.keeper = Keeper(me, calendar, ledger, Links(world, self), Disk(world, self), self.wall)
+        self.archive, self._reader = Archive(keeper), Reader(keeper)
+        self.queries, lead = Queries(keeper, self.archive, self._count), Lead(keeper, self.archive, self._count)
+        keeper.repair.catalogs.append(ResultCatalog(self.archive, calendar.settings.lanes))
+        self.handlers = keeper.handlers | lead.handlers
+        self.calls = tuple(self.handlers)
+        world.joined(self)
+        await first_done(keeper.until_retired(), *keeper.duties(), self.archive.follow(), lead.run())
+
+    def _ended(self, life):
+        if self.alive:
+            if life.cancelled() or life.exception():
+                self.world.crashed(RuntimeError("a duty was cancelled") if life.cancelled() else life.exception())
+            self.world.stop(self.machine)
+
+    async def _load(self, seal):
+        return unpack(await self.keeper.objects.fetch(seal.digest, seal.holders, seal.lane)).messages
+
+    async def _count(self, job):
+        """`other_names` carries what was counted, for the checker."""
+        settings, start, end = self.calendar.settings, job.question.start, job.question.end
+        lanes = await together(self._reader.lane(lane, job.scope, self._load) for lane in range(settings.lanes))
+        messages = [decode(record) for lane in lanes for part in lane.parts for record in part]
+        aliases = [alias for lane in lanes for alias in lane.aliases]
+        counted = {
+            "messages": sorted({message.id for message in messages if start <= message.ts < end}),
+            "aliases": sorted({alias.same_as for alias in aliases if start - settings.alias_life_s <= alias.ts < end}),
+        }
+        windows = sorted((window for lane in lanes for window in lane.windows), key=lambda w: (w.start, w.lane))
+        gaps = sorted(gap for lane in lanes for gap in lane.alias_gaps)
+        missing = [(window.lane, window.start) for window in windows if window.state == "missing"]
+        signature = xxhash.xxh3_64_hexdigest(msgspec.json.encode([counted, missing, gaps]))
+        await asyncio.sleep(self.world.random.uniform(0, self.world.analysis_s))
+        if signature == job.unless:
+            return None
+        return Result(
+            version=None,
+            start=start,
+            end=end,
+            read_through=job.read_through,
+            messages=len(counted["messages"]),
+            users=0,
+            fit=0.0,
+            groups=[],
+            other_names=counted,
+            coverage=Coverage(windows, [], gaps),
+            signature=signature,
+        )

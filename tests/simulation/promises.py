@@ -1,0 +1,210 @@
+"""The promises, checked at each event that could break one."""
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.records.record import HEARD_PREFIX, decode
+from shoal.refresh.archive import Head, Pointer
+from shoal.windows.calendar import Page
+from shoal.windows.crew import decode_batch
+from shoal.windows.layout import Roster
+from shoal.windows.owner import Save
+from shoal.windows.seals import Seal
+from shoal.windows.settings import Window
+from tests.simulation.history import History, counted_in
+
+NOT_IN_SEAL = "an acknowledged record is not in its seal"
+NOT_SYNCED = "a record was acknowledged before two nodes had synced it"
+TOO_FEW_COPIES = "a sealed object would not survive one failure"
+SEAL_CHANGED = "a seal changed"
+MISCOUNTED = "a result does not count each window once or list it missing"
+MISSING = "one fault made a window missing"
+WENT_BACK = "something went back"
+UNSEALED = "an unsealed window was answered for"
+
+
+class Promises:
+    """`faulty` names whatever has failed since the cluster was last whole; `spoiled`, the nodes whose disks have."""
+
+    def __init__(self, world):
+        self.history, self.faulty, self.spoiled = History(world.settings), set(), set()
+        self._world, self._settings = world, world.settings
+
+    def _check(self, holds, promise, *details):
+        if not holds:
+            self._world.fail(promise, " ".join(map(str, details)))
+
+    def node_started(self, node):
+        """A new node that starts after a slot was opened for it looks just like one that has restarted."""
+        calendar = node.calendar
+        if any(calendar.layout(span.first).lanes_of(node.name) for span in calendar.page.opened[-1:]):
+            self.faulty.add(node.name)
+
+    # Saving
+
+    def batch_synced(self, machine, window, batch):
+        for record in decode_batch(batch):
+            self.history.synced[window, record].add(machine.name)
+
+    def call_answered(self, call, unsaved):
+        if isinstance(call, Save):
+            for window, records in call.parcels.items():
+                if window not in unsaved:
+                    self._acknowledged(window, [each for each in records if not each.startswith(HEARD_PREFIX)])
+
+    def _acknowledged(self, window, records):
+        self.history.acknowledged[window].update(records)
+        self._check_seal_is_whole(window)
+        for record in records:
+            self._check(len(self.history.synced[window, record]) >= 2, NOT_SYNCED, window, decode(record))
+
+    def receipted(self, records):
+        somewhere = set().union(*self.history.acknowledged.values())
+        self._check(somewhere.issuperset(records), NOT_SYNCED, "a client got a receipt that no owner gave")
+        self.history.receipted.update(records)
+
+    def _check_seal_is_whole(self, window):
+        if window in self.history.seals:
+            lost = self.history.acknowledged[window] - self.history.contents(window)
+            self._check(not lost, NOT_IN_SEAL, window, [decode(record) for record in sorted(lost)])
+
+    def batches_discarded(self, window):
+        needless = window in self.history.seals or window.slot < self.history.page.floor
+        self._check(needless, NOT_IN_SEAL, window, "was discarded unsealed")
+
+    # Keeping
+
+    def object_synced(self, machine, copy, blob):
+        self.history.blobs[copy.digest] = blob
+        self.history.synced[copy.digest].add(machine.name)
+
+    def object_removed(self, copy, blob):
+        history = self.history
+        item = history.pointers.get(copy.serial) if copy.kind == "result" else history.seals.get(copy[1:3])
+        if item and blob == history.blobs[copy.digest]:
+            self._check_copies(item)
+
+    def keepers(self, digest):
+        """The listed nodes that have a sound copy."""
+        blob = self.history.blobs.get(digest)
+        held = ((machine.name, machine.platter.objects.get(digest)) for machine in self._world.listed())
+        return {name for name, stored in held if stored and stored[1] == blob}
+
+    def _check_copies(self, item):
+        """A disk that has gone bad may have taken one of the two."""
+        for copy in filter(self.history.is_retained, item.copies):
+            keepers = self.keepers(copy.digest) | (self.spoiled & self.history.synced[copy.digest])
+            self._check(len(keepers) >= 2, TOO_FEW_COPIES, item, "is on", sorted(self.keepers(copy.digest)))
+
+    # The ledger
+
+    def ledger_changed(self, key, value):
+        kinds = {
+            "calendar": (Page, self._page_written),
+            "roster": (Roster, self._roster_written),
+            "seal": (Seal, self._seal_written),
+            "result": (Pointer, self._pointer_written),
+            "head": (Head, self._head_written),
+        }
+        kind, *numbers = key.split("/")
+        if value is None:
+            floors = {"seal": self.history.page.alias_floor, "result": self.history.head.oldest}
+            self._check(kind == "range" or int(numbers[-1]) < floors[kind], WENT_BACK, key, "was deleted")
+        elif kind in kinds:
+            self._world.tell(f"    {key} = {value.decode().rpartition('},')[2]}")
+            shape, written = kinds[kind]
+            written(msgspec.json.decode(value, type=shape))
+
+    def _page_written(self, page):
+        history, before = self.history, self.history.page or page
+        opened = set(page.opened_in(page.alias_floor, 1 << 62))
+        self._check(page.closed >= before.closed and page.floor >= before.floor, WENT_BACK, page)
+        self._check(all(slot > before.closed for slot in opened - history.opened), WENT_BACK, "a closed slot opened")
+        for slot in before.opened_in(page.alias_floor, 1 << 62):
+            was, now = before.span(slot), page.span(slot)
+            self._check(now and (now.roster, now.away) == (was.roster, was.away), WENT_BACK, "crews changed", slot)
+        history.page = page
+        history.opened |= opened
+
+    def _roster_written(self, roster):
+        self.history.roster = roster
+        for item in (*self.history.seals.values(), *self.history.pointers.values()):
+            self._check_copies(item)
+
+    def _seal_written(self, seal):
+        history, window = self.history, seal.window
+        if window.slot < history.page.alias_floor:
+            return  # forgotten: nothing reads it
+        before = history.seals.get(window, seal)
+        self._check(replace(before, holders=()) == replace(seal, holders=()), SEAL_CHANGED, before, seal)
+        self._check(window.slot <= history.page.closed, UNSEALED, window, "was sealed while open")
+        history.seals[window] = seal
+        self._check_copies(seal)
+        self._check_seal_is_whole(window)
+
+    def _pointer_written(self, pointer):
+        history = self.history
+        before = history.pointers.get(pointer.version, pointer)
+        self._check(replace(before, holders=()) == replace(pointer, holders=()), WENT_BACK, before, pointer)
+        history.pointers[pointer.version] = pointer
+        self._check_copies(pointer)
+        if pointer.version not in history.results:
+            self._published(history.result_in(pointer.digest))
+
+    def _head_written(self, head):
+        history = self.history
+        self._check(head.version == len(history.results) and head.term >= history.head.term, WENT_BACK, head)
+        newest = history.newest[max(history.newest)].version if history.newest else 0
+        self._check(head.latest == newest, WENT_BACK, "latest is not the newest version of the newest range", head)
+        history.head = head
+
+    # Results
+
+    def _published(self, result):
+        history = self.history
+        self._check(result.version == len(history.results) + 1, WENT_BACK, "version", result.version)
+        self._check_coverage(result, may_miss=len(self.faulty) > 1)
+        if last := history.newest.get(result.end):
+            dropped = self._windows(last, "sealed") - self._windows(result, "sealed")
+            self._check(not dropped and counted_in(last) <= counted_in(result), WENT_BACK, "reissue", result.version)
+        history.results[result.version] = history.newest[result.end] = result
+
+    def latest_read(self, result, version_before):
+        """`version_before` was the ledger's latest when the client asked."""
+        if before := self.history.results.get(version_before):
+            holds = result and (result.end, result.version) >= (before.end, before.version)
+            self._check(holds, WENT_BACK, "latest was", version_before, "and then", result and result.version)
+        if result:
+            self._check(result == self.history.results[result.version], WENT_BACK, "a version changed")
+
+    def query_answered(self, node, result, allow_missing):
+        """A node that is itself cut off cannot tell that from everybody else being dead."""
+        self._check_coverage(result, may_miss=len(self.faulty) > 1 or node.name in self.faulty)
+        own = self._settings.slots(result.start, result.end)
+        missing = [window for window in self._windows(result, "missing") if window.slot in own]
+        self._check(allow_missing or not missing, UNSEALED, missing)
+
+    def _windows(self, result, state):
+        slot = self._settings.slot
+        return {Window(each.lane, slot(each.start)) for each in result.coverage.windows if each.state == state}
+
+    def _check_coverage(self, result, may_miss):
+        history, settings = self.history, self._settings
+        slots, name = settings.slots(result.start, result.read_through), (result.version, result.start, result.end)
+        listed = [Window(each.lane, settings.slot(each.start)) for each in result.coverage.windows]
+        expected = [Window(lane, slot) for lane in range(settings.lanes) for slot in slots]
+        self._check(sorted(listed) == expected and result.read_through >= result.end, MISCOUNTED, name, listed)
+        self._check(slots[-1] <= history.page.closed, UNSEALED, name)
+        gaps = {Window(gap.lane, settings.slot(gap.start)) for gap in result.coverage.alias_gaps}
+        missing = self._windows(result, "missing") | gaps
+        self._check(may_miss or not missing, MISSING, name, sorted(missing), "with", sorted(self.faulty), "faulty")
+        for window, each in zip(listed, result.coverage.windows, strict=True):
+            if each.state == "sealed" and window.slot in history.opened:
+                seal = history.seals.get(window)
+                self._check(seal and (seal.digest, seal.records) == (each.digest, each.records), UNSEALED, name, window)
+        read = [window for window in history.acknowledged if window.slot < slots.stop and window not in missing]
+        due = history.countable(set().union(*map(history.acknowledged.get, read)), result.start, result.end)
+        sealed = [window for window in history.seals if window.slot < slots.stop and window not in missing]
+        exact = history.countable(set().union(*map(history.contents, sealed)), result.start, result.end)
+        counted = counted_in(result)
+        self._check(due <= counted == exact, MISCOUNTED, name, "differs in", sorted((due - counted) | counted ^ exact))

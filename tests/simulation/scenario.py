@@ -1,0 +1,62 @@
+"""What a seed stands for: a cluster's shape, then rounds of traffic and faults, each followed by healing."""
+
+import asyncio
+from random import Random
+
+from shoal.windows.settings import Settings
+from tests.simulation.clients import Clients
+from tests.simulation.convergence import converge
+from tests.simulation.faults import Faults
+from tests.simulation.world import EPOCH, World
+
+
+def world_for(seed):
+    random = Random(f"shape {seed}")
+    window_s = random.choice([2, 4, 4, 8])
+    every_s = window_s * random.choice([1, 2, 3] if window_s > 2 else [2, 4])
+    horizon_s = random.choice([every_s, every_s, 2 * every_s, window_s])
+    settings = Settings(
+        lanes=random.randint(1, 4),
+        window_s=window_s,
+        every_s=every_s,
+        horizon_s=horizon_s,
+        grace_s=random.choice([0.0, 0.5, 2.0]),
+        retain_s=random.choice([horizon_s, 3 * horizon_s, 3600, 3600]),
+        alias_s=random.choice([None, 20]),
+        oldest_s=random.choice([15, 60]),
+        clock=float(EPOCH) if random.random() < 0.3 else None,
+    )
+    return World(seed, settings, random.choice([3, 3, 4, 4, 5, 6]), analysis_s=random.choice([0.05, 0.05, 2.0]))
+
+
+async def _keep_starting(world, work, mean_gap_s, for_s):
+    """Starts `work` at random moments, without waiting for it, and ends when all of it has."""
+    until, started = world.loop.now + for_s, []
+    while world.loop.now < until:
+        await asyncio.sleep(world.random.expovariate(1 / mean_gap_s))
+        started.append(asyncio.create_task(work()))
+    await asyncio.gather(*started)
+
+
+async def _drive_clock(world, clients):
+    while True:
+        await asyncio.sleep(1)
+        await clients.tick_once()
+
+
+async def play(world):
+    random, clients = world.random, Clients(world)
+    if world.settings.clock is not None:
+        world.loop.outside.start(_drive_clock(world, clients))
+    for _ in range(random.choice([1, 1, 2])):
+        alone, for_s = random.random() < 0.35, random.uniform(15, 45)
+        world.tell(f"a round of faults, on {'one node' if alone else 'any nodes'}")
+        await asyncio.gather(
+            _keep_starting(world, Faults(world, alone).strike, random.choice([1.5, 3, 6]), for_s),
+            _keep_starting(world, clients.relay_once, random.choice([0.4, 1, 3]), for_s + 5),
+            _keep_starting(world, clients.analyse_once, 1.5, for_s + 5),
+        )
+        world.tell("healed")
+        await converge(world)
+        world.promises.faulty.clear()
+        world.promises.spoiled.clear()
