@@ -41,6 +41,11 @@ def test_each_planted_group_is_a_component(reference):
     assert best_f1(PLANTED, groups_of(reference)).min() >= 0.95
 
 
+def test_groups_are_found_in_a_sea_of_noise():
+    tensor, groups = planted(users=60_000, keywords=4000, groups=8, noise_per_user=4)
+    assert best_f1(groups, groups_of(central(tensor, (12, 12, 20)))).min() >= 0.9
+
+
 @pytest.mark.parametrize("merge", ["rounds", "once"])
 def test_the_factors_are_orthonormal_and_give_the_stated_fit(merge):
     tensor, _ = planted(users=200, keywords=80, groups=4, noise_per_user=4)

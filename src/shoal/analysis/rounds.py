@@ -7,6 +7,7 @@ Subspaces move only by products with the last ones, from a seeded start, and are
 equal singular values leave nothing for rounding to decide, however the users are split.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,7 @@ from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array, Model, Ranks, Shard
 
 SEED = 0
-SWEEPS = 8
+SWEEPS = 6
 TIME_STEPS = 8
 ROUNDING = 1e-10
 """A Gram matrix's eigenvalues below this share of its largest are float32 noise."""
@@ -57,10 +58,13 @@ class _Step(NamedTuple):
 
 
 def seeded_start(keywords: int, bins: int, ranks: Ranks) -> Start:
+    """Half of the weights' energy is the same in every bin, which lifts groups that repeat their words out of noise."""
     rng = np.random.default_rng(SEED)
     keyword_rank = min(ranks[1], keywords)
     shapes = (keywords, keyword_rank), (bins, keyword_rank, ranks[0]), (bins, min(ranks[2], bins))
-    return Start(*(rng.random(shape, np.float32) - np.float32(0.5) for shape in shapes))
+    factor, weights, time = (rng.random(shape, np.float32) - np.float32(0.5) for shape in shapes)
+    steady = np.eye(keyword_rank, ranks[0], dtype=np.float32) * math.sqrt(keyword_rank / 12)
+    return Start(factor, weights + steady, time)
 
 
 def in_rounds(shard: Shard, start: Start, team: Team, sweeps: int = SWEEPS) -> Model:
