@@ -63,6 +63,15 @@ def test_a_cluster_resumes_with_its_addresses_tokens_and_data(tmp_path, ledger):
     assert not (tmp_path / "before").exists()
 
 
+def test_a_cluster_resumes_without_the_node_that_was_drained(tmp_path):
+    with up(tmp_path / "d", "--nodes", 4, "--window", 1, "--every", 2, "--horizon", 2) as (_, manifest):
+        drained, other = manifest["nodes"][:2]
+        assert call(other["url"], "DELETE", "/v1/nodes/n0", token=manifest["token"]).status == 200
+        wait_for(lambda: is_gone(drained["pid"]), "the drained node to stop")
+    with up(tmp_path / "d", "--nodes", 4) as (_, manifest):
+        assert [node["name"] for node in manifest["nodes"]] == ["n1", "n2", "n3"]
+
+
 def test_a_dead_node_stays_dead_until_its_argv_starts_it_from_any_folder(tmp_path):
     with up(tmp_path / "d", "--nodes", 3) as (process, manifest):
         node = manifest["nodes"][1]

@@ -92,7 +92,7 @@ def analyse_while_tapped(directory, frames):
 async def test_the_analysis_carries_no_message_text(tmp_path):
     layout, frames = Layout(tmp_path), []
     with Ports() as ports:
-        configs = layout.create(ports.take_free(5), settings_for(5, clock=START), str(layout.ledger_file))
+        configs = layout.create(ports.take_free(5), settings_for(5, clock=START))
     async with contextlib.AsyncExitStack() as stack:
         session = await stack.enter_async_context(aiohttp.ClientSession())
         taps = [await stack.enter_async_context(tap(session, config.port, frames)) for config in configs]

@@ -9,8 +9,8 @@ from typing import get_args
 
 import msgspec
 
+from shoal.cli.certificates import FILES, located
 from shoal.cli.errors import CommandError
-from shoal.cli.etcd_local import client_tls
 from shoal.cli.manifest import write_private
 from shoal.cli.ports import HOST
 from shoal.node.config import NodeConfig, Role
@@ -34,12 +34,12 @@ class Layout:
         return [sys.executable, "-P", "-m", "shoal", "node", "--config", str(self.config_file(name))]
 
     def read(self) -> list[NodeConfig]:
-        """The nodes of the cluster that was made here, in order; none if there is no cluster yet."""
+        """The cluster's nodes, in order and with absolute `dir`s; none if no cluster was made here."""
         paths = sorted(self._configs.glob("n*.json"), key=lambda path: (len(path.name), path.name))
         return [_read_config(path) for path in paths]
 
-    def create(self, ports: Sequence[int], settings: Settings, ledger: str | list[str]) -> list[NodeConfig]:
-        """Writes a new cluster's configuration, all of it or none."""
+    def create(self, ports: Sequence[int], settings: Settings, etcd_urls: Sequence[str] = ()) -> list[NodeConfig]:
+        """Writes a new cluster's configuration, all of it or none. Its paths are relative, so the folder can move."""
         founders = [Member(f"n{index}", f"http://{HOST}:{port}") for index, port in enumerate(ports)]
         for path in (self._configs, self.ledger_file, *(self.directory / member.name for member in founders)):
             if path.exists():
@@ -49,9 +49,10 @@ class Layout:
         configs = [
             NodeConfig(
                 name=member.name,
-                dir=str(self.directory / member.name),
+                dir=f"../{member.name}",
                 port=port,
-                ledger=ledger,
+                ledger=list(etcd_urls) or f"../{self.ledger_file.name}",
+                ledger_tls=located(FILES, Path("..", self.etcd.name)) if etcd_urls else None,
                 tokens=tokens,
                 peer_token=peer_token,
                 settings=settings,
@@ -65,18 +66,7 @@ class Layout:
         for config in configs:
             write_private(draft / f"{config.name}.json", config)
         draft.rename(self._configs)
-        return configs
-
-    def settle(self, config: NodeConfig) -> NodeConfig:
-        """Points a node at this folder, so that a moved or copied cluster never writes to its old place."""
-        settled = msgspec.structs.replace(config, dir=str(self.directory / config.name))
-        if isinstance(config.ledger, str):
-            settled = msgspec.structs.replace(settled, ledger=str(self.ledger_file))
-        else:
-            settled = msgspec.structs.replace(settled, ledger_tls=client_tls(self.etcd))
-        if settled != config:
-            write_private(self.config_file(config.name), settled)
-        return settled
+        return self.read()
 
 
 def url_of(config: NodeConfig) -> str:
@@ -85,6 +75,7 @@ def url_of(config: NodeConfig) -> str:
 
 def _read_config(path: Path) -> NodeConfig:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=NodeConfig)
+        config = msgspec.json.decode(path.read_bytes(), type=NodeConfig)
     except msgspec.DecodeError as error:
         raise CommandError(f"{path} is not a node's configuration: {error}") from None
+    return msgspec.structs.replace(config, dir=str((path.parent / config.dir).resolve()))

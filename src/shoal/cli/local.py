@@ -3,10 +3,12 @@
 import contextlib
 import fcntl
 import http.client
+import json
+import random
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,11 +19,12 @@ from shoal.cli.layout import Layout, url_of
 from shoal.cli.manifest import FILE_NAME, ListedNode, Manifest, write_private
 from shoal.cli.options import SETTING_FLAGS, settings_for
 from shoal.cli.ports import HOST, Ports
-from shoal.cli.terminal import harmless, progress
+from shoal.cli.terminal import harmless, note, progress
 from shoal.node.config import NodeConfig
 
 DEFAULT_NODES = 3
 STOP_GRACE_S = 5.0
+ROSTER_POLL_S = 2.0
 
 
 class LocalCluster:
@@ -53,13 +56,29 @@ class LocalCluster:
         deadline = time.monotonic() + 120 + 2 * len(names)
         with progress("starting", len(nodes), " nodes") as bar:
             for name in nodes:
-                while not _is_ready(self.configs[name].port):
-                    self.require_alive(*names)
-                    if time.monotonic() > deadline:
-                        raise CommandError(f"{name} did not become ready; {self._last_words(name)}")
-                    time.sleep(0.05)
+                self._await_ready(name, names, deadline)
                 bar.update()
         write_private(self.directory / FILE_NAME, self._manifest())
+
+    def _await_ready(self, name: str, starting: Sequence[str], deadline: float) -> None:
+        """A node that has been drained would wait for ever to be listed again, so it is left out."""
+        ask_at = time.monotonic() + ROSTER_POLL_S
+        while _get(self.configs[name], "/healthz") is None:
+            if time.monotonic() > ask_at:
+                if self._has_left(name):
+                    note(f"{name} has left the cluster, so it stays stopped")
+                    del self.configs[name]
+                    self.processes.pop(name).kill()
+                    return
+                ask_at = time.monotonic() + ROSTER_POLL_S
+            self.require_alive(*(each for each in starting if each in self.processes))
+            if time.monotonic() > deadline:
+                raise CommandError(f"{name} did not become ready; {self._last_words(name)}")
+            time.sleep(0.05)
+
+    def _has_left(self, name: str) -> bool:
+        status = _get(random.choice(list(self.configs.values())), "/v1/status")
+        return status is not None and name not in [node["name"] for node in json.loads(status)["nodes"]]
 
     def require_alive(self, *names: str) -> None:
         for name in names:
@@ -113,7 +132,7 @@ def running(
         else:
             configs, members = _make(layout, nodes or DEFAULT_NODES, given, etcd, ports)
         (layout.directory / "logs").mkdir(mode=0o700, exist_ok=True)
-        cluster = LocalCluster(layout, [layout.settle(config) for config in configs], members, children, ports)
+        cluster = LocalCluster(layout, configs, members, children, ports)
         cluster.start(*cluster.etcd, *cluster.configs)
         yield cluster
 
@@ -156,8 +175,7 @@ def _make(
 ) -> tuple[list[NodeConfig], list[LocalMember]]:
     settings = settings_for(nodes, **given)
     members = local_members(layout.etcd, ports.take_free(PORTS_NEEDED)) if etcd else []
-    ledger = [member.url for member in members] or str(layout.ledger_file)
-    return layout.create(ports.take_free(nodes), settings, ledger), members
+    return layout.create(ports.take_free(nodes), settings, [member.url for member in members]), members
 
 
 def _resume(layout: Layout, configs: list[NodeConfig], ports: Ports) -> list[LocalMember]:
@@ -168,10 +186,12 @@ def _resume(layout: Layout, configs: list[NodeConfig], ports: Ports) -> list[Loc
     return local_members(layout.etcd, etcd_ports) if etcd_ports else []
 
 
-def _is_ready(port: int) -> bool:
-    with contextlib.closing(http.client.HTTPConnection(HOST, port, timeout=5)) as connection:
+def _get(node: NodeConfig, path: str) -> bytes | None:
+    """One try at one node; None unless it succeeds."""
+    with contextlib.closing(http.client.HTTPConnection(HOST, node.port, timeout=5)) as connection:
         try:
-            connection.request("GET", "/healthz")
-            return connection.getresponse().status == 200
+            connection.request("GET", path, headers={"Authorization": f"Bearer {node.tokens['admin']}"})
+            response = connection.getresponse()
+            return response.read() if response.status == 200 else None
         except (OSError, http.client.HTTPException):
-            return False
+            return None
