@@ -21,7 +21,7 @@ from shoal.windows.settings import Member
 from shoal.windows.steward import Steward
 from shoal.windows.tasks import keep_trying
 
-GAP_PER_PEER_S = 0.006
+GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
 
 log = logging.getLogger(__name__)
@@ -40,7 +40,7 @@ class Keeper:
         self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
         self.steward = Steward(me.name, calendar, network, wall)
-        self.owner = Owner(calendar, network, lambda: self._gap_s() / 2)
+        self.owner = Owner(calendar, network, self._gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s)
         self.intake = Intake(calendar, self.router, self.steward.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
@@ -51,9 +51,9 @@ class Keeper:
         }
 
     def _gap_s(self) -> float:
-        """A wave costs one call for each peer, so the more peers, the longer a wave gathers."""
+        """A wave costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
         grid = self.calendar.layout().grid
-        return min(GAP_PER_PEER_S * (len(grid.row(0)) + len(grid.column(0)) - 2), LONGEST_GAP_S)
+        return min(GAP_UNIT_S * (len(grid.row(0)) + len(grid.column(0)) - 2) ** 2, LONGEST_GAP_S)
 
     @property
     def is_listed(self) -> bool:

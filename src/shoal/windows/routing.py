@@ -61,8 +61,13 @@ class Router:
     def __init__(self, name: str, calendar: Calendar, network: Network, gap_s: Callable[[], float]) -> None:
         self._name, self._calendar = name, calendar
         self.entering = Waves(_Leg(network, Forward, self._corners).send, gap_s)
-        self.passing = Waves(_Leg(network, Save, self._owners).send, gap_s)
+        self.passing = Waves(_Leg(network, Save, self._owners).send, lambda: gap_s() if self._has_rows() else 0)
         self.handlers: Handlers = {Forward: lambda call: self.passing.submit(call.parcels)}
+
+    def _has_rows(self) -> bool:
+        """On a grid of one row the corner is the owner, which has a wave of its own."""
+        grid = self._calendar.layout().grid
+        return grid.width < grid.size
 
     def _owners(self, window: Window) -> Sequence[str]:
         return self._calendar.layout(window.slot).owners(window)

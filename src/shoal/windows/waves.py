@@ -12,7 +12,7 @@ Parcels = dict[Window, list[bytes]]
 Unsaved = dict[Window, Literal["closed", "unknown"]]
 
 MOST_RECORDS = 1_000_000
-FULL_WAVE = 20_000
+FULL_WAVE = 10_000
 
 
 class Waves:
