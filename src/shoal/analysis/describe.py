@@ -17,8 +17,6 @@ from shoal.analysis.team import Team, add
 from shoal.analysis.tensor import Array
 from shoal.records.keywords import keywords
 
-SAME_GROUP = 0.6
-
 
 class _Part(NamedTuple):
     """`said` is the members' messages and everyone's: with each keyword, and then in all."""
@@ -31,25 +29,26 @@ class _Part(NamedTuple):
 
 
 def describe(index: Index, found: list[Found], team: Team) -> list[Group] | None:
-    """Strongest first, with each group once. None except on the root."""
+    """Strongest first. None except on the root."""
     parts = team.collect([_part(index, one) for one in found], lambda seats: list(map(_merged, *seats)))
     if parts is None:
         return None
     groups = [_group(index, one, part) for one, part in zip(found, parts, strict=True)]
-    return _without_repeats(sorted(groups, key=lambda group: (-group.score, group.members)))
+    return sorted(groups, key=lambda group: (-group.score, group.members))
 
 
 def _part(index: Index, found: Found) -> _Part:
     table, verdict, acts = index.table, found.verdict, found.acts
     users = distinct(index.user[acts])
-    message, lengths = index.saying(verdict.words)
+    at, lengths = index.find(verdict.words)
+    message = message_of(index.tokens[at])
     word = np.repeat(np.arange(len(lengths)), lengths)
     by_members = np.bincount(word[np.isin(index.user[message], users)], minlength=len(lengths))
     said = np.array([[*by_members, index.activity[users].sum()], [*lengths, len(table)]], np.int64)
     tokens = index.tokens_in(acts)
     words = {}
-    for shown, at in _places(verdict.words, word_of(tokens)):
-        row = int(index.row[acts[message_of(tokens[at : at + 1])[0]]])
+    for shown, token in _places(verdict.words, word_of(tokens)):
+        row = int(index.row[acts[message_of(tokens[token : token + 1])[0]]])
         hashes = table.words[table.word_starts[row] : table.word_starts[row + 1]]
         words[shown] = keywords(table.message(row).text)[int(np.argmax(word_of(hashes) == verdict.words[shown]))]
     places = _places(verdict.rooms, room_of(index.room[acts]))
@@ -106,20 +105,3 @@ def _timeline(index: Index, acts_by_bin: Array) -> Timeline:
     step = int(numbers[-1]) // MAX_BINS + 1
     counts = np.bincount(numbers // step, acts_by_bin).astype(int).tolist()
     return Timeline(bins.start + int(bins.numbers[0]) * bins.length_s, step * bins.length_s, counts)
-
-
-def _without_repeats(groups: list[Group]) -> list[Group]:
-    kept: list[tuple[Group, set[str]]] = []
-    for group in groups:
-        members = set(group.members)
-        if not any(_repeats(group, members, other, theirs) for other, theirs in kept):
-            kept.append((group, members))
-    return [group for group, _ in kept]
-
-
-def _repeats(group: Group, members: set[str], other: Group, theirs: set[str]) -> bool:
-    """Much the same people, or some of them with the same keywords."""
-    common = len(members & theirs)
-    if 2 * common > SAME_GROUP * (len(members) + len(theirs)):
-        return True
-    return common > SAME_GROUP * len(members) and not set(group.keywords).isdisjoint(other.keywords)

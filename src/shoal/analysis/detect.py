@@ -25,15 +25,15 @@ def detect(table: Table, question: Question, team: Team) -> Findings | None:
 def _campaigns(index: Index, merge: Merge, team: Team) -> tuple[list[Found], float]:
     """The groups, and the fit of the first pass, whose tensor holds all that the screen kept."""
     with team.phase("screen", "counts"):
-        entries = screen(index, team)
+        entries, talk = screen(index, team)
     found: list[Found] = []
     fits = []
     while True:
         proposal = propose(index, entries, merge, team)
         fits.append(proposal.fit)
         with team.phase("confirm", "evidence"):
-            new, examined = confirm(index, proposal.seeds, team)
+            new, examined = confirm(index, entries, talk, proposal.seeds, found, team)
         found += new
-        if not new or len(proposal.seeds) < RANKS[0]:
+        if len(new) < (1 if len(fits) == 1 else 3) or len(proposal.seeds) < RANKS[0]:
             return found, fits[0]
         entries = entries.take(~np.isin(entries.message, examined))

@@ -20,6 +20,8 @@ MESSAGE_BITS = 28
 WORD_BITS = 64 - MESSAGE_BITS
 TOKENS_AT_ONCE = 1 << 21
 """A seat with more works through its words in slices, which bounds its temporary arrays."""
+TOKENS_IN_CACHE = 1 << 17
+"""A team of one pays nothing for a collective operation, so its slices fit the processor's cache."""
 
 _MESSAGE_MASK = np.uint64((1 << MESSAGE_BITS) - 1)
 _MESSAGES_AT_ONCE = 1 << 16
@@ -36,10 +38,11 @@ def message_of(tokens: Array) -> Array:
 
 @dataclass(frozen=True)
 class Totals:
-    """The whole team's. `slices` is how many slices the largest seat needs."""
+    """The whole team's. `length` is the mean words in a message, and `slices` how many slices the largest seat needs."""
 
     users: int
     messages: int
+    length: float
     slices: int
 
 
@@ -57,6 +60,7 @@ class Index:
     row: Array
     user: Array
     bin: Array
+    length: Array
     room: Array
     room_size: Array
     in_room: Array
@@ -84,6 +88,7 @@ class Index:
             row=row,
             user=table.user[row],
             bin=bin_,
+            length=np.diff(table.word_starts).astype(np.int32)[row],
             room=room,
             room_size=room_size,
             in_room=np.repeat(in_room, in_room),
@@ -98,22 +103,18 @@ class Index:
         """For words that this seat has."""
         return np.asarray(self.uses[np.searchsorted(self.words, words)])
 
-    def saying(self, words: Array) -> tuple[Array, Array]:
-        """The messages with each word, end to end, and how many there are for each."""
+    def find(self, words: Array) -> tuple[Array, Array]:
+        """Where each word's tokens are, end to end, and how many there are for each."""
         lowest = words << np.uint64(MESSAGE_BITS)
         starts = np.searchsorted(self.tokens, lowest)
         lengths = np.searchsorted(self.tokens, lowest | _MESSAGE_MASK, "right") - starts
-        return message_of(self.tokens[ranges(starts, lengths)]), lengths
+        return ranges(starts, lengths), lengths
 
     def tokens_in(self, messages: Array) -> Array:
         """Sorted, and numbered by their message's place in `messages`."""
-        lengths = self.lengths(messages)
+        lengths = self.length[messages]
         hashes = self.table.words[ranges(self.table.word_starts[self.row[messages]], lengths)]
         return distinct(hashes & ~_MESSAGE_MASK | np.repeat(np.arange(len(messages), dtype=np.uint64), lengths))
-
-    def lengths(self, messages: Array) -> Array:
-        rows = self.row[messages]
-        return np.asarray(self.table.word_starts[rows + 1] - self.table.word_starts[rows])
 
 
 def sliced(tokens: Array, slices: int) -> list[Array]:
@@ -148,11 +149,13 @@ def _tokens(table: Table, row: Array) -> Array:
 
 
 def _totals(table: Table, bins: Bins, tokens: int, team: Team) -> Totals:
-    def merge(parts: list[tuple[int, int]]) -> tuple[int, int]:
-        return sum(users for users, _ in parts), max(most for _, most in parts)
+    def merge(parts: list[tuple[int, int, int]]) -> tuple[int, int, int]:
+        users, words, most = zip(*parts, strict=True)
+        return sum(users), sum(words), max(most)
 
-    users, most = team.combine((len(table.names), tokens), merge)
-    return Totals(users, int(bins.messages.sum()), most // TOKENS_AT_ONCE + 1)
+    users, words, most = team.combine((len(table.names), len(table.words), tokens), merge)
+    messages, at_once = int(bins.messages.sum()), TOKENS_IN_CACHE if team.size == 1 else TOKENS_AT_ONCE
+    return Totals(users, messages, words / max(messages, 1), most // at_once + 1)
 
 
 def _uses(tokens: Array, slices: int, team: Team) -> tuple[Array, Array]:

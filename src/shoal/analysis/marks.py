@@ -42,6 +42,8 @@ class Mark(IntFlag):
     CLEAR_BURST = 4
     ANY_BURST = 8
     """The same, counting every room."""
+    TALK = 16
+    """The room says the word far more than other rooms do, among other things."""
 
 
 def room_codes(room: Array, room_size: Array, messages: int) -> Array:
@@ -87,7 +89,8 @@ def marks(keys: Array, counts: Array, bin_shares: Array, second_use: float) -> A
         bursts > CLEAR_SIGMAS
     ) * Mark.CLEAR_BURST
     for_all = (_bursts(everywhere, bin_shares) > BURST_SIGMAS) * Mark.ANY_BURST
-    return np.asarray(for_strays.astype(np.uint8).ravel()[cell] * is_stray | for_all.astype(np.uint8).ravel()[cell])
+    by_cell = np.stack([for_all | Mark.TALK, for_all | for_strays], 2).astype(np.uint8)
+    return np.asarray(by_cell.ravel()[2 * cell + is_stray])
 
 
 def _room_talk(word: Array, halvings: Array, users: Array, devoted: Array) -> Array:

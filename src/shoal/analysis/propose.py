@@ -16,7 +16,7 @@ from shoal.analysis.tucker import Model, Sparse, decompose, rotate
 
 RANKS = (48, 48, 20)
 MAX_KEYWORDS = 2048
-USER_FLOOR, CELL_FLOOR = 6, 12
+USER_FLOOR, CELL_FLOOR = 6, 15
 """Added to a user's and a cell's weight before scaling, so that a few stray entries make a weak component."""
 
 _FIXED_POINT = 1 << 16
@@ -51,7 +51,7 @@ def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, A
     size, so large groups do not crowd out small ones.
     """
     user, bin_ = index.user[entries.message], index.bin[entries.message]
-    user_total = np.bincount(user, entries.weight, len(index.activity)) + index.activity // 2 + USER_FLOOR
+    user_total = np.bincount(user, entries.weight, len(index.activity)) + index.activity + USER_FLOOR
     by_user = np.square(entries.weight) / user_total[user]
     new_user = firsts(entries.word) | firsts(user)
     values = np.stack([entries.weight, by_user * _FIXED_POINT, new_user], 1).astype(np.int32)
@@ -91,18 +91,27 @@ def _strongest(word: Array, energy: Array, team: Team) -> Array:
 
 
 def _seeds(model: Model, tensor: Sparse, message: Array, team: Team) -> list[Seed]:
-    """A component's users are those near its typical score; their messages are those that load on it."""
+    """A component's seed is its users who said its strongest keyword, and their messages that load on it.
+
+    A crowded model blends groups into one component. Starting from one keyword picks out one of them.
+    """
+
+    def anchor(moments: Array) -> list[tuple[int, int, float, float]]:
+        energy = np.square(model.keywords @ model.core).sum(2)
+        return [
+            (component, int(energy[component].argmax()), cubes / squares, 2 ** np.ceil(np.log2(squares**3 / cubes**2)))
+            for component, (squares, cubes) in enumerate(moments.T.tolist())
+            if cubes > 0
+        ]
+
     scores = np.maximum(model.users, 0).astype(np.float64)
-    moments = team.sum(np.stack([(scores**power).sum(0) for power in (1, 2, 3)]))
-    by_bin = model.by_bin()
-    seeds = []
-    for component, (_, squares, cubes) in enumerate(moments.T):
-        if cubes > 0:
-            typical = cubes / squares
-            at = np.flatnonzero((scores[:, component] > 0.4 * typical)[tensor.user])
-            loading = np.einsum("ek,ek->e", model.keywords[tensor.keyword[at]], by_bin[tensor.bin[at], :, component])
-            best = np.zeros(tensor.shape[0], loading.dtype)
-            np.maximum.at(best, tensor.user[at], loading)
-            size = 2 ** np.ceil(np.log2(squares / typical**2))
-            seeds.append(Seed(distinct(message[at[loading > 0.3 * best[tensor.user[at]]]]), size))
+    by_bin, seeds = model.by_bin(), []
+    for component, keyword, typical, size in team.sum(np.stack([(scores**2).sum(0), (scores**3).sum(0)]), anchor):
+        chosen = np.zeros(len(scores), bool)
+        chosen[tensor.user[tensor.keyword == keyword]] = True
+        at = np.flatnonzero((chosen & (scores[:, component] > 0.25 * typical))[tensor.user])
+        loading = np.einsum("ek,ek->e", model.keywords[tensor.keyword[at]], by_bin[tensor.bin[at], :, component])
+        best = np.zeros(len(scores), loading.dtype)
+        np.maximum.at(best, tensor.user[at], loading)
+        seeds.append(Seed(distinct(message[at[loading > 0.2 * best[tensor.user[at]]]]), size))
     return seeds

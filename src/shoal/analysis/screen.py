@@ -9,7 +9,8 @@ from shoal.analysis.bins import BIN_BITS
 from shoal.analysis.chance import repeats_beyond
 from shoal.analysis.index import MESSAGE_BITS, Index, message_of, sliced, word_of
 from shoal.analysis.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, marks, places, room_codes, without_room
-from shoal.analysis.runs import firsts, runs
+from shoal.analysis.phrases import in_shared_phrases
+from shoal.analysis.runs import firsts, ranges, runs
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
 
@@ -17,13 +18,14 @@ FREQUENT = 10_000
 """Above this many uses, a word is counted by room only in rooms large enough to move its count."""
 TALKATIVE = 4.0
 """Whoever says a given word tends to be talkative: about this many times the mean user, in real chat."""
+REPEAT_CHANCE = 0.25
 
-_HABIT = 16
+_HABIT, _REPEAT = np.uint8(32), np.uint8(64)
 
 
 @dataclass(frozen=True)
 class Entries:
-    """Kept tokens, in order of word and message, with whole-number weights."""
+    """Kept tokens, in order of word and message. A weight is 1 for a lone word, and more in a suspect message."""
 
     word: Array
     message: Array
@@ -33,62 +35,73 @@ class Entries:
         return Entries(self.word[which], self.message[which], self.weight[which])
 
 
-def screen(index: Index, team: Team) -> Entries:
+def screen(index: Index, team: Team) -> tuple[Entries, Array]:
+    """The entries, and for each of the index's tokens, whether it is its room's own talk."""
     place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
-    parts = [_marked(index, tokens, place, team) for tokens in sliced(index.tokens, index.totals.slices)]
-    tokens, mark = (np.concatenate(column) for column in zip(*parts, strict=True))
-    word, message = word_of(tokens), message_of(tokens)
-    habit = mark & (_HABIT | Mark.SHARED_HABIT) == _HABIT | Mark.SHARED_HABIT
-    odd = habit | (mark & Mark.BURST > 0)
-    company = np.bincount(message[odd], minlength=len(index.row))[message] >= 2
-    scripted = _scripted(index, word, message, mark & Mark.ANY_BURST > 0, team)
-    weight = np.maximum(habit | (mark & Mark.CLEAR_BURST > 0), 2 * (odd & company | scripted).astype(np.uint8))
-    return Entries(word, message, weight).take(weight > 0)
+    mark = np.concatenate([_marked(index, part, place, team) for part in sliced(index.tokens, index.totals.slices)])
+    talk = _has(mark, Mark.TALK)
+    at = np.flatnonzero(_has(mark, Mark.BURST | Mark.ANY_BURST) | (_has(mark, _REPEAT) & ~talk))
+    mark, word, message = mark[at], word_of(index.tokens[at]), message_of(index.tokens[at])
+
+    habit = _has(mark, _HABIT) & _has(mark, Mark.SHARED_HABIT)
+    burst = _has(mark, Mark.BURST)
+    phrase = in_shared_phrases(index, word, message, _has(mark, _REPEAT) & ~talk[at], team)
+    scripted = _scripted(index, word, message, _has(mark, Mark.ANY_BURST), team)
+    talk[at[scripted]] = False
+    strong = phrase | scripted | (burst & (habit | (np.bincount(message[burst], minlength=len(place))[message] >= 2)))
+    weight = np.where(strong, np.uint8(3), habit | _has(mark, Mark.CLEAR_BURST))
+    return Entries(word, message, weight).take(weight > 0), talk
 
 
-def _marked(index: Index, tokens: Array, places_of_messages: Array, team: Team) -> tuple[Array, Array]:
-    """The tokens that earn a mark, and their marks."""
-    word = word_of(tokens)
+def _has(mark: Array, flags: int | np.uint8) -> Array:
+    return np.asarray(mark & np.uint8(flags) > 0)
+
+
+def _marked(index: Index, all_tokens: Array, places_of_messages: Array, team: Team) -> Array:
+    """Each token's marks."""
+    word = word_of(all_tokens)
     starts, lengths = runs(word)
     uses = index.uses_of(word[starts])
-    enough = uses >= FEWEST_USERS
-    tokens = tokens[np.repeat(enough, lengths)]
-    uses = np.repeat(uses[enough], lengths[enough])
+    enough = np.repeat(uses >= FEWEST_USERS, lengths)
+    tokens, uses = all_tokens[enough], np.repeat(uses, lengths * (uses >= FEWEST_USERS))
     message = message_of(tokens)
     word_part = tokens ^ message.view(np.uint64)
-    user, place = index.user[message], places_of_messages[message]
+    user, place = index.user.take(message), places_of_messages.take(message)
 
     new_user = firsts(word_part) | firsts(user)
-    habit, devoted = _habits(index, new_user, message, user, uses)
-    new_room = new_user | firsts(place ^ without_room(place))
-    role = np.maximum(new_room.view(np.uint8) + (habit & new_user), (devoted & new_room) * np.uint8(Role.DEVOTED))
+    repeated, habit, devoted = _repeats(index, new_user, message, user, uses)
+    role = (new_user | firsts(place ^ without_room(place))).astype(np.uint8)
+    role[devoted] *= np.uint8(Role.DEVOTED)
+    role[habit] = np.maximum(role[habit], new_user[habit] * np.uint8(Role.HABIT))
     counted = new_user | firsts(place)
-    pooled = np.flatnonzero((uses > FREQUENT) & ~habit)
-    pooled = pooled[index.room_size[message[pooled]] < 30 * np.sqrt(uses[pooled])]
-    place[pooled] = without_room(place[pooled])
+    frequent = np.flatnonzero(uses > FREQUENT)
+    pooled = np.zeros(len(tokens), bool)
+    pooled[frequent] = index.room_size.take(message[frequent]) < 30 * np.sqrt(uses[frequent], dtype=np.float32)
+    pooled[habit] = False
+    place = np.where(pooled, without_room(place), place)
 
-    second_use = TALKATIVE / 2 / index.totals.users
-    answer = functools.partial(marks, bin_shares=index.bins.shares, second_use=second_use)
-    mark = team.keyed(word_part | (place | role), counted.view(np.uint8), answer, MESSAGE_BITS)
-    mark = mark | habit * np.uint8(_HABIT)
-    kept = np.flatnonzero((mark & np.uint8(Mark.BURST | Mark.ANY_BURST) > 0) | (mark > _HABIT))
-    return tokens[kept], mark[kept]
+    answer = functools.partial(marks, bin_shares=index.bins.shares, second_use=TALKATIVE / 2 / index.totals.users)
+    mark = team.keyed(word_part | (place | role), counted.view(np.uint8), answer, MESSAGE_BITS).copy()
+    mark[repeated] |= _REPEAT
+    mark[habit] |= _HABIT
+    all_marks = np.zeros(len(all_tokens), np.uint8)
+    all_marks[enough] = mark
+    return all_marks
 
 
-def _habits(index: Index, new_user: Array, message: Array, user: Array, uses: Array) -> tuple[Array, Array]:
-    """Whether each token's user repeats its word beyond chance, and whether in much of what they say in its room."""
-    starts = np.flatnonzero(new_user)
-    lengths = np.diff(starts, append=len(user))
-    repeated = np.flatnonzero(lengths >= 2)
-    times, first = lengths[repeated], starts[repeated]
-    activity = index.activity[user[first]]
+def _repeats(index: Index, new_user: Array, message: Array, user: Array, uses: Array) -> tuple[Array, Array, Array]:
+    """Tokens whose user repeats the word: somewhat, beyond chance, and in much of what they say in that room."""
+    again = np.flatnonzero(~new_user)
+    starts, times = runs(again - np.arange(len(again)))
+    first, times = again[starts] - 1, times + 1
+    activity = index.activity.take(user[first])
     expected = activity * (uses[first] / index.totals.messages)
-    is_habit = np.zeros(len(starts), bool)
-    is_habit[repeated] = repeats_beyond(times, expected, HABIT_CHANCE) | (times >= np.maximum(3, 0.75 * activity))
-    habit = np.repeat(is_habit, lengths)
-    devoted = np.zeros(len(user), bool)
-    devoted[habit] = np.repeat(lengths[is_habit], lengths[is_habit]) >= 0.3 * index.in_room[message[habit]]
-    return habit, devoted
+    always = times >= np.maximum(3, 0.75 * activity)
+    is_repeat = always | repeats_beyond(times, expected, REPEAT_CHANCE)
+    is_habit = always | repeats_beyond(times, expected, HABIT_CHANCE)
+    habit = ranges(first[is_habit], times[is_habit])
+    is_devoted = np.repeat(times[is_habit], times[is_habit]) >= 0.3 * index.in_room.take(message[habit])
+    return ranges(first[is_repeat], times[is_repeat]), habit, habit[is_devoted]
 
 
 def _scripted(index: Index, word: Array, message: Array, bursting: Array, team: Team) -> Array:
@@ -96,7 +109,7 @@ def _scripted(index: Index, word: Array, message: Array, bursting: Array, team: 
     at = np.flatnonzero(bursting)
     said = message[at]
     together = np.bincount(said, minlength=len(index.row))[said]
-    dense = (together >= 3) & (2.5 * together >= index.lengths(said))
+    dense = (together >= 3) & (2.5 * together >= index.length[said])
     cells = word[at] << np.uint64(BIN_BITS) | index.bin[said]
 
     def answer(_: Array, totals: Array) -> Array:

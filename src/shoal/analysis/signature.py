@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shoal.analysis.index import Index
-from shoal.analysis.runs import firsts, runs
+from shoal.analysis.index import Index, message_of
+from shoal.analysis.runs import runs
 from shoal.analysis.tensor import Array
 
 LONGEST_ODDS = 30.0
@@ -17,11 +17,15 @@ LONGEST_ODDS = 30.0
 
 
 class Signature(NamedTuple):
-    """A message's log odds are `base` plus the `weights` of its `words`. `sample` is the share of members to tally."""
+    """A message's log odds are `base` plus the `weights` of its `words`: one for most rooms, one where it is talk.
+
+    `sample` is the share of members to tally.
+    """
 
     words: Array
     weights: Array
     base: float
+    fewest_words: int
     rates: Array
     timed: bool
     fewest_acts: int
@@ -30,37 +34,42 @@ class Signature(NamedTuple):
 
 
 class Match(NamedTuple):
-    """The members' acts in order, their evidence in nats, and how many others came close."""
+    """The members' acts in order, and their evidence in nats. Others acted too: the `fringe` of them nearly enough."""
 
     acts: Array
     evidence: float = 0.0
+    others: int = 0
     fringe: int = 0
 
 
-def match(index: Index, signature: Signature) -> Match:
-    message, odds = _text_odds(index, signature)
-    user, bin_ = index.user[message], index.bin[message]
+def match(index: Index, talk: Array, signature: Signature) -> Match:
+    message, odds = _text_odds(index, talk, signature)
+    user, expected = index.user[message], signature.rates.sum()
     starts, lengths = runs(user)
     per_message = np.exp(np.minimum(odds, LONGEST_ODDS)) / index.activity[user]
-    ratio = per_message * (signature.rates / index.bins.shares)[bin_]
-    evidence = np.add.reduceat(np.log1p(ratio), starts) - signature.rates.sum()
+    ratio = per_message * (signature.rates / index.bins.shares)[index.bin[message]]
+    evidence = np.add.reduceat(np.log1p(ratio), starts) - expected
     is_act = ratio > 1
     acts = np.add.reduceat(is_act, starts, dtype=np.int64)
-    member = (acts >= signature.fewest_acts) & (evidence > signature.least_evidence)
-    near = 2 * acts >= signature.fewest_acts
     if signature.timed:
-        at_any_time = np.add.reduceat(np.log1p(per_message * signature.rates.sum()), starts) - signature.rates.sum()
-        on_time = evidence > at_any_time - 1
-        member &= on_time
-        near &= on_time
-    return Match(message[is_act & np.repeat(member, lengths)], evidence[member].sum(), int((near & ~member).sum()))
+        at_any_time = np.add.reduceat(np.log1p(per_message * expected), starts) - expected
+        acts *= evidence > at_any_time - 1
+    member = (acts >= signature.fewest_acts) & (evidence > signature.least_evidence)
+    others = ~member & (acts > 0)
+    fringe = others & (2 * acts >= signature.fewest_acts) & (evidence > 0)
+    return Match(message[is_act & np.repeat(member, lengths)], evidence[member].sum(), others.sum(), fringe.sum())
 
 
-def _text_odds(index: Index, signature: Signature) -> tuple[Array, Array]:
-    """The messages whose words favour the signature, in order, and their log odds."""
-    message, lengths = index.saying(signature.words)
-    packed = np.sort(message << 16 | np.repeat(np.arange(len(lengths)), lengths))
-    starts = np.flatnonzero(firsts(packed >> 16))
-    odds = np.add.reduceat(signature.weights[packed & 0xFFFF], starts) + signature.base
-    kept = odds > 0
-    return packed[starts[kept]] >> 16, odds[kept]
+def _text_odds(index: Index, talk: Array, signature: Signature) -> tuple[Array, Array]:
+    """The messages whose words favour the signature, in order, and their log odds.
+
+    A long message is that much likelier to hold any word by chance.
+    """
+    at, lengths = index.find(signature.words)
+    weight = np.repeat(2 * np.arange(len(lengths)), lengths) + talk[at]
+    packed = np.sort(message_of(index.tokens[at]) << 16 | weight)
+    starts, hits = runs(packed >> 16)
+    odds = np.add.reduceat(signature.weights.ravel()[packed & 0xFFFF], starts) + signature.base
+    kept = np.flatnonzero((odds > 0) & (hits >= signature.fewest_words))
+    message = packed[starts[kept]] >> 16
+    return message, odds[kept] - hits[kept] * np.log(np.maximum(1, index.length[message] / index.totals.length))

@@ -4,26 +4,41 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+import scipy.sparse
 
 from shoal.analysis.bins import BIN_BITS
-from shoal.analysis.index import Index, message_of, word_of
-from shoal.analysis.runs import distinct, firsts, merge_rows, runs
+from shoal.analysis.index import WORD_BITS, Index, message_of, word_of
+from shoal.analysis.runs import counts_of, distinct, firsts, merge_rows, ranges, runs
+from shoal.analysis.screen import Entries
 from shoal.analysis.signature import Match
 from shoal.analysis.team import add
 from shoal.analysis.tensor import Array
 
 MOST_ACTS = 64
 _ID_BITS = 48
+_FIXED_POINT = 1024
 
 Rows = tuple[Array, Array, Array]
-Tallies = tuple[Array, Rows, Rows]
+Tallies = tuple[Array, Rows, Rows, Rows]
+
+
+class Sums(NamedTuple):
+    members: int
+    acts: int
+    messages: int
+    others: int
+    fringe: int
+    evidence: int
+    sampled_members: int
+    sampled_acts: int
+    sampled_words: int
 
 
 class Words(NamedTuple):
-    """For each word in the sampled acts: the acts and members with it, and all messages with it."""
+    """For each word: the sampled members' messages with it, the members among them, and all messages with it."""
 
     word: Array
-    acts: Array
+    messages: Array
     members: Array
     uses: Array
 
@@ -40,117 +55,138 @@ class Rooms(NamedTuple):
 
 @dataclass(frozen=True)
 class Tally:
-    """One candidate, over the whole team. `by_acts[k]` members acted k times; `by_bin[t]` acted in bin t."""
+    """One candidate, over the whole team. `by_acts[k]` members acted k times, and `by_bin[t]` acted in bin t.
 
-    members: int
-    acts: int
-    messages: int
-    fringe: int
-    evidence: float
-    sampled_members: int
-    sampled_acts: int
-    sampled_tokens: int
+    `words` counts the acts, and `leads` whatever the screen kept of the members. `common` is the members that it
+    shares with each candidate, and then with each group found earlier.
+    """
+
+    sums: Sums
     by_acts: Array
     by_bin: Array
     acts_by_bin: Array
+    common: Array
     words: Words
+    leads: Words
     rooms: Rooms
 
     @property
+    def evidence(self) -> float:
+        return self.sums.evidence / _FIXED_POINT
+
+    @property
     def typical_acts(self) -> int:
-        return int(np.searchsorted(np.cumsum(self.by_acts), self.members / 2))
+        return int(np.searchsorted(np.cumsum(self.by_acts), self.sums.members / 2))
 
 
-def count(index: Index, matches: list[Match], samples: list[float]) -> Tallies:
-    """This seat's part, for all candidates at once. Words and rooms are counted for a sample of the members."""
-    candidates, bins = len(matches), len(index.bins)
-    message = np.concatenate([found.acts for found in matches]).astype(np.int64)
-    candidate = np.repeat(np.arange(candidates), [len(found.acts) for found in matches])
-    user, bin_ = index.user[message], index.bin[message]
-    pair = candidate << 32 | user
-    starts, acts = runs(pair)
-    sampled = index.draw[user] < np.array(samples)[candidate]
-    words, tokens = _words(index, candidate[sampled], message[sampled])
-    occasions = distinct(pair << BIN_BITS | bin_)
+class Counter:
+    """Makes this seat's part of all candidates' tallies at once. `known` holds the acts of earlier groups."""
 
-    def total(of: Array, weights: Array | None = None) -> Array:
-        return np.bincount(of, weights, candidates)
+    def __init__(self, index: Index, entries: Entries, known: list[Array]) -> None:
+        self._index = index
+        self._known = [distinct(index.user[acts]) for acts in known]
+        said = index.user[entries.message].astype(np.uint64) << np.uint64(WORD_BITS) | entries.word
+        said, self._lead_times = counts_of(said)
+        self._lead_user = (said >> np.uint64(WORD_BITS)).astype(np.int32)
+        self._lead_word = said & np.uint64((1 << WORD_BITS) - 1)
 
-    def table(of: Array, column: Array, width: int) -> Array:
-        return np.bincount(of * width + column, minlength=candidates * width).reshape(candidates, width)
+    def count(self, matches: list[Match], samples: list[float]) -> Tallies:
+        index, candidates = self._index, len(matches)
+        message = np.concatenate([found.acts for found in matches]).astype(np.int64)
+        candidate = np.repeat(np.arange(candidates), [len(found.acts) for found in matches])
+        user, bin_ = index.user[message], index.bin[message]
+        starts, acts = runs(candidate << 32 | user)
+        of_member, member = candidate[starts], user[starts]
+        sampled = index.draw[user] < np.array(samples)[candidate]
+        occasions = distinct((candidate << 32 | user) << BIN_BITS | bin_)
 
-    member = candidate[starts]
-    columns = [
-        total(member),
-        total(candidate),
-        total(member, index.activity[user[starts]]),
-        [found.fringe for found in matches],
-        [found.evidence * 1024 for found in matches],
-        total(member, sampled[starts]),
-        total(candidate, sampled),
-        total(tokens),
-        table(member, np.minimum(acts, MOST_ACTS - 1), MOST_ACTS),
-        table(occasions >> 32 + BIN_BITS, occasions & (1 << BIN_BITS) - 1, bins),
-        table(candidate, bin_, bins),
-    ]
-    return np.column_stack(columns).astype(np.int64), words, _rooms(index, candidate[sampled], message[sampled])
+        def total(of: Array, weights: Array | None = None) -> Array:
+            return np.bincount(of, weights, candidates)
+
+        def table(of: Array, column: Array, width: int) -> Array:
+            return np.bincount(of * width + column, minlength=candidates * width).reshape(candidates, width)
+
+        columns: list[Array] = [
+            total(of_member),
+            total(candidate),
+            total(of_member, index.activity[member]),
+            np.array([(found.others, found.fringe, found.evidence * _FIXED_POINT) for found in matches]),
+            total(of_member, sampled[starts]),
+            total(candidate, sampled),
+            total(candidate, sampled * index.length[message]),
+            table(of_member, np.minimum(acts, MOST_ACTS - 1), MOST_ACTS),
+            table(occasions >> 32 + BIN_BITS, occasions & (1 << BIN_BITS) - 1, len(index.bins)),
+            table(candidate, bin_, len(index.bins)),
+            self._common(of_member, member, candidates),
+        ]
+        return (
+            np.column_stack(columns).astype(np.int64),
+            self._words(candidate[sampled], message[sampled]),
+            self._leads(of_member[sampled[starts]], member[sampled[starts]]),
+            self._rooms(candidate[sampled], message[sampled]),
+        )
+
+    def _common(self, candidate: Array, member: Array, candidates: int) -> Array:
+        sizes = [len(users) for users in self._known]
+        rows = np.concatenate([candidate, candidates + np.repeat(np.arange(len(sizes)), sizes)])
+        entries = np.ones(len(rows), np.int32), (rows, np.concatenate([member, *self._known]))
+        belongs = scipy.sparse.csr_array(entries, shape=(candidates + len(sizes), len(self._index.activity)))
+        return np.asarray((belongs[:candidates] @ belongs.T).toarray())
+
+    def _words(self, candidate: Array, message: Array) -> Rows:
+        tokens = self._index.tokens_in(message)
+        word, act = word_of(tokens), message_of(tokens)
+        new_member = firsts(word) | firsts(candidate[act]) | firsts(self._index.user[message[act]])
+        return _rows(candidate[act], word, [np.ones(len(act), bool), new_member], self._index.uses_of(word))
+
+    def _leads(self, candidate: Array, member: Array) -> Rows:
+        starts = np.searchsorted(self._lead_user, member)
+        lengths = np.searchsorted(self._lead_user, member, "right") - starts
+        at = ranges(starts, lengths)
+        word, counts = self._lead_word[at], [self._lead_times[at], np.ones(len(at), bool)]
+        return _rows(np.repeat(candidate, lengths), word, counts, self._index.uses_of(word))
+
+    def _rooms(self, candidate: Array, message: Array) -> Rows:
+        index = self._index
+        room = room_of(index.room[message])
+        new_visit = firsts(candidate) | firsts(index.user[message]) | firsts(room)
+        counts = [np.ones(len(room), bool), new_visit, index.in_room[message] * new_visit - 1]
+        return _rows(candidate, room, counts, index.room_size[message])
 
 
 def merge(parts: list[Tallies]) -> Tallies:
-    sums, words, rooms = zip(*parts, strict=True)
-    return add(list(sums)), merge_rows(words), merge_rows(rooms)
+    sums, words, leads, rooms = zip(*parts, strict=True)
+    return add(list(sums)), merge_rows(words), merge_rows(leads), merge_rows(rooms)
 
 
-def split(tallies: Tallies) -> list[Tally]:
-    sums, words, rooms = tallies
-    result = []
-    for candidate, row in enumerate(sums):
-        members, acts, messages, fringe, evidence, *sampled = row[:8].tolist()
-        by_bin, acts_by_bin = np.split(row[8 + MOST_ACTS :], 2)
-        result.append(
-            Tally(
-                members,
-                acts,
-                messages,
-                fringe,
-                evidence / 1024,
-                *sampled,
-                by_acts=row[8 : 8 + MOST_ACTS],
-                by_bin=by_bin,
-                acts_by_bin=acts_by_bin,
-                words=Words(*_of(candidate, words)),
-                rooms=Rooms(*_of(candidate, rooms)),
-            )
+def split(tallies: Tallies, bins: int) -> list[Tally]:
+    numbers, words, leads, rooms = tallies
+    columns = np.split(numbers, np.cumsum([len(Sums._fields), MOST_ACTS, bins, bins]), axis=1)
+    return [
+        Tally(
+            Sums(*sums.tolist()),
+            by_acts,
+            by_bin,
+            acts_by_bin,
+            common,
+            Words(*_of(at, words)),
+            Words(*_of(at, leads)),
+            Rooms(*_of(at, rooms)),
         )
-    return result
+        for at, (sums, by_acts, by_bin, acts_by_bin, common) in enumerate(zip(*columns, strict=True))
+    ]
 
 
 def room_of(hashes: Array) -> Array:
     return hashes >> np.uint64(64 - _ID_BITS)
 
 
-def _keys(candidate: Array, ids: Array) -> Array:
-    return np.asarray(candidate.astype(np.uint64) << np.uint64(_ID_BITS) | ids)
+def _rows(candidate: Array, ids: Array, counts: list[Array], facts: Array) -> Rows:
+    keys = candidate.astype(np.uint64) << np.uint64(_ID_BITS) | ids
+    return merge_rows([(keys, np.stack(counts, 1).astype(np.int32), facts)])
 
 
 def _of(candidate: int, rows: Rows) -> tuple[Array, ...]:
     keys, counts, facts = rows
     low, high = np.searchsorted(keys, np.array([candidate << _ID_BITS, candidate + 1 << _ID_BITS], np.uint64))
     return keys[low:high] & np.uint64((1 << _ID_BITS) - 1), *counts[low:high].T.astype(np.int64), facts[low:high]
-
-
-def _words(index: Index, candidate: Array, message: Array) -> tuple[Rows, Array]:
-    """The rows, and each token's candidate."""
-    tokens = index.tokens_in(message)
-    word, act = word_of(tokens), message_of(tokens)
-    new_member = firsts(word) | firsts(candidate[act]) | firsts(index.user[message[act]])
-    counts = np.stack([np.ones(len(act), bool), new_member], 1).astype(np.int32)
-    return merge_rows([(_keys(candidate[act], word), counts, index.uses_of(word))]), candidate[act]
-
-
-def _rooms(index: Index, candidate: Array, message: Array) -> Rows:
-    room = room_of(index.room[message])
-    new_visit = firsts(candidate) | firsts(index.user[message]) | firsts(room)
-    chat = index.in_room[message] * new_visit - 1
-    counts = np.stack([np.ones(len(room), bool), new_visit, chat], 1).astype(np.int32)
-    return merge_rows([(_keys(candidate, room), counts, index.room_size[message])])

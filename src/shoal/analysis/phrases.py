@@ -1,0 +1,43 @@
+"""Pairs of words that several users each repeat. They expose campaigns whose single words are ordinary."""
+
+import numpy as np
+
+from shoal.analysis.chance import sigmas
+from shoal.analysis.index import Index
+from shoal.analysis.runs import firsts, runs
+from shoal.analysis.team import Team
+from shoal.analysis.tensor import Array
+
+NEIGHBOURS = 4
+"""A word pairs with this many of its message's repeated words, the next in order of hash, to keep the cost linear."""
+PHRASE_SIGMAS = 3.5
+
+_MIX = np.uint64(0x9E3779B97F4A7C15)
+_USER_BITS = np.uint64(24)
+
+
+def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array, team: Team) -> Array:
+    """For tokens in order of word: whether each is half of a pair that more users repeat than chance allows."""
+    at = np.flatnonzero(repeated)
+    at = np.sort(message[at] << 32 | at) & 0xFFFFFFFF
+    said = message[at]
+    lefts = [np.flatnonzero(said[gap:] == said[: max(len(said) - gap, 0)]) for gap in range(1, NEIGHBOURS + 1)]
+    left = at[np.concatenate(lefts)]
+    right = at[np.concatenate([places + gap for gap, places in enumerate(lefts, 1)])]
+
+    pair = (word[left] * _MIX + word[right]) * _MIX >> _USER_BITS << _USER_BITS
+    key = pair ^ index.user[message[left]].astype(np.uint64)
+    order = np.argsort(key)
+    lengths = runs(key[order])[1]
+    twice = order[np.repeat(lengths >= 2, lengths)]
+    left, right = left[twice], right[twice]
+    users = team.keyed_sum(pair[twice], firsts(key[twice]))
+
+    some = np.flatnonzero(users >= 2)
+    left, right, totals = left[some], right[some], index.totals
+    together = index.uses_of(word[left]) / totals.messages * index.uses_of(word[right]) / totals.users
+    chance = np.minimum(np.square(4 * together), 0.25)
+    shared = sigmas(users[some] - 1, np.array(totals.users), chance + 0.002 / totals.users) > PHRASE_SIGMAS
+    result = np.zeros(len(word), bool)
+    result[left[shared]] = result[right[shared]] = True
+    return result
