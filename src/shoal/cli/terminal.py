@@ -8,20 +8,7 @@ from typing import NoReturn
 
 from tqdm import tqdm
 
-_UNSAFE_CATEGORIES = {"Cc", "Cf", "Cs", "Zl", "Zp"}
-_JOINERS = "\u200c\u200d"  # part of ordinary spelling in Persian, Indic scripts and emoji
-
-
-def harmless(text: str) -> str:
-    """Spells out the characters that would move the cursor, recolour the screen or reverse a line."""
-    if text.isprintable():
-        return text
-    return "".join(
-        ascii(character)[1:-1]
-        if unicodedata.category(character) in _UNSAFE_CATEGORIES and character not in _JOINERS
-        else character
-        for character in text
-    )
+from shoal.records.visible import harmless as harmless
 
 
 def table(header: Sequence[str], rows: Sequence[Sequence[str | int | float]]) -> str:

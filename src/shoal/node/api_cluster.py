@@ -4,10 +4,11 @@ from collections.abc import Callable
 from urllib.parse import urlsplit
 
 from aiohttp import web
-from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST
 
 from shoal.node import links
 from shoal.node.channel import MOST_FRAME_BYTES
+from shoal.node.metrics import scrape
 from shoal.node.parts import parts_of
 from shoal.node.status import cluster_status
 from shoal.node.web import Refusal, allow, json, read_json
@@ -35,7 +36,7 @@ async def health(request: web.Request) -> web.Response:
 @routes.get("/metrics")
 @allow("analyst", "admin")
 async def metrics(request: web.Request) -> web.Response:
-    body = generate_latest(parts_of(request).gauges.registry)
+    body = await scrape(parts_of(request))
     return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 

@@ -8,9 +8,9 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from shoal.node.parts import parts_of
+from shoal.node.parts import Parts, parts_of
 from shoal.node.web import Refusal, allow, json, read_body, read_json
-from shoal.records.parse import parse
+from shoal.records.parse import Parsed, parse
 from shoal.windows.intake import Receipt
 from shoal.windows.ports import Unavailable
 from shoal.windows.tasks import spawn
@@ -41,7 +41,7 @@ async def save_records(request: web.Request) -> web.Response:
                 parsed = parse(lines, first_line)
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED} lines are not records; send JSON Lines")
-                saving.append(spawn(parts.keeper.intake.take(parsed)))
+                saving.append(spawn(_save(parts, parsed)))
                 await asyncio.sleep(0)  # a large body must not make this node look dead
             receipts = await asyncio.gather(*saving)
     except TimeoutError:
@@ -60,6 +60,12 @@ async def save_records(request: web.Request) -> web.Response:
     return json(receipt)
 
 
+async def _save(parts: Parts, parsed: Parsed) -> Receipt:
+    receipt = await parts.keeper.intake.take(parsed)
+    parts.desk.sightings.note(parsed, receipt.rejected)
+    return receipt
+
+
 def _slices(body: bytes) -> Iterator[tuple[int, bytes]]:
     """Runs of whole lines, each with its first line's number."""
     start, line = 0, 1
@@ -69,14 +75,14 @@ def _slices(body: bytes) -> Iterator[tuple[int, bytes]]:
         start, line = stop, line + body.count(b"\n", start, stop)
 
 
-class _Time(msgspec.Struct):
+class Clock(msgspec.Struct):
     now: Epoch
 
 
 @routes.post("/v1/clock")
 @allow("admin")
 async def move_clock(request: web.Request) -> web.Response:
-    calendar, now = parts_of(request).keeper.calendar, (await read_json(request, _Time)).now
+    calendar, now = parts_of(request).keeper.calendar, (await read_json(request, Clock)).now
     if calendar.settings.clock is None:
         raise Refusal(400, "this cluster follows the wall clock; only one made with --clock can be moved")
     before = (await calendar.refresh()).clock or 0

@@ -30,19 +30,19 @@ class Range(msgspec.Struct):
         return math.floor(self.start), math.ceil(self.end)
 
 
-class _Query(Range):
+class Query(Range):
     rooms: tuple[str, ...] | None = None
     allow_missing: bool = False
 
 
-class _Export(Range):
+class Export(Range):
     allow_missing: bool = False
 
 
-async def published(request: web.Request) -> Published:
-    """The version that the path names. `latest` is read from the ledger every time, so it never goes back."""
-    archive, name = parts_of(request).refresher.archive, request.match_info["version"]
-    found = await archive.read((await archive.fresh_head()).latest if name == "latest" else int(name))
+async def published(request: web.Request, name: str) -> Published:
+    """A version, by its number. `latest` is read from the ledger every time, so it never goes back."""
+    archive = parts_of(request).refresher.archive
+    found = await (archive.latest() if name == "latest" else archive.read(int(name)))
     if found is None:
         raise Refusal(404, "no result has been published yet" if name == "latest" else f"there is no version {name}")
     return found
@@ -51,20 +51,20 @@ async def published(request: web.Request) -> Published:
 @routes.get("/v1/results/{version:latest|[0-9]{1,12}}")
 @allow("analyst", "admin")
 async def read_result(request: web.Request) -> web.Response:
-    return json((await published(request)).result)
+    return json((await published(request, request.match_info["version"])).result)
 
 
 @routes.post("/v1/queries")
 @allow("analyst", "admin")
 async def run_query(request: web.Request) -> web.Response:
-    queries, query = parts_of(request).refresher.queries, await read_json(request, _Query)
+    queries, query = parts_of(request).refresher.queries, await read_json(request, Query)
     return json(await queries.answer(*query.seconds, query.rooms or None, query.allow_missing))
 
 
 @routes.get("/v1/messages")
 @allow("admin")
 async def list_messages(request: web.Request) -> web.StreamResponse:
-    parts, asked = parts_of(request), read_parameters(request, _Export)
+    parts, asked = parts_of(request), read_parameters(request, Export)
     scope = await parts.refresher.queries.scope(*asked.seconds)
     lanes = await export.survey(parts.keeper, parts.refresher.reader, scope)
     windows = [] if asked.allow_missing else [window for lane in lanes for window in lane.windows]

@@ -1,31 +1,38 @@
 """A node's own counts of what it has done."""
 
-from collections import deque
+import re
+from collections import Counter
 
-from prometheus_client import CollectorRegistry, Histogram
+from prometheus_client import Histogram
 
 from shoal.windows.intake import Receipt
 
 ACKNOWLEDGEMENT_BUCKETS_S = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10)
+MOST_REASONS = 40
+OTHER_REASONS = "other reasons"
+
+_PARTICULARS = re.compile(r"(?<=^ts is )\d+|(?<=byte )\d+")
 
 
 class Gauges:
-    """Counts start at zero when the node does."""
+    """Counts start at zero when the node does. `lag_s` is how long after its end the newest range became readable."""
 
     def __init__(self) -> None:
-        self.saved = self.late = self.rejected = self.bytes_in_flight = 0
-        self.recent_rejections = deque[str](maxlen=20)
-        self.registry = CollectorRegistry()
-        self._acknowledgements = Histogram(
+        self.saved = self.late = self.bytes_in_flight = 0
+        self.rejections = Counter[str]()
+        self.lag_s: float | None = None
+        self.acknowledgements = Histogram(
             "shoal_acknowledgement_seconds",
             "From a request's arrival until its records were saved",
             buckets=ACKNOWLEDGEMENT_BUCKETS_S,
-            registry=self.registry,
+            registry=None,
         )
 
     def note_receipt(self, receipt: Receipt, seconds: float) -> None:
         self.saved += receipt.saved
         self.late += receipt.late
-        self.rejected += len(receipt.rejected)
-        self.recent_rejections.extend(rejection.reason for rejection in receipt.rejected[-20:])
-        self._acknowledgements.observe(seconds)
+        for reason, count in Counter(rejection.reason for rejection in receipt.rejected).items():
+            kind = _PARTICULARS.sub("N", reason)
+            has_room = kind in self.rejections or len(self.rejections) < MOST_REASONS
+            self.rejections[kind if has_room else OTHER_REASONS] += count
+        self.acknowledgements.observe(seconds)

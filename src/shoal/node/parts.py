@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
+from shoal.casework.desk import Desk
 from shoal.node.gauges import Gauges
 from shoal.node.switchboard import Switchboard
 from shoal.refresh.service import Refresher
@@ -17,6 +18,7 @@ class Parts:
     refresher: Refresher
     switchboard: Switchboard
     gauges: Gauges
+    desk: Desk
 
 
 @dataclass

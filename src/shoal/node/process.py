@@ -11,9 +11,10 @@ from pathlib import Path
 
 from aiohttp import web
 
+from shoal.casework.desk import Desk
 from shoal.ledger.interface import Ledger
 from shoal.ledger.opening import open_ledger
-from shoal.node import api_cluster, api_records, api_results, status
+from shoal.node import api_casework, api_cluster, api_console, api_records, api_results, metrics, status
 from shoal.node.config import NodeConfig
 from shoal.node.gauges import Gauges
 from shoal.node.links import Links
@@ -71,8 +72,9 @@ def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
     app = web.Application(middlewares=[errors_as_json])
     app[READINESS] = readiness
     app[TOKENS] = {"peer": config.peer_token} | {str(role): token for role, token in config.tokens.items()}
-    for api in (api_records, api_results, api_cluster):
+    for api in (api_records, api_results, api_cluster, api_casework, api_console):
         app.add_routes(api.routes)
+    app.on_response_prepare.append(api_console.add_guards)
     return app
 
 
@@ -87,8 +89,10 @@ async def _live(config: NodeConfig, me: Member, ledger: Ledger, store: Store, re
     switchboard, tls = Switchboard(), client_context(config.tls) if config.tls else None
     links = Links(me.name, lambda name: calendar.urls.get(name), switchboard, config.peer_token, tls)
     keeper = Keeper(me, calendar, ledger, links, store, time.time)
-    parts = Parts(keeper, Refresher(keeper), switchboard, Gauges())
-    switchboard.open(keeper.handlers | parts.refresher.handlers | status.handlers(parts))
+    refresher = Refresher(keeper)
+    parts = Parts(keeper, refresher, switchboard, Gauges(), Desk(keeper, refresher, Path(config.dir), time.time))
+    switchboard.open(keeper.handlers | refresher.handlers | parts.desk.handlers | status.handlers(parts))
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
-    await first_done(keeper.until_retired(), links.watch(), *keeper.duties(), *parts.refresher.duties())
+    own_duties = links.watch(), parts.desk.sightings.keep_writing(), metrics.time_refreshes(parts)
+    await first_done(keeper.until_retired(), *own_duties, *keeper.duties(), *refresher.duties())

@@ -3,23 +3,26 @@
 import resource
 import sys
 import time
-from itertools import chain
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
+from shoal.casework.everyone import Route, ask_the_rest
 from shoal.node.parts import Parts
 from shoal.refresh import schedule
-from shoal.refresh.plan import branches
-from shoal.windows.ports import Call, Handlers, Unavailable
-from shoal.windows.settings import Settings
+from shoal.windows.ports import Call, Handlers
+from shoal.windows.settings import Settings, Window
 from shoal.windows.tasks import together
+from shoal.windows.waves import MOST_RECORDS
 
 OVERDUE_AFTER_S = 30
+MOST_SLOTS = 24
+MOST_NAMED = 5
 
 
 class NodeStatus(msgspec.Struct, kw_only=True):
-    """Counts are since the node started, and `memory_bytes` is its peak."""
+    """Counts are since the node started, and `memory_bytes` is its peak. `rejections` counts lines by reason."""
 
     name: str
     url: str
@@ -29,30 +32,47 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     saved: int = 0
     late: int = 0
     rejected: int = 0
-    recent_rejections: list[str] = []
+    rejections: dict[str, int] = {}
     bytes_received: dict[str, int] = {}
     messages_received: dict[str, int] = {}
     cpu_s: float = 0
     memory_bytes: int = 0
 
 
+class Slot(msgspec.Struct):
+    """A slot after the latest result. Once it has closed, `unsealed` lists the lanes that are not yet sealed."""
+
+    start: int
+    open: bool
+    unsealed: list[int]
+
+
 class Status(msgspec.Struct, kw_only=True):
+    """`missing_windows` counts those that the newest version of any retained range could not read."""
+
     healthy: bool
     summary: str
     now: float
     closed_through: int
     latest_version: int | None
     next_refresh: int
+    missing_windows: int
+    slots: list[Slot]
     settings: Settings
     nodes: list[NodeStatus]
 
 
-class Report(Call[list[NodeStatus]]):
-    """The status of these seats' members that answer. The first is the one being asked."""
+class _Answer(msgspec.Struct, array_like=True):
+    node: NodeStatus
+    sealed: list[Window]
 
-    names: list[str]
-    root: int
-    seats: list[int]
+
+class AskStatus(Call[list[_Answer]]):
+    """The status of the route's nodes that answer, and which of their windows in these slots are sealed."""
+
+    route: Route
+    first_slot: int
+    stop_slot: int
 
 
 def own_status(parts: Parts) -> NodeStatus:
@@ -65,8 +85,8 @@ def own_status(parts: Parts) -> NodeStatus:
         backlog=keeper.backlog,
         saved=gauges.saved,
         late=gauges.late,
-        rejected=gauges.rejected,
-        recent_rejections=list(gauges.recent_rejections),
+        rejected=gauges.rejections.total(),
+        rejections=dict(gauges.rejections),
         bytes_received=dict(parts.switchboard.received),
         messages_received=dict(parts.switchboard.messages_received),
         cpu_s=time.process_time(),
@@ -75,46 +95,99 @@ def own_status(parts: Parts) -> NodeStatus:
 
 
 def handlers(parts: Parts) -> Handlers:
-    async def report(call: Report) -> list[NodeStatus]:
-        async def ask(seats: list[int]) -> list[NodeStatus]:
-            try:
-                return await parts.keeper.network.call(call.names[seats[0]], Report(call.names, call.root, seats))
-            except Unavailable:
-                return list(chain.from_iterable(await together(ask([seat]) for seat in seats[1:])))
+    async def answer(call: AskStatus) -> list[_Answer]:
+        keeper, slots = parts.keeper, (call.first_slot, call.stop_slot)
+        others = await ask_the_rest(keeper, call.route, lambda route: AskStatus(route, *slots))
+        sealed = [window for window in keeper.sealer.crewed(*slots) if window in keeper.seals.known]
+        return [_Answer(own_status(parts), sealed), *others]
 
-        others = await together(map(ask, branches(len(call.names), call.root, call.seats)))
-        return [own_status(parts), *chain.from_iterable(others)]
+    return {AskStatus: answer}
 
-    return {Report: report}
+
+async def missing_windows(parts: Parts) -> int:
+    archive = parts.refresher.archive
+    if not (gapped := set(archive.head.gapped)):
+        return 0
+    newest = await archive.newest_versions(min(gapped), max(gapped))
+    pointers = await together(archive.pointer(version) for end, version in newest.items() if end in gapped)
+    return len({window for pointer in pointers if pointer for window in pointer.missing})
+
+
+def overdue_s(parts: Parts) -> float:
+    """How long ago the range that is being waited for ended. A replay clock says nothing about that."""
+    page = parts.keeper.calendar.page
+    due = schedule.due(parts.refresher.archive.head.done, page)
+    return max(parts.keeper.steward.now() - due, 0) if due and page.settings.clock is None else 0
 
 
 async def cluster_status(parts: Parts) -> Status:
     keeper = parts.keeper
     page, head = await keeper.calendar.refresh(), await parts.refresher.archive.fresh_head()
-    settings, layout, now = page.settings, keeper.calendar.layout(), keeper.steward.now()
-    root = layout.seats.get(keeper.name, 0)
-    seats = [root, *(seat for seat in range(len(layout.names)) if seat != root)]
-    answers = {node.name: node for node in await keeper.network.call(keeper.name, Report(layout.names, root, seats))}
-    nodes = [answers.get(m.name) or NodeStatus(name=m.name, url=m.url, state="down") for m in layout.roster.members]
+    settings, now = page.settings, keeper.steward.now()
+    stop = max(settings.slot(now), page.closed + 1) + 1
+    slots = range(max(settings.slot(head.done), page.first, stop - MOST_SLOTS), stop)
+    answers = await keeper.network.call(keeper.name, AskStatus(Route.everywhere(keeper), slots.start, slots.stop))
+    heard, sealed = {each.node.name: each.node for each in answers}, {w for each in answers for w in each.sealed}
+    members = keeper.calendar.layout().roster.members
+    nodes = [heard.get(member.name) or NodeStatus(name=member.name, url=member.url, state="down") for member in members]
 
-    troubles = []
-    if down := [node.name for node in nodes if node.state == "down"]:
-        troubles.append(
-            f"{len(down)} of {len(nodes)} nodes are down ({', '.join(down[:8])}{', ...' * (len(down) > 8)})"
-        )
-    if head.gapped:
-        troubles.append(f"{len(head.gapped)} results have missing windows")
-    if short := sum(node.copies_short for node in nodes):
-        troubles.append(f"{short} copies are still to be repaired")
-    if (due := schedule.due(head.done, page)) and settings.clock is None and now - due > OVERDUE_AFTER_S:
-        troubles.append(f"the refresh is {now - due:.0f} s overdue")
+    def described(slot: int) -> Slot:
+        lanes = range(settings.lanes if slot <= page.closed and page.span(slot) else 0)
+        return Slot(slot * settings.window_s, slot > page.closed, [n for n in lanes if (n, slot) not in sealed])
+
+    missing = await missing_windows(parts)
+    wrong = troubles(nodes, keeper.calendar.layout().crews, missing, overdue_s(parts))
     return Status(
-        healthy=not troubles,
-        summary=f"{'; '.join(troubles)}." if troubles else f"All {len(nodes)} nodes are up, and nothing is missing.",
+        healthy=not wrong,
+        summary=summary(nodes, wrong),
         now=now,
         closed_through=(page.closed + 1) * settings.window_s,
         latest_version=head.latest or None,
-        next_refresh=due or (int(now - settings.grace_s) // settings.every_s + 1) * settings.every_s,
+        next_refresh=schedule.due(head.done, page)
+        or (int(now - settings.grace_s) // settings.every_s + 1) * settings.every_s,
+        missing_windows=missing,
+        slots=list(map(described, slots)),
         settings=settings,
         nodes=nodes,
     )
+
+
+def troubles(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], missing: int, late_s: float) -> list[str]:
+    """A clause for each thing that is wrong, causes before their effects."""
+    clauses = []
+    if down := [node.name for node in nodes if node.state == "down"]:
+        clauses.append(f"{len(down)} of {len(nodes)} nodes {_is(len(down))} down ({_some(down)})")
+    if stuck := sum(len(set(down).intersection(crew)) > 1 for crew in crews):
+        clauses.append(f"{_count(stuck, 'lane', 'lanes')} short of the two nodes that saving needs")
+    if full := [node.name for node in nodes if node.backlog > MOST_RECORDS // 2]:
+        clauses.append(f"{_some(full)} {_is(len(full))} falling behind on saving")
+    if late_s > OVERDUE_AFTER_S:
+        clauses.append(f"the refresh is {late_s:,.0f} s overdue")
+    if missing:
+        clauses.append(f"{_count(missing, 'window', 'windows')} missing from published results")
+    if short := sum(node.copies_short for node in nodes):
+        clauses.append(f"{_count(short, 'copy', 'copies')} waiting for repair")
+    return clauses
+
+
+def summary(nodes: list[NodeStatus], wrong: list[str]) -> str:
+    if wrong:
+        sentence = f"{', '.join(wrong[:-1])}, and {wrong[-1]}." if wrong[1:] else f"{wrong[0]}."
+        return "T" + sentence[1:] if sentence.startswith("the ") else sentence
+    draining = [node.name for node in nodes if node.state == "draining"]
+    aside = f" ({_some(draining)} {_is(len(draining))} draining)" if draining else ""
+    up = f"All {len(nodes)} nodes are up" if nodes[1:] else "The node is up"
+    return f"{up}{aside}, and nothing is missing."
+
+
+def _is(count: int) -> str:
+    return "is" if count == 1 else "are"
+
+
+def _count(count: int, one: str, several: str) -> str:
+    return f"{count:,} {one if count == 1 else several} {_is(count)}"
+
+
+def _some(names: list[str]) -> str:
+    more = f" and {len(names) - MOST_NAMED} more" if len(names) > MOST_NAMED else ""
+    return ", ".join(names[:MOST_NAMED]) + more

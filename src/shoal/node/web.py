@@ -76,9 +76,11 @@ async def read_json(request: web.Request, shape: type[T]) -> T:
         raise Refusal(400, f"the body is not what this call takes: {error}") from error
 
 
-def read_parameters(request: web.Request, shape: type[T]) -> T:
+def read_parameters(request: web.Request, shape: type[T], repeated: str = "") -> T:
+    """The parameter named `repeated` is read as a list."""
+    given = {name: request.query.getall(name) if name == repeated else value for name, value in request.query.items()}
     try:
-        return msgspec.convert(dict(request.query), shape, strict=False)
+        return msgspec.convert(given, shape, strict=False)
     except msgspec.ValidationError as error:
         raise Refusal(400, f"the parameters are not what this call takes: {error}") from error
 

@@ -3,25 +3,37 @@
 import msgspec
 
 from shoal.refresh.result import CoveredRelays, Result
+from shoal.refresh.tracking import Appearance, Known, bounded, recognise, track
 from shoal.windows.settings import Settings
+
+RESULTS_OUTLIVE_MESSAGES = 7
 
 
 class Memory(msgspec.Struct, frozen=True):
     """`relays` has the start of the last slot in which each known relay was heard."""
 
     relays: dict[str, int] = {}
+    groups: list[Known] = []
 
-    def mark_silent(self, result: Result) -> None:
-        """Adds the relays that the cluster knows of, but that the result's own range never heard."""
+    def apply_to(self, result: Result) -> None:
+        """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
+        recognise(self.groups, result.groups, result.end)
         result.coverage.relays = [
             CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *self.relays}.difference(slot.heard)))
             for slot in result.coverage.relays
         ]
 
     def after(self, result: Result, settings: Settings) -> "Memory":
-        """Completes a result that is about to be published, and returns what to pass on."""
-        self.mark_silent(result)
+        """Completes a numbered result that is about to be published, and returns what to pass on."""
+        assert result.version is not None
+        self.apply_to(result)
         relays = {relay: start for relay, start in self.relays.items() if start >= result.end - settings.retain_s}
         for slot in result.coverage.relays:
             relays |= {relay: max(slot.start, relays.get(relay, 0)) for relay in slot.heard}
-        return Memory(relays)
+
+        known, result.tracking = {each.id: each for each in self.groups}, {}
+        for group in result.groups:
+            past = known.get(group.id) or Known(group.id, result.end)
+            result.tracking[group.id] = track(past, group, result.start, result.end, settings.every_s)
+            known[group.id] = past.seen(group, Appearance(result.end, result.version))
+        return Memory(relays, bounded(list(known.values()), result.end - RESULTS_OUTLIVE_MESSAGES * settings.retain_s))

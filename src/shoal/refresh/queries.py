@@ -33,7 +33,7 @@ class Queries:
         result = await self._run_job(Job(question, scope.read_through, is_query=True))
         assert result is not None
         await self.confirm(scope, () if allow_missing else result.coverage.windows)
-        (await self._archive.memory(await self._archive.fresh_head())).mark_silent(result)
+        (await self._archive.memory(await self._archive.fresh_head())).apply_to(result)
         return result
 
     async def scope(self, start: int, end: int) -> Scope:

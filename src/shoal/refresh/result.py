@@ -48,8 +48,22 @@ class Cost(msgspec.Struct):
     busiest_node_bytes: int
 
 
+class Track(msgspec.Struct):
+    """A group's past. `first_seen` is the end of its first range.
+
+    `joined` and `left` compare it with version `compared_with`, its last appearance in an earlier range.
+    """
+
+    status: Literal["new", "continuing", "returning"]
+    first_seen: int
+    compared_with: int | None
+    joined: list[str]
+    left: list[str]
+
+
 class Result(msgspec.Struct, kw_only=True):
-    """`other_names` maps a group member to the other names that they spoke under.
+    """`other_names` maps a group member to the other names that they spoke under, and `tracking` a published
+    group's id to its past.
 
     `signature` is a hash of the counted messages, the relays heard and the windows missed.
     """
@@ -63,6 +77,7 @@ class Result(msgspec.Struct, kw_only=True):
     fit: float
     groups: list[Group]
     other_names: dict[str, list[str]] = {}
+    tracking: dict[str, Track] = {}
     coverage: Coverage
     signature: str = ""
     cost: Cost | None = None

@@ -1,0 +1,1 @@
+"""What analysts do with results: check the evidence, look names up, decide, and export."""

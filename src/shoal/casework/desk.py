@@ -1,0 +1,49 @@
+"""One node's part in casework, wired together."""
+
+from collections import OrderedDict
+from collections.abc import Callable, Hashable
+from pathlib import Path
+
+from shoal.casework.decisions import Decisions
+from shoal.casework.history import History
+from shoal.casework.inquiry import Inquiry
+from shoal.casework.report import Report, report_of
+from shoal.casework.sightings import Sightings
+from shoal.casework.witness import Witness
+from shoal.refresh.archive import missing_from
+from shoal.refresh.result import Result
+from shoal.refresh.service import Refresher
+from shoal.windows.keeper import Keeper
+from shoal.windows.ports import Handlers
+
+MOST_QUERIES_KEPT = 4
+
+
+class Desk:
+    def __init__(self, keeper: Keeper, refresher: Refresher, folder: Path, wall: Callable[[], float]) -> None:
+        witness = Witness(keeper, refresher.reader)
+        self.sightings = Sightings(keeper, folder / "sightings")
+        self.inquiry = Inquiry(witness, self.sightings, keeper.calendar.settings.lanes)
+        self.history = History(refresher.archive)
+        self.decisions = Decisions(keeper.ledger, wall)
+        self.handlers: Handlers = witness.handlers | self.sightings.handlers
+        self._keeper, self._refresher = keeper, refresher
+        self._answers = OrderedDict[Hashable, Result]()
+
+    async def report(self, result: Result, only: str | None) -> Report:
+        allowed = (await self.decisions.allowlist()).users
+        verdicts = [await self.decisions.verdicts_on(only)] if only else await self.decisions.verdicts()
+        return report_of(result, allowed, verdicts, only)
+
+    async def query(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
+        """An analyst comes back to a query for each of its groups, so its answer is kept while it cannot change."""
+        queries, head = self._refresher.queries, await self._refresher.archive.fresh_head()
+        key = await queries.scope(start, end), rooms, head.version
+        if key in self._answers:
+            return self._answers[key]
+        result = await queries.answer(start, end, rooms, allow_missing)
+        if not missing_from(result, self._keeper.calendar.settings.window_s):
+            self._answers[key] = result
+            if len(self._answers) > MOST_QUERIES_KEPT:
+                self._answers.popitem(last=False)
+        return result

@@ -1,0 +1,187 @@
+"""What a group's own messages show: who spoke when, with which keywords, and a few of the messages themselves."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.analysis.findings import Group
+from shoal.casework.witness import is_of
+from shoal.records.record import mixed, stable_hashes
+from shoal.records.table import Table
+from shoal.refresh.result import Result
+
+MOST_BINS = 180
+MOST_SAMPLES = 20
+FEWEST_IN_BURST = 3
+
+Rows = NDArray[np.intp]
+
+
+class MemberEvidence(msgspec.Struct):
+    """Why a member is in the group. The three counts are of their messages in the range.
+
+    `keywords` are those of the group's that they used. `keyword_bins` are the bins in which they did, and
+    `other_bins` the rest of those in which they spoke.
+    """
+
+    name: str
+    other_names: list[str]
+    messages: int
+    with_keywords: int
+    in_bursts: int
+    keywords: list[str]
+    keyword_bins: list[int]
+    other_bins: list[int]
+
+
+class KeywordEvidence(msgspec.Struct):
+    """How many of the members' messages hold the keyword, and how many members wrote those."""
+
+    keyword: str
+    messages: int
+    members: int
+
+
+class Sample(msgspec.Struct):
+    """A saved message. `user` is the person, and `name` the one that they spoke under.
+
+    `relays` sent that name at that instant. It lacks those that sent it only to a node that is now down.
+    """
+
+    user: str
+    name: str
+    id: str
+    ts: float
+    room: str
+    text: str
+    relays: list[str]
+
+
+class MissingWindow(msgspec.Struct):
+    """A window that the result could not read, and how many members have a name in its lane."""
+
+    lane: int
+    start: int
+    members: int
+
+
+class SilentRelay(msgspec.Struct):
+    """`starts` are the slots in which it was silent. `carries_members` is true if it is known to carry one."""
+
+    relay: str
+    starts: list[int]
+    carries_members: bool
+
+
+class Evidence(msgspec.Struct, kw_only=True):
+    """A recount of the members' saved messages, without allowlisted members.
+
+    Bin i starts at `from + i * bin_s`. A burst is a bin in which at least 3 members spoke, and at least twice as many
+    as in the average bin. `renamed` counts the members who also spoke under other names, as after a netsplit.
+    """
+
+    version: int | None
+    group: str
+    start: int = msgspec.field(name="from")
+    end: int = msgspec.field(name="to")
+    messages: int
+    with_keywords: int
+    bin_s: int
+    bursts: list[int]
+    keywords: list[KeywordEvidence]
+    members: list[MemberEvidence]
+    samples: list[Sample]
+    renamed: int
+    missing: list[MissingWindow]
+    silent: list[SilentRelay]
+
+
+@dataclass(frozen=True)
+class Tally:
+    """`holds` is messages x the group's keywords, and `spoke` is the table's names x bins."""
+
+    table: Table
+    group: Group
+    bin_s: int
+    bin: Rows
+    holds: NDArray[np.bool_]
+    spoke: NDArray[np.bool_]
+
+    @classmethod
+    def of(cls, table: Table, group: Group, start: int, end: int) -> "Tally":
+        bin_s = -((start - end) // MOST_BINS)
+        bins = (table.ts.astype(np.intp) - start) // bin_s
+        row_of_word = np.repeat(np.arange(len(table)), np.diff(table.word_starts))
+        holds = np.zeros((len(table), len(group.keywords)), np.bool_)
+        for column, word in enumerate(stable_hashes(group.keywords)):
+            holds[row_of_word[table.words == word], column] = True
+        spoke = np.zeros((len(table.names), -((start - end) // bin_s)), np.bool_)
+        spoke[table.user, bins] = True
+        return cls(table, group, bin_s, bins, holds, spoke)
+
+    @property
+    def marked(self) -> NDArray[np.bool_]:
+        """The messages that hold any of the keywords."""
+        return np.asarray(self.holds.any(axis=1))
+
+    @property
+    def is_burst(self) -> NDArray[np.bool_]:
+        speakers = self.spoke.sum(axis=0)
+        return np.asarray((speakers >= FEWEST_IN_BURST) & (speakers * len(speakers) >= 2 * speakers.sum()))
+
+    def _used(self) -> NDArray[np.bool_]:
+        """Names x keywords."""
+        used, (rows, columns) = np.zeros((len(self.table.names), self.holds.shape[1]), np.bool_), self.holds.nonzero()
+        used[self.table.user[rows], columns] = True
+        return used
+
+    def keywords(self) -> list[KeywordEvidence]:
+        counts = self.holds.sum(axis=0).tolist(), self._used().sum(axis=0).tolist()
+        return list(map(KeywordEvidence, self.group.keywords, *counts))
+
+    def members(self, result: Result) -> list[MemberEvidence]:
+        """Those with the most evidence first."""
+        names, user, marked, used = self.table.names, self.table.user, self.marked, self._used()
+        with_keywords = np.zeros_like(self.spoke)
+        with_keywords[user[marked], self.bin[marked]] = True
+        without = self.spoke & ~with_keywords
+        counts = [
+            np.bincount(some, minlength=len(names)).tolist()
+            for some in (user, user[marked], user[self.is_burst[self.bin]])
+        ]
+        members = [
+            MemberEvidence(
+                name,
+                result.other_names.get(name, []),
+                messages,
+                marked_messages,
+                in_bursts,
+                [self.group.keywords[column] for column in used[row].nonzero()[0].tolist()],
+                with_keywords[row].nonzero()[0].tolist(),
+                without[row].nonzero()[0].tolist(),
+            )
+            for row, (name, messages, marked_messages, in_bursts) in enumerate(zip(names, *counts, strict=True))
+        ]
+        return sorted(members, key=lambda member: (-member.with_keywords, -member.in_bursts, member.name))
+
+    def telling(self) -> Rows:
+        """Every row: first those with several keywords, then those in bursts, and otherwise shuffled repeatably."""
+        shuffle = mixed(self.table.id + stable_hashes(self.table.names)[self.table.user])
+        return np.lexsort((shuffle, ~self.is_burst[self.bin], -np.minimum(self.holds.sum(axis=1), 3)))
+
+    def one_each(self) -> Rows:
+        """Each member's most telling row, the most telling first."""
+        rows = self.telling()
+        return rows[np.sort(np.unique(self.table.user[rows], return_index=True)[1])]
+
+    def sampled(self, member: str | None) -> Rows:
+        """One member's most telling rows, or else those of as many members as possible."""
+        rows = self.telling()
+        if member is None:
+            firsts = self.one_each()
+            rows = np.concatenate([firsts, rows[~np.isin(rows, firsts)]])
+        else:
+            rows = rows[is_of(self.table, {member})[rows]]
+        return rows[:MOST_SAMPLES]

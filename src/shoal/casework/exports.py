@@ -1,0 +1,108 @@
+"""A report as CSV or GraphML. Both spell out control characters, so only JSON has users' text exactly."""
+
+import csv
+import io
+from collections.abc import Mapping
+from datetime import UTC, datetime
+from xml.etree import ElementTree
+
+import msgspec
+
+from shoal.analysis.findings import Group
+from shoal.casework.report import Report
+from shoal.records.record import fold
+from shoal.records.visible import harmless
+
+Facts = Mapping[str, str | int | float]
+
+_GRAPHML_TYPES = {str: "string", int: "long", float: "double"}
+_FORMULA_STARTS = ("=", "+", "-", "@")
+_NO_GROUP = Group(members=[], keywords=[], rooms=[], score=0.0)
+
+
+def as_csv(report: Report) -> bytes:
+    """A row for each member of each group. With no group there is one row, for the version and its coverage."""
+    whole, text = _of_report(report), io.StringIO()
+    columns = ["group", "member", "other_names", *_of_group(report, _NO_GROUP), *whole]
+    writer = csv.DictWriter(text, list(dict.fromkeys(columns)), quoting=csv.QUOTE_NONNUMERIC)
+    writer.writeheader()
+    for group in report.groups:
+        shared = _cells({**_of_group(report, group), **whole})
+        writer.writerows(shared | _cells(_of_member(report, name)) for name in group.members)
+    if not report.groups:
+        writer.writerow(_cells(whole))
+    return text.getvalue().encode()
+
+
+def _cells(facts: Facts) -> dict[str, str | int | float]:
+    return {column: _inert(value) if isinstance(value, str) else value for column, value in facts.items()}
+
+
+def _inert(text: str) -> str:
+    """A spreadsheet takes whatever follows an apostrophe as text."""
+    return "'" * fold(text).lstrip().startswith(_FORMULA_STARTS) + harmless(text)
+
+
+def as_graphml(report: Report) -> bytes:
+    """Groups and people are nodes, with an edge for each membership. The graph carries the version and coverage."""
+    graph, keys = ElementTree.Element("graph", edgedefault="undirected"), dict[str, ElementTree.Element]()
+
+    def describe(element: ElementTree.Element, facts: Facts) -> None:
+        for name, value in facts.items():
+            if (key := f"{element.tag}_{name}") not in keys:
+                declared = {"id": key, "for": element.tag, "attr.name": name, "attr.type": _GRAPHML_TYPES[type(value)]}
+                keys[key] = ElementTree.Element("key", declared)
+            ElementTree.SubElement(element, "data", key=key).text = harmless(str(value))
+
+    coverage = msgspec.json.encode(report.coverage).decode()
+    describe(graph, {**_of_report(report), "coverage": coverage})
+    names = sorted({name for group in report.groups for name in group.members})
+    people = {name: f"u{number}" for number, name in enumerate(names)}
+    for name, node in people.items():
+        facts = {"kind": "user", "label": name, **_of_member(report, name)}
+        describe(ElementTree.SubElement(graph, "node", id=node), facts)
+    for group in report.groups:
+        facts = {"kind": "group", "label": group.id, **_of_group(report, group)}
+        describe(ElementTree.SubElement(graph, "node", id=group.id), facts)
+        for name in group.members:
+            ElementTree.SubElement(graph, "edge", source=group.id, target=people[name])
+    root = ElementTree.Element("graphml", xmlns="http://graphml.graphdrawing.org/xmlns")
+    root.extend([*keys.values(), graph])
+    return bytes(ElementTree.tostring(root, encoding="utf-8", xml_declaration=True))
+
+
+def _of_member(report: Report, name: str) -> Facts:
+    return {"member": name, "other_names": " ".join(report.other_names.get(name, ()))}
+
+
+def _of_group(report: Report, group: Group) -> Facts:
+    track, ruling = report.tracking.get(group.id), (report.verdicts or {}).get(group.id)
+    return {
+        "group": group.id,
+        "score": float(group.score),
+        "size": len(group.members),
+        "pattern": group.pattern,
+        "status": track.status if track else "",
+        "keywords": " ".join(group.keywords),
+        "rooms": " ".join(group.rooms),
+        "verdict": (ruling and ruling.verdict) or "",
+        "reason": ruling.reason if ruling else "",
+    }
+
+
+def _of_report(report: Report) -> Facts:
+    missing = sum(window.state == "missing" for window in report.coverage.windows)
+    return {
+        "version": "query" if report.version is None else report.version,
+        "from": _utc(report.start),
+        "to": _utc(report.end),
+        "read_through": _utc(report.read_through),
+        "windows_sealed": len(report.coverage.windows) - missing,
+        "windows_missing": missing,
+        "relays_silent": len({relay for slot in report.coverage.relays for relay in slot.silent}),
+        "users_hidden": len({name for hidden in report.hidden or () for name in hidden.members}),
+    }
+
+
+def _utc(epoch: int) -> str:
+    return f"{datetime.fromtimestamp(epoch, UTC):%Y-%m-%dT%H:%M:%SZ}"

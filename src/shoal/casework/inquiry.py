@@ -1,0 +1,94 @@
+"""Puts one group's evidence together, on the node that was asked for it."""
+
+import asyncio
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Hashable
+
+import numpy as np
+
+from shoal.analysis.findings import Group
+from shoal.casework.evidence import Evidence, MissingWindow, Sample, SilentRelay, Tally
+from shoal.casework.sightings import Sightings
+from shoal.casework.witness import Witness
+from shoal.records.record import stable_hash, stable_hashes
+from shoal.records.table import Table
+from shoal.refresh.result import Result
+from shoal.windows.tasks import Once
+
+MOST_CACHED = 4
+MOST_TRACED = 500
+
+
+class Inquiry:
+    def __init__(self, witness: Witness, sightings: Sightings, lanes: int) -> None:
+        self._witness, self._sightings, self._lanes = witness, sightings, lanes
+        self._cache = OrderedDict[Hashable, Table]()
+        self._fetching = Once[Hashable, Table]()
+
+    async def evidence(
+        self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
+    ) -> Evidence:
+        """With `member`, the samples are that person's."""
+        table = await self._messages(result, group, rooms)
+        tally = await asyncio.to_thread(Tally.of, table, group, result.start, result.end)
+        members, (samples, carriers) = await asyncio.gather(
+            asyncio.to_thread(tally.members, result), self._samples(tally, result, member)
+        )
+        return Evidence(
+            version=result.version,
+            group=group.id,
+            start=result.start,
+            end=result.end,
+            messages=len(table),
+            with_keywords=int(tally.marked.sum()),
+            bin_s=tally.bin_s,
+            bursts=np.flatnonzero(tally.is_burst).tolist(),
+            keywords=tally.keywords(),
+            members=members,
+            samples=samples,
+            renamed=sum(bool(each.other_names) for each in members),
+            missing=self._missing(result, group),
+            silent=_silent(result, carriers),
+        )
+
+    async def _messages(self, result: Result, group: Group, rooms: tuple[str, ...] | None) -> Table:
+        async def fetch() -> Table:
+            self._cache[key] = table = await self._witness.messages_of(people, result, rooms)
+            if len(self._cache) > MOST_CACHED:
+                self._cache.popitem(last=False)
+            return table
+
+        await self._witness.require_retained(result)
+        people = tuple(group.members)
+        key = result.signature, result.start, result.end, result.read_through, rooms, people
+        return self._cache[key] if key in self._cache else await self._fetching.run(key, fetch)
+
+    async def _samples(self, tally: Tally, result: Result, member: str | None) -> tuple[list[Sample], set[str]]:
+        """Also the relays that carry members, which are traced further only when some relay was silent."""
+        table, rows = tally.table, tally.sampled(member).tolist()
+        traced = tally.one_each()[:MOST_TRACED].tolist() if any(slot.silent for slot in result.coverage.relays) else []
+        messages = [table.message(row) for row in rows + traced]
+        relays = await self._sightings.relays_of(stable_hashes(m.user for m in messages), table.ts[rows + traced])
+        samples = [
+            Sample(table.names[table.user[row]], message.user, message.id, message.ts, message.room, message.text, sent)
+            for row, message, sent in zip(rows, messages, relays, strict=False)
+        ]
+        return sorted(samples, key=lambda s: (s.ts, s.user, s.id)), {relay for sent in relays for relay in sent}
+
+    def _missing(self, result: Result, group: Group) -> list[MissingWindow]:
+        missing = [(gap.lane, gap.start) for gap in result.coverage.alias_gaps]
+        missing += [(window.lane, window.start) for window in result.coverage.windows if window.state == "missing"]
+        members = Counter(
+            lane
+            for person in (group.members if missing else ())
+            for lane in {stable_hash(name) % self._lanes for name in (person, *result.other_names.get(person, ()))}
+        )
+        return [MissingWindow(lane, start, members[lane]) for lane, start in missing]
+
+
+def _silent(result: Result, carriers: set[str]) -> list[SilentRelay]:
+    starts = defaultdict[str, list[int]](list)
+    for slot in result.coverage.relays:
+        for relay in slot.silent:
+            starts[relay].append(slot.start)
+    return [SilentRelay(relay, starts[relay], relay in carriers) for relay in sorted(starts)]

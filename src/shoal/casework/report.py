@@ -1,0 +1,56 @@
+"""A result as analysts see it now: less the allowlist, and with their verdicts. The stored version never changes."""
+
+from collections.abc import Iterable, Set
+
+import msgspec
+from msgspec import UNSET, UnsetType
+from msgspec.structs import asdict, replace
+
+from shoal.analysis.findings import Group
+from shoal.casework.decisions import Ruling, Verdicts
+from shoal.refresh.result import Result
+
+FEWEST_SHOWN = 2
+
+
+class Hidden(msgspec.Struct):
+    """The allowlisted members of one group. With fewer than two others left, the `whole` group is hidden."""
+
+    group: str
+    members: list[str]
+    keywords: list[str]
+    whole: bool
+
+
+class Report(Result, kw_only=True):
+    """A result, less what `hidden` lists, with each group's standing verdict. Both are absent when empty.
+
+    A group's score, rates and timeline are as the detector found them, with any hidden members.
+    """
+
+    hidden: list[Hidden] | UnsetType = UNSET
+    verdicts: dict[str, Ruling] | UnsetType = UNSET
+
+
+def report_of(result: Result, allowed: Set[str], verdicts: Iterable[Verdicts], only: str | None = None) -> Report:
+    """Of every group, or `only` the one with that id."""
+    groups, hidden, tracking = list[Group](), list[Hidden](), {}
+    for group in (group for group in result.groups if only in (None, group.id)):
+        shown = [name for name in group.members if name not in allowed]
+        if len(shown) < len(group.members):
+            names = [name for name in group.members if name in allowed]
+            hidden.append(Hidden(group.id, names, group.keywords, whole=len(shown) < FEWEST_SHOWN))
+            if hidden[-1].whole:
+                continue
+        groups.append(replace(group, members=shown))
+        if track := result.tracking.get(group.id):
+            joined, left = ([name for name in names if name not in allowed] for names in (track.joined, track.left))
+            tracking[group.id] = replace(track, joined=joined, left=left)
+    members = {name for group in groups for name in group.members}
+    ids = {group.id for group in groups} | {each.group for each in hidden}
+    other_names = {name: others for name, others in result.other_names.items() if name in members}
+    return Report(
+        **asdict(replace(result, groups=groups, tracking=tracking, other_names=other_names)),
+        hidden=hidden or UNSET,
+        verdicts={each.group: each.standing for each in verdicts if each.standing and each.group in ids} or UNSET,
+    )

@@ -1,0 +1,152 @@
+"""Which relays sighted a message. Saved messages do not say, since their copies are merged on arrival.
+
+The node that takes a request keeps eight bytes for each sighting in it, on its own disk and with no sync. So a relay
+that is listed did send that name at that instant, but the list lacks whatever a node that is down had taken in.
+"""
+
+import asyncio
+import contextlib
+import logging
+import struct
+import time
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.casework.everyone import Route, ask_the_rest
+from shoal.records.parse import Parsed, Rejected
+from shoal.records.record import mixed
+from shoal.windows.keeper import Keeper
+from shoal.windows.ports import Call, Handlers
+
+FLUSH_EVERY_S = 1.0
+SHORTEST_SPAN_S = 150
+RELAY_BITS = 16
+_SIZE = struct.Struct("<I")
+_KEY = np.dtype("<u8")
+
+log = logging.getLogger(__name__)
+
+
+class _Frame(msgspec.Struct, array_like=True):
+    """Each entry is a sighting's key, then its relay's place in `relays` in the low bits."""
+
+    format: Literal[1]
+    relays: list[str | None]
+    entries: bytes
+
+
+class WhoSighted(Call[list[tuple[int, str]]]):
+    """Each of these keys that the route's nodes have in these spans of time, with a relay that sent it."""
+
+    traffic = "casework"
+    route: Route
+    spans: list[int]
+    keys: list[int]
+
+
+def _keys(name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> NDArray[np.uint64]:
+    return mixed(name_hash + ts.view(np.uint64)) >> np.uint64(RELAY_BITS)
+
+
+class Sightings:
+    """A file is named SPAN-RUN. Each run of the node has its own, so a torn frame is always a file's last."""
+
+    def __init__(self, keeper: Keeper, folder: Path) -> None:
+        self.handlers: Handlers = {WhoSighted: self._who_sighted}
+        self._keeper, self._folder, self._run = keeper, folder, time.time_ns()
+        self._span_s = max(keeper.calendar.settings.window_s, SHORTEST_SPAN_S)
+        self._unwritten = defaultdict[int, list[bytes]](list)
+        self._writing = asyncio.Lock()
+
+    def note(self, parsed: Parsed, rejected: Sequence[Rejected]) -> None:
+        """For records that have been saved."""
+        relays = list(dict.fromkeys(parsed.relays))
+        if not any(relays) or len(relays) > 1 << RELAY_BITS:
+            return
+        entries = _keys(parsed.name_hash, parsed.ts) << np.uint64(RELAY_BITS)
+        if len(relays) > 1:
+            places = {relay: place for place, relay in enumerate(relays)}
+            entries |= np.fromiter(map(places.__getitem__, parsed.relays), np.uint64, len(entries))
+        spans = self._spans(parsed.ts)
+        if rejected:
+            saved = ~np.isin(parsed.lines, [rejection.line for rejection in rejected])
+            entries, spans = entries[saved], spans[saved]
+        for span in np.unique(spans).tolist():
+            frame = msgspec.msgpack.encode(_Frame(1, relays, entries[spans == span].astype(_KEY).tobytes()))
+            self._unwritten[span] += _SIZE.pack(len(frame)), frame
+
+    async def relays_of(self, name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> list[list[str]]:
+        """For each name and time, the relays that the nodes which answer know to have sent it."""
+        keys, relays = _keys(name_hash, ts).tolist(), defaultdict[int, set[str]](set)
+        call = WhoSighted(Route.everywhere(self._keeper), np.unique(self._spans(ts)).tolist(), keys)
+        for key, relay in await self._who_sighted(call) if keys else ():
+            relays[key].add(relay)
+        return [sorted(relays[key]) for key in keys]
+
+    async def keep_writing(self) -> None:
+        forgotten_below = 0
+        while True:
+            await asyncio.sleep(FLUSH_EVERY_S)
+            await self._flush()
+            page = self._keeper.calendar.page
+            if (first := page.floor * page.settings.window_s // self._span_s) > forgotten_below:
+                await asyncio.to_thread(self._forget, forgotten_below := first)
+
+    def _spans(self, ts: NDArray[np.float64]) -> NDArray[np.int64]:
+        return ts.astype(np.int64) // self._span_s
+
+    async def _who_sighted(self, call: WhoSighted) -> list[tuple[int, str]]:
+        async def own() -> list[tuple[int, str]]:
+            await self._flush()
+            return await asyncio.to_thread(self._search, call.spans, np.array(call.keys, np.uint64))
+
+        rest = ask_the_rest(self._keeper, call.route, lambda route: WhoSighted(route, call.spans, call.keys))
+        mine, theirs = await asyncio.gather(own(), rest)
+        return list({*mine, *theirs})
+
+    async def _flush(self) -> None:
+        async with self._writing:
+            frames, self._unwritten = self._unwritten, defaultdict(list)
+            if frames:
+                await asyncio.shield(asyncio.to_thread(self._append, frames))
+
+    def _append(self, frames: dict[int, list[bytes]]) -> None:
+        try:
+            self._folder.mkdir(exist_ok=True)
+            for span, pieces in frames.items():
+                with (self._folder / f"{span}-{self._run}").open("ab") as file:
+                    file.write(b"".join(pieces))
+        except OSError as error:
+            self._run = time.time_ns()
+            log.warning("Some samples will lack their relays: %s", error)
+
+    def _forget(self, first_span: int) -> None:
+        for path in self._folder.glob("[0-9]*-[0-9]*"):
+            with contextlib.suppress(OSError, ValueError):
+                if int(path.name.partition("-")[0]) < first_span:
+                    path.unlink()
+
+    def _search(self, spans: list[int], keys: NDArray[np.uint64]) -> list[tuple[int, str]]:
+        likely = np.zeros(1 << 20, np.bool_)  # by a key's top bits, which rules out nearly every entry at little cost
+        likely[keys >> np.uint64(44 - RELAY_BITS)] = True
+        wanted, found = set(keys.tolist()), []
+        for frame in (frame for span in spans for path in self._folder.glob(f"{span}-*") for frame in _frames(path)):
+            entries = np.frombuffer(frame.entries, _KEY)
+            for entry in entries[likely[(entries >> np.uint64(44)).view(np.int64)]].tolist():
+                key, place = divmod(entry, 1 << RELAY_BITS)
+                if key in wanted and (relay := frame.relays[place]):
+                    found.append((key, relay))
+        return found
+
+
+def _frames(path: Path) -> Iterator[_Frame]:
+    """As far as the file can be read."""
+    with contextlib.suppress(OSError, struct.error, msgspec.DecodeError, UnicodeDecodeError), path.open("rb") as file:
+        while size := file.read(_SIZE.size):
+            yield msgspec.msgpack.decode(file.read(*_SIZE.unpack(size)), type=_Frame)

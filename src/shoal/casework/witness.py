@@ -1,0 +1,127 @@
+"""Fetches a few people's counted messages from the nodes that hold them, out of exactly a result's windows."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Set
+from functools import partial
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.analysis.findings import Question
+from shoal.analysis.people import counted
+from shoal.analysis.team import Team
+from shoal.records.record import MESSAGE_PREFIX, Alias, encode, stable_hash
+from shoal.records.table import Table
+from shoal.refresh.archive import missing_from
+from shoal.refresh.queries import NotRetained
+from shoal.refresh.reading import Reader, Scope
+from shoal.refresh.result import Result
+from shoal.windows.keeper import Keeper
+from shoal.windows.ports import Call, Handlers
+from shoal.windows.sealed import starting_with, unpack
+from shoal.windows.seals import Seal
+from shoal.windows.settings import Window
+from shoal.windows.tasks import first_answer, together
+
+HOLDER_PATIENCE_S = 0.5
+WINDOWS_AT_ONCE = 4
+
+
+class Excerpt(msgspec.Struct, array_like=True):
+    messages: list[bytes]
+    aliases: list[Alias]
+
+
+class ReadNames(Call[Excerpt]):
+    """These names' aliases, and their messages if asked, from all the lane's windows but the `unread` slots."""
+
+    traffic = "casework"
+    lane: int
+    scope: Scope
+    unread: list[int]
+    names: list[str]
+    with_messages: bool
+
+
+class Witness:
+    def __init__(self, keeper: Keeper, reader: Reader) -> None:
+        self.handlers: Handlers = {ReadNames: self._read_names}
+        self._keeper, self._reader = keeper, reader
+        self._room = asyncio.Semaphore(WINDOWS_AT_ONCE)
+
+    async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Table:
+        """A name may belong to a person for only part of the range, so names are resolved afresh, as the result did."""
+        asked = {*people, *(name for person in people for name in result.other_names.get(person, ()))}
+        excerpts = await self._ask(asked, result, with_messages=True)
+        records = [record for excerpt in excerpts for record in excerpt.messages]
+        aliases: list[Alias] = []
+        while excerpts:
+            reached = [alias for excerpt in excerpts for alias in excerpt.aliases]
+            aliases += reached
+            further = {alias.same_as for alias in reached} - asked
+            asked |= further
+            excerpts = await self._ask(further, result, with_messages=False)
+
+        def count() -> Table:
+            question, life_s = Question(result.start, result.end, rooms), self._keeper.calendar.settings.alias_life_s
+            table = counted([Table.of(records)], aliases, question, life_s, Team.solo()).table
+            return table.take(is_of(table, set(people)))
+
+        return await asyncio.to_thread(count)
+
+    async def require_retained(self, result: Result) -> None:
+        page = await self._keeper.calendar.refresh()
+        if page.settings.slot(result.start) < page.floor:
+            raise NotRetained("the messages behind this result are no longer retained")
+
+    async def _ask(self, names: Iterable[str], result: Result, *, with_messages: bool) -> list[Excerpt]:
+        settings, scope = self._keeper.calendar.settings, Scope(result.start, result.end, result.read_through)
+        by_lane, unread = defaultdict[int, list[str]](list), defaultdict[int, list[int]](list)
+        for name in names:
+            by_lane[stable_hash(name) % settings.lanes].append(name)
+        for window in missing_from(result, settings.window_s):
+            unread[window.lane].append(window.slot)
+        calls = (ReadNames(lane, scope, unread[lane], some, with_messages) for lane, some in by_lane.items())
+        return await together(map(self._ask_crew, calls))
+
+    async def _ask_crew(self, call: ReadNames) -> Excerpt:
+        network = self._keeper.network
+        crew = sorted(self._keeper.calendar.layout().crews[call.lane], key=network.is_down)
+        nodes = dict.fromkeys((*crew, self._keeper.name))
+        return await first_answer((partial(network.call, name, call) for name in nodes), HOLDER_PATIENCE_S)
+
+    async def _read_names(self, call: ReadNames) -> Excerpt:
+        own = self._keeper.calendar.settings.slots(call.scope.start, call.scope.end)
+        seals, names = await self._seals(call), set(call.names)
+        aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
+        holding = [seal for seal in seals if seal.records and (seal.slot in own or not set(seal.late).isdisjoint(own))]
+        prefixes = [MESSAGE_PREFIX + encode(name) for name in names]
+        runs = await together(self._runs(seal, prefixes) for seal in holding if call.with_messages)
+        return Excerpt(
+            [record for run in runs for record in run],
+            [alias for some in aliases for alias in some if alias.user in names],
+        )
+
+    async def _seals(self, call: ReadNames) -> list[Seal]:
+        keeper, scope = self._keeper, call.scope
+        settings = keeper.calendar.settings
+        span = settings.slots(scope.start - settings.alias_life_s, scope.read_through)
+        await keeper.calendar.require(lambda page: page.closed >= span[-1], "the range is not closed")
+        slots = sorted(set(keeper.calendar.page.opened_in(span.start, span.stop)).difference(call.unread))
+        await keeper.seals.catch_up(call.lane, slots)
+        return [await keeper.sealer.settled(Window(call.lane, slot)) for slot in slots]
+
+    async def _runs(self, seal: Seal, prefixes: list[bytes]) -> list[bytes]:
+        def cut(blob: bytes) -> list[bytes]:
+            messages = unpack(blob).messages
+            return [record for prefix in prefixes for record in starting_with(messages, prefix)]
+
+        async with self._room:
+            return await asyncio.to_thread(cut, await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane))
+
+
+def is_of(table: Table, people: Set[str]) -> NDArray[np.bool_]:
+    """Which rows are these people's."""
+    return np.array([name in people for name in table.names], np.bool_)[table.user]

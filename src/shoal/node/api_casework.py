@@ -1,0 +1,167 @@
+"""The calls that analysts make: reports and exports, evidence, look-ups, verdicts and the allowlist."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Annotated, Literal
+
+import msgspec
+from aiohttp import web
+
+from shoal.casework import exports, history
+from shoal.casework.decisions import AllowlistChange, BadDecision, NewVerdict
+from shoal.casework.report import Report
+from shoal.node.api_records import Epoch
+from shoal.node.api_results import Range, published
+from shoal.node.parts import parts_of
+from shoal.node.web import Refusal, allow, json, read_json, read_parameters
+from shoal.records.record import fold
+from shoal.refresh.result import Result
+
+GROUP_ID = "g-[0-9a-f]{1,32}"
+GroupId = Annotated[str, msgspec.Meta(pattern=f"^{GROUP_ID}$")]
+Number = Annotated[int, msgspec.Meta(ge=1, lt=10**12)]
+Term = Annotated[str, msgspec.Meta(min_length=1)]
+
+FORMATS: dict[str, tuple[str, Callable[[Report], bytes]]] = {
+    "json": ("application/json", msgspec.json.encode),
+    "csv": ("text/csv; charset=utf-8", exports.as_csv),
+    "graphml": ("application/graphml+xml", exports.as_graphml),
+}
+
+routes = web.RouteTableDef()
+
+
+class Source(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """A version, or a query of a range and maybe some rooms. With neither, the latest version."""
+
+    version: Number | None = None
+    start: Epoch | None = msgspec.field(name="from", default=None)
+    end: Epoch | None = msgspec.field(name="to", default=None)
+    room: tuple[str, ...] = ()
+    allow_missing: bool = False
+
+    def __post_init__(self) -> None:
+        if (self.start is None) != (self.end is None) or (self.room and self.start is None):
+            raise ValueError("a query needs both `from` and `to`")
+        if self.version and self.range:
+            raise ValueError("give a `version` or a range, not both")
+
+    @property
+    def range(self) -> Range | None:
+        return None if self.start is None or self.end is None else Range(self.start, self.end)
+
+
+class ReportAsked(Source, kw_only=True):
+    group: GroupId | None = None
+    format: Literal["json", "csv", "graphml"] = "json"
+
+
+class EvidenceAsked(Source, kw_only=True):
+    group: GroupId
+    member: Term | None = None
+
+
+class Page(msgspec.Struct, forbid_unknown_fields=True):
+    before: Number | None = None
+
+
+class LookUp(Page):
+    user: Term | None = None
+    keyword: Term | None = None
+    group: Term | None = None
+
+    def __post_init__(self) -> None:
+        if sum(term is not None for term in (self.user, self.keyword, self.group)) != 1:
+            raise ValueError("give exactly one of `user`, `keyword` and `group`")
+
+
+async def _report(request: web.Request, source: Source, group: str | None) -> Report:
+    desk = parts_of(request).desk
+    if span := source.range:
+        result = await desk.query(*span.seconds, source.room or None, source.allow_missing)
+    else:
+        result = msgspec.json.decode((await published(request, str(source.version or "latest"))).result, type=Result)
+    if group and all(each.id != group for each in result.groups):
+        raise Refusal(404, f"{f'version {result.version}' if result.version else 'the query'} has no group {group}")
+    return await desk.report(result, group)
+
+
+@routes.get("/v1/report")
+@allow("analyst", "admin")
+async def read_report(request: web.Request) -> web.Response:
+    asked = read_parameters(request, ReportAsked, repeated="room")
+    report, (content_type, write) = await _report(request, asked, asked.group), FORMATS[asked.format]
+    name = f"shoal-{f'v{report.version}' if report.version else 'query'}{f'-{asked.group}' if asked.group else ''}"
+    headers = {"Content-Type": content_type, "Content-Disposition": f'attachment; filename="{name}.{asked.format}"'}
+    return web.Response(body=await asyncio.to_thread(write, report), headers=headers)
+
+
+@routes.get("/v1/evidence")
+@allow("analyst", "admin")
+async def read_evidence(request: web.Request) -> web.Response:
+    asked = read_parameters(request, EvidenceAsked, repeated="room")
+    report, member = await _report(request, asked, asked.group), asked.member and fold(asked.member)
+    if not report.groups:
+        raise Refusal(404, f"the allowlist hides {asked.group}")
+    if member and member not in report.groups[0].members:
+        raise Refusal(404, f"that user is not a member of {asked.group}")
+    return json(await parts_of(request).desk.inquiry.evidence(report, report.groups[0], asked.room or None, member))
+
+
+@routes.get("/v1/results")
+@allow("analyst", "admin")
+async def list_versions(request: web.Request) -> web.Response:
+    return json(await parts_of(request).desk.history.versions(read_parameters(request, Page).before))
+
+
+@routes.get("/v1/lookup")
+@allow("analyst", "admin")
+async def look_up(request: web.Request) -> web.Response:
+    asked = read_parameters(request, LookUp)
+    if asked.user:
+        search = history.for_user(asked.user)
+    else:
+        search = history.for_keyword(asked.keyword) if asked.keyword else history.for_group(asked.group or "")
+    return json(await parts_of(request).desk.history.search(search, asked.before))
+
+
+@routes.get("/v1/verdicts")
+@allow("analyst", "admin")
+async def list_verdicts(request: web.Request) -> web.Response:
+    return json(await parts_of(request).desk.decisions.verdicts())
+
+
+@routes.get(f"/v1/verdicts/{{group:{GROUP_ID}}}")
+@allow("analyst", "admin")
+async def read_verdicts(request: web.Request) -> web.Response:
+    return json(await parts_of(request).desk.decisions.verdicts_on(request.match_info["group"]))
+
+
+@routes.put(f"/v1/verdicts/{{group:{GROUP_ID}}}")
+@allow("analyst", "admin")
+async def give_verdict(request: web.Request) -> web.Response:
+    desk, group, verdict = parts_of(request).desk, request.match_info["group"], await read_json(request, NewVerdict)
+    if not (await desk.decisions.verdicts_on(group)).rulings and not await desk.history.may_have(group):
+        raise Refusal(404, f"no retained version has a group {group}")
+    return json(await desk.decisions.rule(group, verdict))
+
+
+@routes.delete(f"/v1/verdicts/{{group:{GROUP_ID}}}")
+@allow("analyst", "admin")
+async def undo_verdict(request: web.Request) -> web.Response:
+    return json(await parts_of(request).desk.decisions.rule(request.match_info["group"], None))
+
+
+@routes.get("/v1/allowlist")
+@allow("analyst", "admin")
+async def read_allowlist(request: web.Request) -> web.Response:
+    return json(await parts_of(request).desk.decisions.allowlist())
+
+
+@routes.patch("/v1/allowlist")
+@allow("analyst", "admin")
+async def change_allowlist(request: web.Request) -> web.Response:
+    try:
+        return json(await parts_of(request).desk.decisions.change_allowlist(await read_json(request, AllowlistChange)))
+    except BadDecision as error:
+        raise Refusal(400, str(error)) from error

@@ -1,0 +1,69 @@
+"""One node's figures, in Prometheus's text format."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from prometheus_client import Metric, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+
+from shoal.node.parts import Parts
+from shoal.node.status import missing_windows, overdue_s, own_status
+from shoal.windows.tasks import PASSING
+
+LEDGER_PATIENCE_S = 1.0
+
+
+async def time_refreshes(parts: Parts) -> None:
+    """Notes how long each new range takes to reach this node. One that ended before the node started is not timed."""
+    archive, steward = parts.refresher.archive, parts.keeper.steward
+    timed_through = steward.now()
+    while True:
+        await archive.changed.after(archive.changed.count)
+        if archive.head.done > timed_through:
+            timed_through, parts.gauges.lag_s = archive.head.done, steward.now() - archive.head.done
+
+
+async def scrape(parts: Parts) -> bytes:
+    """Answers without the ledger too, which is when an operator most needs it."""
+    missing = None
+    with contextlib.suppress(TimeoutError, *PASSING):
+        async with asyncio.timeout(LEDGER_PATIENCE_S):
+            missing = await missing_windows(parts)
+    return generate_latest(_Figures(parts, missing))
+
+
+@dataclass(frozen=True)
+class _Figures:
+    parts: Parts
+    missing: int | None
+
+    def collect(self) -> Iterator[Metric]:
+        keeper, node, head = self.parts.keeper, own_status(self.parts), self.parts.refresher.archive.head
+        age_s = keeper.steward.now() - head.done if head.done else None
+        for name, meaning, value in (
+            ("refresh_lag_seconds", "From the newest range's end until it was readable here", self.parts.gauges.lag_s),
+            ("refresh_overdue_seconds", "Since the end of a range that is not yet published", overdue_s(self.parts)),
+            ("result_age_seconds", "Since the end of the newest published range", age_s),
+            ("result_version", "The latest version", head.latest),
+            ("missing_windows", "Windows that the newest version of a retained range could not read", self.missing),
+            ("backlog_records", "Records on their way through this node", node.backlog),
+            ("copies_short", "Objects that this node should hold and does not", node.copies_short),
+            ("nodes_away", "Nodes that new windows avoid", len(keeper.calendar.page.away)),
+            ("peak_memory_bytes", "The most memory that this process has used", node.memory_bytes),
+        ):
+            if value is not None:
+                yield GaugeMetricFamily(f"shoal_{name}", meaning, value)
+        yield from self.parts.gauges.acknowledgements.collect()
+        for name, meaning, value in (
+            ("records_saved", "Lines that this node acknowledged", node.saved),
+            ("records_late", "Acknowledged lines that went to a later window than their own", node.late),
+            ("records_rejected", "Lines that this node rejected", node.rejected),
+            ("cpu_seconds", "This process's processor time", node.cpu_s),
+        ):
+            yield CounterMetricFamily(f"shoal_{name}", meaning, value)
+        received = CounterMetricFamily("shoal_received_bytes", "Bytes from clients and other nodes", labels=["kind"])
+        for kind, count in sorted(node.bytes_received.items()):
+            received.add_metric([kind], count)
+        yield received
