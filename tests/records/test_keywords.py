@@ -29,6 +29,8 @@ SCOTLAND = "🏴\U000e0067\U000e0062\U000e0073\U000e0063\U000e0074\U000e007f"
         ("❤\ufe0f ❤ ❤\ufe0f\u200d🔥 👍\u200d", ["❤", "❤", "❤\u200d🔥", "👍"]),
         ("\x0304,12free\x03 \x02co\x1din\x1fs\x0f \x0342024", ["free", "coins", "024"]),
         ("\x04FF00AAhex \x1b[1;31mred\x1b[0m", ["hex", "red"]),
+        ("看https://x.cn/wiki/北京?utm_term=大家 https://x.cn/a快来", ["看", "x.cn/wiki/北京", "x.cn/a", "快来"]),
+        ("น้ำ", ["น้ำ"]),
         ("\x01ACTION waves\x01", ["waves"]),
         ("one\ttwo\nthree\u00a0four\u3000five", ["one", "two", "three", "four", "five"]),
     ],

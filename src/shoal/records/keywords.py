@@ -13,7 +13,9 @@ _REGION_FLAG = r"\U0001F3F4[\U000E0061-\U000E007A]{4,6}\U000E007F"
 _UNSPACED = r"\p{scx=Han}\p{scx=Hiragana}\p{scx=Katakana}\p{Line_Break=Complex_Context}"
 _LETTER = rf"[[\p{{L}}\p{{N}}_]--[[{_UNSPACED}]--[\p{{Latin}}\u02bc]]]"
 _WORD = rf"{_LETTER}[{_LETTER}\p{{M}}]*+"
-_LINK_TAIL = rf'[^\s<>"\p{{Extended_Pictographic}}\u3000-\u303f\u2018-\u201f{_UNSPACED}]*+'
+_IN_LINK = rf'[^\s<>"\p{{Extended_Pictographic}}\u3000-\u303f\u2018-\u201f{_UNSPACED}]'
+# A script without spaces is part of a link where it starts a segment or a value. Elsewhere the sentence goes on.
+_LINK_TAIL = rf"(?:{_IN_LINK}++|(?<=[/=_\-])[\p{{L}}\p{{M}}]++)*+"
 
 _UNSEEN = regex.compile(
     rf"""
@@ -48,7 +50,8 @@ _LONGEST_REMEMBERED = 64
 def keywords(text: str) -> list[str]:
     """In text order, with repeats. No keyword holds a space."""
     if not (text.isascii() and text.isprintable()):
-        text = unicodedata.normalize("NFKC", _UNSEEN.sub(r"\1", text)).replace("\u2019", "'")
+        text = unicodedata.normalize("NFKC", _UNSEEN.sub(r"\1", text))
+        text = text.replace("\u2019", "'").replace("\u0e4d\u0e32", "\u0e33")  # NFKC takes that Thai vowel apart
     found: list[str] = []
     for piece in text.split():
         if piece.isascii() and piece.isalnum():

@@ -4,6 +4,7 @@ import mmap
 import multiprocessing
 import os
 import pickle
+import shutil
 import signal
 import tempfile
 import threading
@@ -61,16 +62,18 @@ class Workers:
 
     def _started(self) -> ProcessPoolExecutor:
         if self._pool is None:
-            self._pool = ProcessPoolExecutor(self._count, multiprocessing.get_context("spawn"), _follow_parent)
+            context = multiprocessing.get_context("spawn")
+            self._pool = ProcessPoolExecutor(self._count, context, _follow_parent, (self.folder,))
         return self._pool
 
 
-def _follow_parent() -> None:
-    """A worker leaves interrupts to its parent, and ends when that does."""
+def _follow_parent(scratch: Path) -> None:
+    """A worker leaves interrupts to its parent, and if that is killed, tidies up and ends."""
 
     def exit_after_parent() -> None:
         if parent := multiprocessing.parent_process():
             parent.join()
+            shutil.rmtree(scratch, ignore_errors=True)
             os._exit(1)
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
