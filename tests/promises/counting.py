@@ -1,0 +1,125 @@
+"""Promises 1 and 2: what is acknowledged is kept, and counted once. Each check yields a sentence per violation."""
+
+import math
+from collections import Counter, defaultdict
+
+from tests.promises.history import has_gaps, missing_windows, periods
+from tests.promises.oracle import count_bounds, parsed
+
+
+def describe(call):
+    answer = call["answer"] if isinstance(call["answer"], dict) else {}
+    what = f"version {answer['version']}" if answer.get("version") else f"{call['kind']} {call['request']}"
+    return f"{what} from {call['node']} at {call['ended']:.2f}"
+
+
+def receipts_add_up(history, oracle):
+    lines = {batch["number"]: batch["lines"] for batch in history.of("batch")}
+    for call in history.answered("send"):
+        receipt, sent = call["answer"], lines[call["request"]]
+        rejected = {entry["line"] for entry in receipt["rejected"]}
+        bad = {number for number, line in enumerate(sent, 1) if not parsed(line)}
+        if receipt["saved"] + len(rejected) != len(sent) or receipt["late"] > receipt["saved"] or bad - rejected:
+            yield f"{describe(call)}: {len(sent)} lines, of which {sorted(bad)} are bad, got {receipt}"
+
+
+def _listings(history, oracle):
+    """Each answer from /v1/messages, with what is expected of it. Late records are owed only once all has settled."""
+    settled_at = history.settled_at()
+    for call in history.answered("messages"):
+        start, end = call["request"]["from"], call["request"]["to"]
+        if start >= history.header["alone_since"]:
+            read_through = math.inf if call["began"] >= settled_at else end
+            listed = defaultdict(list)
+            for message in call["answer"]:
+                listed[message["id"]].append((message["user"], (message["ts"], message["room"], message["text"])))
+            yield call, listed, oracle.expect(start, end, call["ended"], read_through)
+
+
+def acknowledged_messages_are_kept(history, oracle):
+    for call, listed, expected in _listings(history, oracle):
+        for id, message in expected.items():
+            people = {person for person, _ in listed.get(id, ())}
+            if len(people) < message.least or message.certain_people - people:
+                yield f"{describe(call)} lists {listed.get(id, 'nothing')} for {message.copies}"
+
+
+def everything_is_read_back(history, oracle):
+    settled_at = history.settled_at()
+    if settled_at == math.inf:
+        yield f"the cluster did not settle: {[event['problem'] for event in history.of('settled')]}"
+        return
+    read = [call["request"] for call in history.answered("messages") if call["began"] >= settled_at]
+    for start, end in _periods_with_data(history, oracle):
+        if {"from": start, "to": end} not in read:
+            yield f"no node listed the messages from {start} to {end}"
+
+
+def messages_are_listed_once(history, oracle):
+    for call, listed, expected in _listings(history, oracle):
+        for id, entries in listed.items():
+            if id not in expected:
+                yield f"{describe(call)} lists id {id}, which nobody sent for that range: {entries}"
+            elif len(entries) > expected[id].most or max(Counter(person for person, _ in entries).values()) > 1:
+                yield f"{describe(call)} lists id {id} too often: {entries} for {expected[id].copies}"
+            elif not expected[id].choices.issuperset(entries):
+                yield f"{describe(call)} lists {entries} for id {id}, not one of {expected[id].choices}"
+
+
+def counts_are_exact(history, oracle):
+    """A missing window excuses as many messages as it turned out to hold."""
+    sizes = {
+        (window["lane"], window["start"]): window["records"]
+        for call in history.results()
+        for window in call["answer"]["coverage"]["windows"]
+        if window["state"] == "sealed"
+    }
+    settled_at = history.settled_at()
+    for call in history.results():
+        result = call["answer"]
+        missing = [sizes.get((window["lane"], window["start"]), math.inf) for window in missing_windows(result)]
+        final = call["kind"] == "query" and call["began"] >= settled_at
+        yield from _miscounts(history, oracle, call, math.inf if final else result["read_through"], missing)
+
+
+def every_period_ends_complete(history, oracle):
+    """Once all has settled, each period's newest version counts every record, however late it came."""
+    if history.settled_at() == math.inf:
+        return
+    newest = {(call["answer"]["from"], call["answer"]["to"]): call for call in history.versions()}
+    for period in _periods_with_data(history, oracle):
+        if period not in newest:
+            yield f"no result was published for {period}"
+        elif has_gaps(newest[period]["answer"]):
+            yield f"{describe(newest[period])} has missing windows, and was not reissued"
+        else:
+            yield from _miscounts(history, oracle, newest[period], math.inf, [])
+
+
+def no_window_is_missing(history, oracle):
+    """Holds only while one node fails at a time."""
+    for call in history.results():
+        if has_gaps(result := call["answer"]):
+            missing = [(window["lane"], window["start"]) for window in missing_windows(result)]
+            yield f"{describe(call)} lacks {missing}, and for aliases {result['coverage']['alias_gaps']}"
+
+
+def _miscounts(history, oracle, call, read_through, missing):
+    result = call["answer"]
+    if result["from"] < history.header["alone_since"]:
+        return
+    expected = oracle.expect(result["from"], result["to"], call["ended"], read_through, has_gaps(result))
+    rooms = call["request"].get("rooms") if call["kind"] == "query" else None
+    for name, (least, most) in zip(("messages", "users"), count_bounds(expected, rooms), strict=True):
+        if missing and rooms:  # a missing copy may have been the one that moved its message out of these rooms
+            most += sum(missing)
+        if not least - sum(missing) <= result[name] <= most:
+            yield f"{describe(call)} counts {result[name]} {name}, not {least - sum(missing)} to {most}"
+    people = {person for message in expected.values() for person, _ in message.choices}
+    if strangers := {member for group in result["groups"] for member in group["members"]} - people:
+        yield f"{describe(call)} has members who did not speak: {sorted(strangers)}"
+
+
+def _periods_with_data(history, oracle):
+    spans = periods(history.settings, history.header["origin"], oracle.messages[-1].ts) if oracle.messages else []
+    return [span for span in spans if any(sighting.acknowledged < math.inf for sighting in oracle.between(*span))]

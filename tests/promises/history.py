@@ -1,0 +1,93 @@
+"""A history: everything that clients sent and got back, one JSON event a line, timed by one clock.
+
+| `kind`                          | Fields                                                                       |
+|---------------------------------|------------------------------------------------------------------------------|
+| header                          | format, seed, settings, origin, alone_since                                  |
+| batch                           | number, lines                                                                |
+| send, latest, version, query,   | node, began, ended, request, status (None when there was no answer), answer, |
+| messages, status                | retry_after                                                                  |
+| verify                          | version, exit, answer                                                        |
+| fault                           | at, what                                                                     |
+| settled                         | at, problem (None when the cluster did settle); the read-back follows        |
+"""
+
+import contextlib
+import time
+from pathlib import Path
+
+import msgspec
+
+FORMAT = 1
+_EPOCH_AT_ZERO = time.time() - time.monotonic()
+
+
+def now():
+    """Epoch seconds that never step, so that the order of two events is certain."""
+    return _EPOCH_AT_ZERO + time.monotonic()
+
+
+@contextlib.contextmanager
+def writing(path):
+    """Yields `write(kind, **fields) -> event`."""
+    with Path(path).open("wb") as file:
+
+        def write(kind, **fields):
+            event = {"kind": kind, **fields}
+            file.write(msgspec.json.encode(event) + b"\n")
+            file.flush()
+            return event
+
+        yield write
+
+
+class History:
+    def __init__(self, events):
+        self.events = events
+        self.header = events[0]
+        if self.header.get("format") != FORMAT:
+            raise ValueError(f"this is not a history of format {FORMAT}")
+        self.settings = self.header["settings"]
+
+    @classmethod
+    def load(cls, path):
+        return cls(msgspec.json.Decoder().decode_lines(Path(path).read_bytes()))
+
+    def of(self, *kinds):
+        return [event for event in self.events if event["kind"] in kinds]
+
+    def answered(self, *kinds):
+        return [call for call in self.of(*kinds) if call["status"] == 200]
+
+    def versions(self):
+        """The call that first brought each version, in the order of versions."""
+        first = {}
+        for call in sorted(self.answered("latest", "version"), key=lambda call: call["ended"]):
+            first.setdefault(call["answer"]["version"], call)
+        return [first[version] for version in sorted(first)]
+
+    def results(self):
+        """Each version once, and every answered query."""
+        return self.versions() + self.answered("query")
+
+    def settled_at(self):
+        return next((event["at"] for event in self.of("settled") if not event["problem"]), float("inf"))
+
+    def clock_lead_s(self):
+        """How far any node's clock was seen ahead of the recorder's."""
+        return max([0, *(call["answer"]["now"] - call["ended"] for call in self.answered("status"))])
+
+
+def missing_windows(result):
+    return [window for window in result["coverage"]["windows"] if window["state"] == "missing"]
+
+
+def has_gaps(result):
+    """Whether it lacks a window of its own, or an earlier one that could have held an alias."""
+    return bool(missing_windows(result) or result["coverage"]["alias_gaps"])
+
+
+def periods(settings, start, end):
+    """The range of each refresh that covers some of [start, end]."""
+    every, horizon = settings["every_s"], settings["horizon_s"]
+    ends = range(int(start // every + 1) * every, int(end + horizon) + 1, every)
+    return [(to - horizon, to) for to in ends if to - horizon <= end]

@@ -1,0 +1,177 @@
+"""What an answer may say, worked out from the contract and from what was sent and acknowledged.
+
+A record that was sent but not yet acknowledged may or may not count, so the oracle gives bounds. They meet when
+nothing is in doubt, as in the read-back.
+"""
+
+import bisect
+import json
+import math
+import unicodedata
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import combinations
+
+
+def fold(name):
+    return unicodedata.normalize("NFKC", str(name)).casefold()
+
+
+def parsed(line):
+    """None for a line that must be rejected."""
+    try:
+        record = json.loads(line)
+    except ValueError:
+        return None
+    return record if "user" in record else None
+
+
+@dataclass(slots=True)
+class Sighting:
+    id: str
+    ts: float
+    name: str
+    relay: str
+    content: tuple | None  # (ts, room, text), or None for an alias
+    same_as: str | None
+    sent: float = math.inf  # when the first call began that could have saved it
+    acknowledged: float = math.inf
+    on_time: bool = False  # acknowledged as saved in the window of its own ts
+
+
+def resolve(name, at, aliases, life_s):
+    """`aliases` maps a name to its (ts, same_as) pairs."""
+    path = []
+    while (name, at) not in path:
+        path.append((name, at))
+        live = [(-ts, same_as) for ts, same_as in aliases.get(name, ()) if ts <= at < ts + life_s]
+        if not live or min(live)[1] == name:
+            return name
+        at, name = -min(live)[0], min(live)[1]
+    return min(looped for looped, _ in path[path.index((name, at)) :])
+
+
+@dataclass
+class Expected:
+    """One id in one range: the (person, content) pairs that may count, and how many of them do."""
+
+    least: int
+    most: int
+    choices: set
+    certain_people: set
+    copies: list = field(repr=False)
+
+
+class Oracle:
+    def __init__(self, history):
+        self.window_s = history.settings["window_s"]
+        self.life_s = history.settings.get("alias_s") or history.settings["retain_s"]
+        self.clock_lead_s = history.clock_lead_s()
+        sightings = sorted(_sightings(history), key=lambda sighting: sighting.ts)
+        self.messages = [sighting for sighting in sightings if sighting.content]
+        self.aliases = defaultdict(list)
+        for sighting in sightings:
+            if not sighting.content:
+                self.aliases[sighting.name].append(sighting)
+
+    def between(self, start, end):
+        low, high = (bisect.bisect_left(self.messages, ts, key=lambda sighting: sighting.ts) for ts in (start, end))
+        return self.messages[low:high]
+
+    def saved_by(self, sighting, read_through):
+        """Whether it is surely in a window before `read_through`, if its own ts is."""
+        if sighting.on_time or read_through == math.inf:
+            return sighting.acknowledged < math.inf
+        open_slot = (sighting.acknowledged + self.clock_lead_s) // self.window_s
+        return (open_slot + 2) * self.window_s <= read_through  # one slot of slack, for a clock that is a little ahead
+
+    def expect(self, start, end, answered, read_through, aliases_in_doubt=False):
+        """By id, for an answer that arrived at `answered` and read every window from `start` to `read_through`."""
+        copies = defaultdict(list)
+        for sighting in self.between(start, end):
+            certain = self.saved_by(sighting, read_through)
+            if certain or sighting.sent <= answered:
+                people = self._people(sighting, answered, read_through, aliases_in_doubt)
+                copies[sighting.id].append((sighting, people, certain))
+        return {id: _expected(same_id) for id, same_id in copies.items()}
+
+    def _people(self, sighting, answered, read_through, aliases_in_doubt):
+        """Whom its name may resolve to, over every choice of the aliases that are in doubt."""
+        if sighting.name not in self.aliases:
+            return {sighting.name}
+        certain, doubtful = [], []
+        for alias in self._reachable(sighting.name, sighting.ts):
+            if self.saved_by(alias, read_through) and not aliases_in_doubt:
+                certain.append(alias)
+            elif alias.sent <= answered:
+                doubtful.append(alias)
+        people = set()
+        for count in range(len(doubtful) + 1):
+            for chosen in combinations(doubtful, count):
+                known = defaultdict(list)
+                for alias in (*certain, *chosen):
+                    known[alias.name].append((alias.ts, alias.same_as))
+                people.add(resolve(sighting.name, sighting.ts, known, self.life_s))
+        return people
+
+    def _reachable(self, name, at):
+        found, pending = [], [(name, at)]
+        while pending:
+            name, at = pending.pop()
+            new = [alias for alias in self.aliases.get(name, ()) if alias.ts <= at and alias not in found]
+            found += new
+            pending += [(alias.same_as, alias.ts) for alias in new]
+        return found
+
+
+def _expected(copies):
+    smallest = {}  # of each person's certain copies
+    for sighting, people, certain in copies:
+        if certain and len(people) == 1:
+            [person] = people
+            smallest[person] = min(sighting.content, smallest.get(person, sighting.content))
+    choices = {
+        (person, sighting.content)
+        for sighting, people, _ in copies
+        for person in people
+        if sighting.content <= smallest.get(person, sighting.content)
+    }
+    least = max(len(smallest), any(certain for *_, certain in copies))
+    most = min(len({person for person, _ in choices}), len({(copy.name, copy.ts) for copy, *_ in copies}))
+    return Expected(least, most, choices, set(smallest), [sighting for sighting, *_ in copies])
+
+
+def count_bounds(expected, rooms=None):
+    """((least, most) messages, (least, most) users)."""
+    least = most = 0
+    certain_people, possible_people = set(), set()
+    for message in expected.values():
+        outside = {person for person, (_, room, _) in message.choices if rooms and room not in rooms}
+        inside = {person for person, (_, room, _) in message.choices if not rooms or room in rooms}
+        least += len(message.certain_people - outside) if outside else message.least
+        most += min(message.most, len(inside))
+        certain_people |= message.certain_people - outside
+        possible_people |= inside
+    return (least, most), (len(certain_people), len(possible_people))
+
+
+def _sightings(history):
+    batches = {batch["number"]: [_sighting(line) for line in batch["lines"]] for batch in history.of("batch")}
+    for call in history.of("send"):
+        receipt = call["answer"] if call["status"] == 200 else None
+        rejected = {entry["line"] for entry in receipt["rejected"]} if receipt else ()
+        for line, sighting in enumerate(batches[call["request"]], 1):
+            if sighting and line not in rejected:
+                sighting.sent = min(sighting.sent, call["began"])
+                if receipt:
+                    sighting.acknowledged = min(sighting.acknowledged, call["ended"])
+                    sighting.on_time |= receipt["late"] == 0
+    return [sighting for batch in batches.values() for sighting in batch if sighting and sighting.sent < math.inf]
+
+
+def _sighting(line):
+    if not (record := parsed(line)):
+        return None
+    same_as = fold(record["same_as"]) if "same_as" in record else None
+    content = None if same_as else (record["ts"], record["room"], record["text"])
+    return Sighting(str(record["id"]), record["ts"], fold(record["user"]), record["relay"], content, same_as)

@@ -1,0 +1,162 @@
+"""Promises 3 to 5: coverage, versions, the central run and unsealed ranges. Each check yields its violations."""
+
+import bisect
+import itertools
+from collections import Counter, defaultdict
+
+from tests.promises.counting import describe
+from tests.promises.history import missing_windows
+
+ANSWERS = {  # every status that the contract allows a well-formed call
+    "send": {200, 503},
+    "latest": {200, 404, 503},
+    "version": {200, 404, 503},
+    "query": {200, 409, 410, 503},
+    "messages": {200, 409, 410, 503},
+}
+
+
+def _sealed(result):
+    windows = result["coverage"]["windows"]
+    return {(window["lane"], window["start"]): window for window in windows if window["state"] == "sealed"}
+
+
+def _slots(start, end, window_s):
+    return range(int(start // window_s) * window_s, int(-(-end // 1)), window_s)
+
+
+def every_window_is_listed_once(history, oracle):
+    lanes, window_s = history.settings["lanes"], history.settings["window_s"]
+    for call in history.results():
+        result = call["answer"]
+        slots = _slots(result["from"], result["read_through"], window_s)
+        windows = result["coverage"]["windows"]
+        listed = Counter((window["lane"], window["start"]) for window in windows)
+        owed = Counter(itertools.product(range(lanes), slots))
+        if listed != owed or result["read_through"] < result["to"]:
+            yield f"{describe(call)} omits {list(owed - listed)} and adds {list(listed - owed)}"
+        if call["kind"] == "query" and any(result[edge] != call["request"][edge] for edge in ("from", "to")):
+            yield f"{describe(call)} answers for {result['from']} to {result['to']}"
+        for window in windows:
+            kept = window["state"] == "sealed" and window["digest"] and len(set(window["holders"])) >= 2
+            if not kept and window["state"] != "missing":
+                yield f"{describe(call)} lists {window}, which is neither missing nor sealed on two nodes"
+
+
+def seals_never_change(history, oracle):
+    first = {}
+    for call in history.results():
+        for key, window in _sealed(call["answer"]).items():
+            seal = (window["digest"], window["records"])
+            if first.setdefault(key, seal) != seal:
+                yield f"{describe(call)} has {seal} for window {key}, which was {first[key]}"
+
+
+def relays_are_listed_truly(history, oracle):
+    window_s = history.settings["window_s"]
+    renames = defaultdict(set)
+    for alias in itertools.chain.from_iterable(oracle.aliases.values()):
+        renames[alias.ts // window_s * window_s].add(alias.relay)
+    for call in history.results():
+        result = call["answer"]
+        listed = {entry["start"]: entry for entry in result["coverage"]["relays"]}
+        known = set()
+        for slot in _slots(result["from"], result["to"], window_s):
+            if slot not in listed:
+                yield f"{describe(call)} lists no relays for {slot}"
+                continue
+            heard, silent = set(listed[slot]["heard"]), set(listed[slot]["silent"])
+            sightings = oracle.between(slot, slot + window_s)
+            possible = {sighting.relay for sighting in sightings if sighting.sent <= call["ended"]} | renames[slot]
+            certain = {sighting.relay for sighting in sightings if oracle.saved_by(sighting, result["read_through"])}
+            invented = heard - possible if slot >= history.header["alone_since"] else set()
+            forgotten = set() if missing_windows(result) else certain - heard
+            if wrong := invented | forgotten | (heard & silent) | (known - heard - silent):
+                yield f"{describe(call)} is wrong about {sorted(wrong)}: {listed[slot]}"
+            known |= heard
+
+
+def a_version_never_changes(history, oracle):
+    first = {call["answer"]["version"]: call for call in history.versions()}
+    for call in history.answered("latest", "version"):
+        version = call["answer"]["version"]
+        if call["answer"] != first[version]["answer"]:
+            yield f"{describe(call)} differs from {describe(first[version])}"
+        if call["kind"] == "version" and call["request"] != version:
+            yield f"{describe(call)} was asked for version {call['request']}"
+
+
+def versions_only_move_forward(history, oracle):
+    """Whatever any node has shown, every call that begins later sees too."""
+    shown = sorted(history.answered("latest", "version"), key=lambda call: call["ended"])
+    times = [call["ended"] for call in shown]
+    newest = list(itertools.accumulate((_rank(call["answer"]) for call in shown), max))
+    highest = list(itertools.accumulate((call["answer"]["version"] for call in shown), max))
+    for call in history.of("latest", "version"):
+        if not (earlier := bisect.bisect_left(times, call["began"])):
+            continue
+        if call["status"] == 404 and (call["kind"] == "latest" or call["request"] <= highest[earlier - 1]):
+            yield f"{describe(call)} is 404, after version {highest[earlier - 1]} was shown"
+        if call["status"] == 200 and call["kind"] == "latest":
+            end, version = newest[earlier - 1]
+            if _rank(call["answer"]) < (end, version) or call["answer"]["version"] < version:
+                yield f"latest is {describe(call)}, after version {version} was shown"
+
+
+def _rank(result):
+    return result["to"], result["version"]
+
+
+def a_reissue_keeps_every_window(history, oracle):
+    previous = {}
+    for call in history.versions():
+        result = call["answer"]
+        span = result["from"], result["to"]
+        if span in previous and (dropped := _sealed(previous[span]).keys() - _sealed(result).keys()):
+            yield f"{describe(call)} drops {sorted(dropped)}, which version {previous[span]['version']} counted"
+        previous[span] = result
+
+
+def groups_match_the_central_run(history, oracle):
+    """Holds `shoal verify` to the stated tolerance, and to the result that clients got."""
+    published = {call["answer"]["version"]: call["answer"] for call in history.versions()}
+    for audit in history.of("verify"):
+        report, result = audit["answer"], published[audit["version"]]
+        if audit["exit"] != 0:
+            yield f"verify of version {audit['version']} exited with {audit['exit']}: {report}"
+            continue
+        central = report["central"]
+        counts = (result["messages"], result["users"], len(result["groups"]))
+        if (
+            counts != (central["messages"], central["users"], central["groups"])
+            or abs(result["fit"] - central["fit"]) > 1e-4 * central["fit"]
+            or report["agreement"]["worst_f1"] < 0.99
+        ):
+            yield f"version {audit['version']} has {counts} and fit {result['fit']}, against {report}"
+    if oracle.messages and not history.of("verify"):
+        yield "no version was verified"
+
+
+def unsealed_ranges_are_refused(history, oracle):
+    """No window of an answered range is still open, takes a record later, or is missing without leave."""
+    for call in history.answered("query", "messages"):
+        question = call["request"]
+        if question["to"] > call["ended"] + oracle.clock_lead_s:
+            yield f"{describe(call)} was answered before its range had ended"
+        for sighting in oracle.between(question["from"], question["to"]):
+            if sighting.on_time and sighting.sent > call["ended"]:
+                yield f"{describe(call)} was answered, and then its window took {sighting}"
+                break
+        if call["kind"] == "query" and not question.get("allow_missing"):
+            slots = _slots(question["from"], question["to"], oracle.window_s)
+            if any(window["start"] in slots for window in missing_windows(call["answer"])):
+                yield f"{describe(call)} was answered with missing windows"
+
+
+def refusals_are_the_stated_ones(history, oracle):
+    for call in history.of(*ANSWERS):
+        if call["status"] is None:
+            continue
+        asks_to_wait = call["status"] == 409 or (call["kind"], call["status"]) == ("send", 503)
+        if call["status"] not in ANSWERS[call["kind"]] or (asks_to_wait and not call["retry_after"]):
+            yield f"{describe(call)} got {call['status']} with Retry-After {call['retry_after']}: {call['answer']}"

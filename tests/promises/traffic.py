@@ -1,0 +1,123 @@
+"""Seeded, uneven traffic. About half of the messages are sighted once, so that no copy can hide their loss."""
+
+import itertools
+import json
+import random
+from collections import defaultdict
+
+TICK_S = 0.25
+RELAYS = ["r0", "r1", "r2", "r3", "r4"]
+RELAY_WEIGHTS = [8, 4, 2, 1, 1]
+SILENCED = "r4"  # sights nothing in two slots of every five
+ROOMS = [f"#room{number}" for number in range(30)]
+FULL_WIDTH = {code: code + 0xFEE0 for code in range(0x21, 0x7F)}
+
+
+def _zipf(count):
+    return list(itertools.accumulate(1 / rank for rank in range(2, count + 2)))
+
+
+class Traffic:
+    """Names and ids carry the origin, so runs on one cluster do not meet."""
+
+    def __init__(self, seed, origin, settings, rate):
+        self.random = random.Random(seed)
+        self.origin, self.rate = origin, rate
+        self.window_s, self.every_s = settings["window_s"], settings["every_s"]
+        self.tag = f"{int(origin) % 100_000}"
+        stems = ["user", "Straße", "ñu", "Юля"]
+        self.users = [f"{stems[number % 4]}{self.tag}x{number}" for number in range(600)]
+        self.user_weights, self.word_weights = _zipf(len(self.users)), _zipf(2000)
+        self.words = [f"w{number}" for number in range(2000)]
+        self.groups = [[f"bot{self.tag}g{group}m{n}" for n in range(size)] for group, size in enumerate((12, 18, 25))]
+        self.guests = []  # (a name with an alias, the name that it points to)
+        self.ids = itertools.count(int(origin) * 10**8)
+        self.due = defaultdict(lambda: defaultdict(list))  # tick -> stream -> lines
+        self.tick = 0
+
+    def next_batches(self):
+        """What is to be sent one tick after this tick's start."""
+        start = self.origin + self.tick * TICK_S
+        for _ in range(int(self.rate * TICK_S * self.random.lognormvariate(-0.3, 0.8))):
+            self._chat(self._moment(start))
+        if self.random.random() < 0.4:
+            self._rename(self._moment(start))
+        if self.random.random() < 0.05:
+            self._bad_line(start)
+        for number, members in enumerate(self.groups):
+            if self.random.random() < 3 * TICK_S / self.every_s:
+                self._turn(number, members, start)
+        batches = list(self.due.pop(self.tick, {}).values())
+        self.tick += 1
+        return batches
+
+    def held_back(self):
+        return [lines for streams in self.due.values() for lines in streams.values()]
+
+    def _moment(self, start):
+        edge = -(-start // self.window_s) * self.window_s
+        on_edge = edge < start + TICK_S and self.random.random() < 0.2
+        return edge if on_edge else round(start + 0.001 + self.random.random() * (TICK_S - 0.002), 3)
+
+    def _chat(self, ts):
+        chance = self.random.random
+        [user] = self.random.choices(self.users, cum_weights=self.user_weights)
+        words = self.random.choices(self.words, cum_weights=self.word_weights, k=self.random.randint(1, 9))
+        room = ROOMS[int(len(ROOMS) * chance() ** 2)]
+        message = {"id": next(self.ids), "ts": ts, "room": room, "user": user, "text": " ".join(words)}
+        if self.guests and chance() < 0.1:
+            guest, known_as = self.random.choice(self.guests[-30:])
+            message["user"] = guest
+            if chance() < 0.5:
+                self._sight(message | {"user": known_as})
+        self._sight(message)
+        for _ in range(self.random.choice([0, 0, 0, 1, 1, 4])):
+            self._sight(message | (self._disagreement(message) if chance() < 0.1 else {}))
+
+    def _disagreement(self, message):
+        shifted = max(self.origin, round(message["ts"] + self.random.uniform(-0.5, 0.2), 3))
+        other_user = self.random.choice(self.users)  # the same id from another person is another message
+        changes = [{"ts": shifted}, {"room": self.random.choice(ROOMS)}, {"text": "edited"}, {"user": other_user}]
+        return self.random.choice(changes)
+
+    def _rename(self, ts):
+        guest, user = f"Guest{self.tag}x{len(self.guests)}", self.random.choice(self.users)
+        earlier = self.random.choice(self.guests[-30:])[0] if self.guests else user
+        shapes = [
+            *[[(guest, user)]] * 4,
+            [(guest, earlier)],  # a chain
+            [(earlier, user)],  # a name changes hands
+            [(earlier, earlier)],  # a name is given back
+            [(guest, user), (guest, self.random.choice(self.users))],  # a tie
+            [(guest, guest + "b"), (guest + "b", guest)],  # a loop
+        ]
+        for name, same_as in self.random.choice(shapes):
+            self.guests.append((name, same_as))
+            self._sight({"id": next(self.ids), "ts": ts, "user": name, "same_as": self._spelling(same_as)}, 0.15)
+
+    def _turn(self, number, members, start):
+        text = " ".join(f"signal{number}{letter}" for letter in "abcd")
+        for member in members:
+            room = self.random.choice(ROOMS)
+            self._sight({"id": next(self.ids), "ts": self._moment(start), "room": room, "user": member, "text": text})
+
+    def _bad_line(self, start):
+        nameless = json.dumps({"id": "bad", "ts": start, "room": ROOMS[0], "text": "no user"})
+        self.due[self.tick][RELAYS[0]].append(self.random.choice(['{"id": "cut', nameless]))
+
+    def _sight(self, record, late_share=0.02):
+        [relay] = self.random.choices(RELAYS, RELAY_WEIGHTS)
+        if relay == SILENCED and (record["ts"] // self.window_s) % 5 < 2:
+            relay = RELAYS[0]
+        record = record | {"relay": relay, "user": self._spelling(record["user"])}
+        if self.random.random() < 0.7:
+            record["id"] = str(record["id"])
+        line = json.dumps(record, ensure_ascii=False)
+        if self.random.random() < late_share:  # in batches of their own, since an answer only counts its late lines
+            delay = int(self.random.uniform(0.2, 1.5) * self.every_s / TICK_S)
+            self.due[(self.tick + delay) // 4 * 4 + 4]["late"].append(line)
+        else:
+            self.due[self.tick + (self.random.random() < 0.1)][relay].append(line)
+
+    def _spelling(self, name):
+        return self.random.choices([name, name.upper(), name.translate(FULL_WIDTH)], [8, 1, 1])[0]
