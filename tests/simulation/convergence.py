@@ -29,7 +29,7 @@ def _complaints(world):
         yield f"{strays} still run"
     for slot in sorted(history.opened):
         for window in (Window(lane, slot) for lane in range(world.settings.lanes)):
-            if slot >= history.page.floor and window not in history.seals:
+            if slot >= history.page.alias_floor and window not in history.seals:
                 yield f"{window} is not sealed"
     yield from _about_results(history, world.settings)
     yield from _about_disks(world, history)
@@ -44,15 +44,12 @@ def _about_results(history, settings):
             0 < end - start <= settings.horizon_s for end in history.newest
         ):
             yield f"no result covers slot {slot}"
+    saved = set().union(*history.acknowledged.values())
     for result in history.newest.values():
         if settings.slot(result.start) < history.page.floor:
             continue
-        if any(window.state == "missing" for window in result.coverage.windows):
+        if result.coverage.alias_gaps or any(window.state == "missing" for window in result.coverage.windows):
             yield f"version {result.version} has missing windows, and is the newest of its range"
-        gaps = {Window(gap.lane, settings.slot(gap.start)) for gap in result.coverage.alias_gaps}
-        if mendable := gaps & history.seals.keys():
-            yield f"version {result.version} has alias gaps {sorted(mendable)}, and is the newest of its range"
-        saved = set().union(*(records for window, records in history.acknowledged.items() if window not in gaps))
         if left_out := history.countable(saved, result.start, result.end) - counted_in(result):
             yield f"version {result.version} lacks {sorted(left_out)}, and is the newest of its range"
 

@@ -69,7 +69,7 @@ class Promises:
             self._check(not lost, NOT_IN_SEAL, window, [decode(record) for record in sorted(lost)])
 
     def batches_discarded(self, window):
-        needless = window in self.history.seals or window.slot < self.history.page.floor
+        needless = window in self.history.seals or window.slot < self.history.page.alias_floor
         self._check(needless, NOT_IN_SEAL, window, "was discarded unsealed")
 
     # Keeping

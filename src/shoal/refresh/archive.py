@@ -127,6 +127,7 @@ class Archive:
         """Stores the result as the next version, then moves the head in the same write that adds its pointer."""
         settings, version, end = self._keeper.calendar.settings, head.version + 1, result.end
         result.version = version
+        memory = memory.after(result, settings)
         published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(msgspec.json.encode(memory)))
         blob = zstandard.compress(msgspec.json.encode(published), 1)
         pointer = Pointer(
@@ -156,7 +157,8 @@ class Archive:
         """On the lane's crew if it can be, and otherwise on the next nodes along the ring."""
         layout, away = self._keeper.calendar.layout(), self._keeper.calendar.page.away
         crew = layout.crews[pointer.lane]
-        ring = sorted(dict.fromkeys((*crew, *layout.ring_from(crew[0]))), key=away.__contains__)
+        avoided = {*away, *layout.roster.draining}
+        ring = sorted(dict.fromkeys((*crew, *layout.ring_from(crew[0]))), key=avoided.__contains__)
         nearby = list(layout.ring_from(self._keeper.name))
         for nodes in (ring, ring[1:] + ring[:1], nearby, nearby[:1] + nearby[:0:-1]):
             if holders := await or_none(self._keeper.objects.store([(pointer.copies[0], blob)], nodes[:CREW_SIZE])):
@@ -193,9 +195,13 @@ class Archive:
             raise Unavailable(f"version {version} expired while it was being read")
         return published
 
-    async def _fetch(self, pointer: Pointer) -> Published:
+    async def load(self, pointer: Pointer) -> Published:
+        """Leaves the cache alone, for a reader that goes through many versions."""
         blob = await self._keeper.objects.fetch(pointer.digest, pointer.holders, pointer.lane)
-        published = msgspec.json.decode(await asyncio.to_thread(zstandard.decompress, blob), type=Published)
+        return msgspec.json.decode(await asyncio.to_thread(zstandard.decompress, blob), type=Published)
+
+    async def _fetch(self, pointer: Pointer) -> Published:
+        published = await self.load(pointer)
         self._cache[pointer.version] = published
         if len(self._cache) > MOST_CACHED:
             self._cache.popitem(last=False)
@@ -235,12 +241,12 @@ class ResultCatalog:
         self._archive, self._lanes = archive, lanes
         self._known: dict[int, Stored] = {}
 
-    async def entries(self, lanes: Sequence[int]) -> Sequence[Stored]:
+    async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
         head, wanted = self._archive.head, set(lanes)
         versions = [version for version in range(head.version, head.oldest - 1, -1) if version % self._lanes in wanted]
         self._known = {version: self._known[version] for version in versions if version in self._known}
         for version in versions:
-            if version not in self._known and (pointer := await self._archive.pointer(version)):
+            if (afresh or version not in self._known) and (pointer := await self._archive.pointer(version)):
                 self.learn(pointer)
         return [self._known[version] for version in versions if version in self._known]
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from shoal.analysis.findings import Question
 from shoal.refresh import schedule
 from shoal.refresh.archive import Archive, Head, Replaced, missing_from
+from shoal.refresh.memory import RESULTS_OUTLIVE_MESSAGES
 from shoal.refresh.plan import Job
 from shoal.refresh.result import Result
 from shoal.refresh.review import Review
@@ -23,8 +24,7 @@ from shoal.windows.tasks import PASSING, first_done, or_none, together
 TURN_S = 0.5
 RECOVERY_POLL_S = 1.0
 LONGEST_REST_S = 10.0
-WARM_UP_S = 10.0
-RESULTS_OUTLIVE_MESSAGES = 7
+WARM_UP_S = 6.0
 
 log = logging.getLogger(__name__)
 
@@ -111,17 +111,21 @@ class Lead:
             else:
                 head = await self._await_recovery(head)
 
-    def _job(self, end: int, read_through: int, unless: str | None = None) -> Job:
-        settings = self._calendar.settings
-        return Job(Question(end - settings.horizon_s, end, merge=settings.merge), read_through, unless=unless)
+    async def _examine(self, end: int, read_through: int, unless: str | None = None) -> Result | None:
+        """To a node that has just started or been cut off, every window looks missing, so its word is not taken."""
+        settings, loop = self._calendar.settings, asyncio.get_running_loop()
+        question, started = Question(end - settings.horizon_s, end, merge=settings.merge), loop.time()
+        result = await self._run_job(Job(question, read_through, unless=unless))
+        settled = self._keeper.steward.company_s >= loop.time() - started + WARM_UP_S
+        if result and not settled and missing_from(result, settings.window_s):
+            raise Unavailable("windows are missing, but this node has only just started or been cut off")
+        return result
 
     async def _refresh(self, head: Head, end: int) -> Head:
         settings, remembering = self._calendar.settings, asyncio.ensure_future(self._archive.memory(head))
-        result, *_ = await together([self._run_job(self._job(end, end)), remembering])
+        result, *_ = await together([self._examine(end, end), remembering])
         assert isinstance(result, Result)
-        if missing_from(result, settings.window_s) and self._keeper.steward.uptime_s < WARM_UP_S:
-            raise Unavailable("windows are missing, but the cluster may still be starting")
-        head = await self._archive.publish(head, result, remembering.result().after(result, settings))
+        head = await self._archive.publish(head, result, remembering.result())
         log.info("Published version %d, for the range that ends at %d.", head.version, end)
         floor = settings.slot(end - settings.retain_s)
         await self._calendar.update(lambda page: page.forgetting_below(floor))
@@ -131,13 +135,13 @@ class Lead:
         """Publishes the range again only if it has changed, and counts every window that it counted before."""
         settings, rest = self._calendar.settings, replace(head, stale=tuple(e for e in head.stale if e != end))
         last = await self._review.newest(end)
-        result = await self._run_job(self._job(end, head.done, last.signature)) if last else None
+        result = await self._examine(end, head.done, last.signature) if last else None
         if last is None or result is None or settings.slot(last.start) < (await self._calendar.refresh()).floor:
             return await self._archive.advance(head, rest)
         newly_missing = set(missing_from(result, settings.window_s)).difference(last.missing)
         if any(window.slot < settings.slot(last.read_through) for window in newly_missing):
             return await self._archive.advance(head, replace(rest, deferred=tuple({*head.deferred, end})))
-        head = await self._archive.publish(head, result, (await self._archive.memory(head)).after(result, settings))
+        head = await self._archive.publish(head, result, await self._archive.memory(head))
         log.info("Reissued the range that ends at %d as version %d.", end, head.version)
         return head
 

@@ -1,6 +1,7 @@
 """Reads one lane for a range: its windows, the late records after them and the aliases before them."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
@@ -14,7 +15,7 @@ from shoal.windows.ports import Unavailable
 from shoal.windows.sealed import unpack
 from shoal.windows.seals import Seal
 from shoal.windows.settings import Window
-from shoal.windows.tasks import together
+from shoal.windows.tasks import or_none, together
 
 T = TypeVar("T")
 
@@ -68,16 +69,27 @@ class Reader:
                 return seal
 
         async def read_listed(slot: int) -> None:
-            seal = await _within(MISSING_AFTER_S, lambda: read(slot))
+            seal = await self._within(MISSING_AFTER_S, lambda: read(slot))
             reading.windows.append(self._covered(Window(lane, slot), seal))
 
         async def read_earlier(slot: int) -> None:
-            if await _within(GAP_AFTER_S, lambda: read(slot)) is None:
+            if await self._within(GAP_AFTER_S, lambda: read(slot)) is None:
                 reading.alias_gaps.append(AliasGap(lane, slot * settings.window_s))
 
         with_aliases = [slot for slot in earlier if (seal := known.get(Window(lane, slot))) is None or seal.aliases]
         await together([*map(read_listed, listed), *map(read_earlier, with_aliases)])
         return reading
+
+    async def _within(self, patience_s: float, attempt: Callable[[], Awaitable[T]]) -> T | None:
+        """A ledger that is out fails the whole reading: it says nothing about a window's crew."""
+        loop, give_up_at = asyncio.get_running_loop(), None
+        while give_up_at is None or loop.time() < give_up_at:
+            with contextlib.suppress(Unavailable):
+                return await attempt()
+            give_up_at = give_up_at or loop.time() + patience_s
+            await asyncio.sleep(RETRY_PAUSE_S)
+        await self._keeper.calendar.refresh()
+        return await or_none(attempt())
 
     async def aliases(self, seal: Seal) -> list[Alias]:
         if seal.aliases is None:
@@ -97,15 +109,3 @@ class Reader:
                 window.lane, start, "missing", calendar.layout(window.slot).owners(window)[0], [], 0, None
             )
         return CoveredWindow(window.lane, start, "sealed", seal.owner, sorted(seal.holders), seal.records, seal.digest)
-
-
-async def _within(patience_s: float, attempt: Callable[[], Awaitable[T]]) -> T | None:
-    loop, give_up_at = asyncio.get_running_loop(), None
-    while True:
-        try:
-            return await attempt()
-        except Unavailable:
-            give_up_at = give_up_at or loop.time() + patience_s
-            if loop.time() >= give_up_at:
-                return None
-        await asyncio.sleep(RETRY_PAUSE_S)

@@ -73,14 +73,13 @@ class Review:
     async def recovered(self, end: int) -> list[bool]:
         """For each lane that a range is missing, whether its newest missing window can now be read."""
         pointer = await self.newest(end)
-        floor = self._keeper.calendar.page.floor
+        floor = self._keeper.calendar.page.alias_floor
         newest = dict(sorted(window for window in (pointer.missing if pointer else ()) if window.slot >= floor))
         return await together(self._is_readable(Window(lane, slot)) for lane, slot in newest.items())
 
     async def _is_readable(self, window: Window) -> bool:
         if (seal := await self._keeper.seals.get(window)) is None:
             return False
-        found = [
-            await or_none(self._keeper.objects.locate(copy.digest, seal.holders, seal.lane)) for copy in seal.copies
-        ]
-        return all(found)
+        floor, locate = self._keeper.calendar.page.floor, self._keeper.objects.locate
+        kept = [copy for copy in seal.copies if copy.kind == "aliases" or seal.slot >= floor]
+        return all([await or_none(locate(copy.digest, seal.holders, seal.lane)) for copy in kept])

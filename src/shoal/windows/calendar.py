@@ -121,6 +121,10 @@ class Calendar:
     def settings(self) -> Settings:
         return self.page.settings
 
+    @property
+    def roster(self) -> Roster:
+        return self._rosters[self.page.roster]
+
     def layout(self, slot: int | None = None) -> Layout:
         """An opened slot's layout; otherwise the one that a slot opened now would get."""
         source = (slot is not None and self.page.span(slot)) or self.page

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.windows.calendar import Calendar
-from shoal.windows.ports import Call, Disk, Handlers, Network
+from shoal.windows.ports import Call, Disk, Handlers, Network, Unavailable
 from shoal.windows.settings import Window
 from shoal.windows.tasks import keep_trying, together
 
@@ -55,7 +55,7 @@ class CrewMember:
     def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk) -> None:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self._page_at_start = calendar.page
-        self._caught_up: set[Window] = set()
+        self._caught_up: dict[Window, set[int]] = {}  # the hashes of the batches that it then had
         self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall}
 
     async def append(self, call: Append) -> int | None:
@@ -71,9 +71,13 @@ class CrewMember:
 
     async def fence(self, call: Fence) -> Testimony:
         await self._calendar.require(lambda page: call.window.slot <= page.closed, "the slot is not closed")
-        trusted = self.was_present_for(call.window.slot) or call.window in self._caught_up
+        recalled = self._caught_up.get(call.window)
         batches, whole = await self._disk.read(call.window)
-        return Testimony(batches, whole and trusted)
+        if call.window.slot < self._calendar.page.alias_floor:
+            raise Unavailable("the window is not retained")  # its batches may have been dropped unsealed
+        if recalled is not None:
+            return Testimony(batches, whole and recalled <= set(map(hash, batches)))
+        return Testimony(batches, whole and self.was_present_for(call.window.slot))
 
     async def recall(self, call: Recall) -> list[bytes]:
         await self._calendar.require(lambda page: page.epoch >= call.epoch, "the epoch has not begun")
@@ -111,4 +115,4 @@ class CrewMember:
         own = set(held[crew.index(self._name)])
         lacking = dict.fromkeys(batch for batches in held for batch in batches if batch not in own)
         await together(self._disk.append(window, batch) for batch in lacking)
-        self._caught_up.add(window)
+        self._caught_up[window] = set(map(hash, (*own, *lacking)))

@@ -35,6 +35,7 @@ class Keeper:
     ) -> None:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
+        self._arrivals, self._leaving = calendar.roster.arrivals.count(me.name), False
         self.member = CrewMember(me.name, calendar, network, disk)
         self.caught_up = asyncio.Event()
         self.seals = Seals(ledger, calendar)
@@ -57,7 +58,8 @@ class Keeper:
 
     @property
     def is_listed(self) -> bool:
-        return self.calendar.urls.get(self.name) == self.me.url
+        moved = self.calendar.roster.arrivals.count(self.name) != self._arrivals
+        return not moved and self.calendar.urls.get(self.name) == self.me.url
 
     @property
     def backlog(self) -> int:
@@ -66,7 +68,7 @@ class Keeper:
     async def _while_listed(self, handler: Callable[[Any], Any], call: object) -> object:
         """A replaced node must not answer for its successor. It learns of the move with any later slot's fate."""
         reply = await handler(call)
-        if not self.is_listed:
+        if self._leaving or not self.is_listed:
             raise Unavailable(f"{self.name} has left the cluster")
         return reply
 
@@ -92,14 +94,18 @@ class Keeper:
         """Ends when this node has been replaced, or has been drained and holds nothing that the cluster needs."""
         while self.is_listed:
             await asyncio.sleep(1)
-            if self.name in self.calendar.layout().roster.draining and self._is_empty():
+            if self._may_leave():
+                self._leaving = True  # from here on it confirms no copy, which would leave with it
                 await keep_trying(self._leave, "leave the cluster")
+                self._leaving = False
         log.info("The roster no longer lists %s at %s, so it stops.", self.name, self.me.url)
 
     async def _leave(self) -> None:
-        await self.calendar.update_roster(lambda now: now.left_by(self.name) if self.name in now.draining else now)
+        await self.calendar.update_roster(lambda now: now.left_by(self.name) if self._may_leave() else now)
 
-    def _is_empty(self) -> bool:
+    def _may_leave(self) -> bool:
         page = self.calendar.page
-        crewed = self.sealer.crewed(page.floor, page.opened[-1].last + 1) if page.opened else []
+        if not self.is_listed or self.name not in self.calendar.roster.draining:
+            return False
+        crewed = self.sealer.crewed(page.alias_floor, page.opened[-1].last + 1) if page.opened else []
         return not self.disk.copies() and all(window in self.seals.known for window in crewed)

@@ -5,17 +5,23 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.analysis.grid import Grid
 from shoal.windows.settings import CREW_SIZE, QUORUM, Member, Window
 
 
 class Roster(msgspec.Struct, frozen=True):
-    """Members in ring order, and the member that each lane's crew starts from."""
+    """Members in ring order, and the member that each lane's crew starts from.
+
+    `arrivals` repeats a name for each time that it was added or moved, so that a process can tell that its name has
+    been elsewhere even after it has come back.
+    """
 
     members: tuple[Member, ...]
     homes: tuple[str, ...]
     draining: tuple[str, ...] = ()
+    arrivals: tuple[str, ...] = ()
 
     @classmethod
     def founded(cls, founders: Sequence[Member], lanes: int) -> "Roster":
@@ -34,7 +40,9 @@ class Roster(msgspec.Struct, frozen=True):
         while (busiest := Counter(homes).most_common(1)[0])[1] > homes.count(member.name) + 1:
             homes[homes.index(busiest[0])] = member.name
         draining = tuple(name for name in self.draining if name != member.name)
-        return Roster(tuple(members.values()), tuple(homes), draining)
+        stays = any((known.name, known.url) == (member.name, member.url) for known in self.members)
+        arrivals = self.arrivals if stays else (*self.arrivals, member.name)
+        return Roster(tuple(members.values()), tuple(homes), draining, arrivals)
 
     def drained_of(self, name: str) -> "Roster":
         draining = tuple(sorted({*self.draining, name}))
@@ -44,11 +52,11 @@ class Roster(msgspec.Struct, frozen=True):
         homes = list(self.homes)
         while name in homes:
             homes[homes.index(name)] = min(staying, key=homes.count)
-        return Roster(self.members, tuple(homes), draining)
+        return replace(self, homes=tuple(homes), draining=draining)
 
     def left_by(self, name: str) -> "Roster":
         members = tuple(member for member in self.members if member.name != name)
-        return Roster(members, self.homes, tuple(other for other in self.draining if other != name))
+        return replace(self, members=members, draining=tuple(other for other in self.draining if other != name))
 
 
 class Layout:

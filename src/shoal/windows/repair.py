@@ -15,7 +15,9 @@ from shoal.windows.settings import Window
 from shoal.windows.tasks import PASSING, or_none
 
 EVERY_S = 2.0
-SCRUBS_A_PASS = 8
+AUDIT_EVERY_S = 30.0
+SCRUB_BYTES_A_PASS = 4 << 20
+LEAST_SCRUB_BYTES = 64 << 10
 
 log = logging.getLogger(__name__)
 
@@ -25,8 +27,8 @@ class Catalog(Protocol):
 
     kinds: Sequence[str]
 
-    async def entries(self, lanes: Sequence[int]) -> Sequence[Stored]:
-        """The retained entries of these lanes, newest first."""
+    async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
+        """The retained entries of these lanes, newest first. Unless read afresh, their holders may be out of date."""
 
     def has_expired(self, copy: Copy) -> bool: ...
 
@@ -41,14 +43,14 @@ class SealCatalog:
         self._calendar, self._seals = calendar, seals
         self._deleted_below: dict[int, int] = {}
 
-    async def entries(self, lanes: Sequence[int]) -> Sequence[Stored]:
+    async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
         page, known = self._calendar.page, self._seals.known
         for window in [window for window in known if window.slot < page.alias_floor]:
             del known[window]
         slots = list(page.opened_in(page.alias_floor, page.closed + 1))
         for lane in lanes:
-            await self._seals.catch_up(lane, slots)
-            if self._deleted_below.get(lane) != page.alias_floor:
+            await self._seals.catch_up(lane, slots, afresh)
+            if afresh or self._deleted_below.get(lane) != page.alias_floor:
                 await self._seals.delete_below(lane, page.alias_floor)
                 self._deleted_below[lane] = page.alias_floor
         return [seal for slot in reversed(slots) for lane in lanes if (seal := known.get(Window(lane, slot)))]
@@ -79,7 +81,8 @@ class Repair:
         self.copies_short = 0
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._disk, self._objects, self._seals = disk, objects, seals
-        self._unchecked = list(disk.copies())
+        self._unchecked: list[str] = []
+        self._audit_at = 0.0
 
     async def run(self) -> None:
         """Passes repeat while there is work, and otherwise follow the calendar. The pause lets sealing go first."""
@@ -94,14 +97,16 @@ class Repair:
             await asyncio.sleep(EVERY_S)
 
     async def _pass(self) -> bool:
-        for digest in self._unchecked[-SCRUBS_A_PASS:]:
-            await or_none(self._objects.read(digest))
-        del self._unchecked[-SCRUBS_A_PASS:]
-        short = surplus = 0
+        """An audit trusts no memory: it reads the entries again, then each object over the passes that follow."""
+        now = asyncio.get_running_loop().time()
+        audit, short, surplus = not self._unchecked and now >= self._audit_at, 0, 0
+        if audit:
+            self._unchecked, self._audit_at = list(self._disk.copies()), now + AUDIT_EVERY_S
+        await self._scrub()
         for catalog in self.catalogs:
             mine = self._calendar.layout().lanes_of(self._name)
             held = [copy for copy in self._disk.copies().values() if copy.kind in catalog.kinds]
-            entries = await catalog.entries(sorted({*mine, *(copy.lane for copy in held)}))
+            entries = await catalog.entries(sorted({*mine, *(copy.lane for copy in held)}), audit)
             await self._drop_unwanted(catalog, held, entries)
             for item in entries:
                 copies = [copy for copy in item.copies if not catalog.has_expired(copy)]
@@ -111,7 +116,13 @@ class Repair:
                     surplus += not await self._hand_over(catalog, item, copies)
         self.copies_short = short
         unsealed = await self._drop_appends()
-        return not (short or surplus or unsealed or self._unchecked)
+        return not (short or surplus or unsealed)
+
+    async def _scrub(self) -> None:
+        """Reading a damaged object removes it."""
+        budget = SCRUB_BYTES_A_PASS
+        while self._unchecked and budget > 0:
+            budget -= max(len(await or_none(self._objects.read(self._unchecked.pop())) or b""), LEAST_SCRUB_BYTES)
 
     async def _drop_unwanted(self, catalog: Catalog, held: list[Copy], entries: Sequence[Stored]) -> None:
         """Expired objects go, and so does a rival's, but only once the winner has been read."""
@@ -123,16 +134,23 @@ class Repair:
     async def _hold(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
         lacking = [copy for copy in copies if copy.digest not in self._disk.copies()]
         crew = self._calendar.layout().crews[item.lane]
-        gone = [name for name in item.holders if name not in self._calendar.urls]
         try:
             for copy in lacking:
                 await self._disk.put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
         except Unavailable:
             await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
             return False
+        gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
         if lacking or gone or not set(crew) <= set(item.holders):
             await self._change_holders(catalog, item, add=[self._name], remove=gone)
         return True
+
+    async def _has_nothing(self, name: str, copies: list[Copy]) -> bool:
+        """A holder that has left or lost its disk cannot strike itself off. One that is silent may still hold."""
+        if name not in self._calendar.urls:
+            await self._calendar.refresh()  # it may have only just joined
+            return name not in self._calendar.urls
+        return await or_none(self._network.call(name, Holds([copy.digest for copy in copies]))) == []
 
     async def _hand_over(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
         """Lets go once the whole crew has copies. The ledger orders this, so two nodes never rely on each other."""
@@ -159,10 +177,10 @@ class Repair:
         catalog.learn(await change_holders(self._ledger, item, change) or item)
 
     async def _drop_appends(self) -> int:
-        """A window's appends go once it is sealed or forgotten. Returns how many closed windows still need theirs."""
+        """A window's appends go once it is sealed, or even its aliases have expired. Returns how many are overdue."""
         page, unsealed = self._calendar.page, 0
         for window in self._disk.windows():
-            if window.slot < page.floor or window in self._seals.known:
+            if window.slot < page.alias_floor or window in self._seals.known:
                 with contextlib.suppress(Unavailable):
                     await self._disk.discard(window)
             else:

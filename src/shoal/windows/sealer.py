@@ -54,7 +54,8 @@ class Sealer:
 
     async def _tend_closed_slots(self) -> None:
         page = self._calendar.page
-        windows = self.crewed(page.floor if self._tended_through is None else self._tended_through + 1, page.closed + 1)
+        first = page.alias_floor if self._tended_through is None else self._tended_through + 1
+        windows = self.crewed(first, page.closed + 1)
         if self._tended_through is None:
             for lane, some in itertools.groupby(sorted(windows), lambda window: window.lane):
                 await self._seals.catch_up(lane, [window.slot for window in some])
@@ -65,7 +66,7 @@ class Sealer:
 
     async def _tend(self, window: Window) -> None:
         async def step() -> None:
-            if window.slot >= self._calendar.page.floor:
+            if window.slot >= self._calendar.page.alias_floor:
                 await self.settled(window)
 
         await keep_trying(step, f"seal lane {window.lane} of slot {window.slot}")
@@ -89,7 +90,7 @@ class Sealer:
         async with self._room:
             if seal := self._seals.known.get(window) or await self._seals.get(window):
                 return seal
-            if window.slot < self._calendar.page.floor or self._calendar.page.span(window.slot) is None:
+            if window.slot < self._calendar.page.alias_floor or self._calendar.page.span(window.slot) is None:
                 raise Unavailable("the window is not retained")
             crew = self._calendar.layout(window.slot).crews[window.lane]
             proposal = await self._store(window, await self._recover(window, crew), crew)

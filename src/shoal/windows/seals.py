@@ -104,9 +104,9 @@ class Seals:
         entries = await self._ledger.scan(_key(lane, slots.start), _key(lane, slots.stop))
         return [msgspec.json.decode(entry.value, type=Seal) for entry in entries.values()]
 
-    async def catch_up(self, lane: int, slots: Sequence[int]) -> None:
+    async def catch_up(self, lane: int, slots: Sequence[int], afresh: bool = False) -> None:
         """Learns, in one read, whichever of these ascending slots are sealed."""
-        if unknown := [slot for slot in slots if (lane, slot) not in self.known]:
+        if unknown := [slot for slot in slots if afresh or (lane, slot) not in self.known]:
             for seal in await self.scan(lane, range(unknown[0], unknown[-1] + 1)):
                 self.learn(seal)
 

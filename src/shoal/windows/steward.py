@@ -30,7 +30,7 @@ class Steward:
         self.handlers: Handlers = {Probe: self._tell_time}
         self._name, self._calendar, self._network, self._wall = name, calendar, network, wall
         self._loop = asyncio.get_running_loop()
-        self._started = self._loop.time()
+        self._started = self._alone_at = self._loop.time()
         self._offsets: dict[str, float] = {}  # each answering mate's wall clock, less this node's steady one
         self._away_at: dict[str, float] = {}
         self._probes = Once[str, None]()
@@ -54,6 +54,11 @@ class Steward:
         """A node that reaches none of its mates is probably the one that is cut off, and judges nobody."""
         return bool(self._offsets) or len(self._calendar.urls) == 1
 
+    @property
+    def company_s(self) -> float:
+        """How long this node has had company without a break."""
+        return self._loop.time() - self._alone_at if self.has_company else 0.0
+
     def _mates(self) -> list[str]:
         """The two present nodes on either side in the ring, and one more in case all of those are silent."""
         layout, away = self._calendar.layout(), self._calendar.page.away
@@ -76,6 +81,7 @@ class Steward:
         if (wall := await or_none(self._network.call(name, Probe()))) is None:
             self._offsets.pop(name, None)
         else:
+            self._alone_at = self._alone_at if self.has_company else self._loop.time()
             self._offsets[name] = wall - self._loop.time()
             self._away_at[name] = self._loop.time() + AWAY_AFTER_S
 

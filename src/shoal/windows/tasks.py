@@ -74,7 +74,10 @@ async def keep_trying(step: Callable[[], Awaitable[T]], what: str, longest_pause
 
 
 async def first_answer(sources: Iterable[Callable[[], Coroutine[Any, Any, T]]], patience_s: float) -> T:
-    """Asks each source in turn, moving on when one fails or is slow. A slow one may still answer first."""
+    """Asks each source in turn, moving on when one fails or is slow. A slow one may still answer first.
+
+    If all fail, the ledger's failure is the one raised, since it may explain the others.
+    """
     waiting, asked = list(sources), list[asyncio.Task[T]]()
     failure: BaseException = Unavailable("there is nobody to ask")
     try:
@@ -87,7 +90,7 @@ async def first_answer(sources: Iterable[Callable[[], Coroutine[Any, Any, T]]], 
                 try:
                     return task.result()
                 except PASSING as error:
-                    failure = error
+                    failure = failure if isinstance(failure, LedgerUnavailable) else error
         raise failure
     finally:
         for task in asked:
