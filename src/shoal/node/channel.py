@@ -22,6 +22,7 @@ class Kind(IntEnum):
     REFUSAL = 3
     CANCEL = 4
     PING = 5
+    NOTE = 6
 
 
 _Piece = tuple[Kind, int, memoryview]
@@ -41,6 +42,10 @@ class Channel:
     def send(self, kind: Kind, number: int, payload: bytes = b"") -> None:
         self._outbox.append((kind, number, memoryview(payload)))
         self._has_mail.set()
+
+    @property
+    def is_drained(self) -> bool:
+        return not self._outbox
 
     async def run(self, socket: Socket) -> None:
         """Ends when the socket does, or when the peer sends something that is not a frame."""

@@ -46,6 +46,8 @@ class _Link:
         self.unused_ticks = self._quiet_ticks = self._frames = 0
         self._session, self._numbers = session, itertools.count(1)
         self._waiting: dict[int, asyncio.Future[bytes]] = {}
+        self._tellers: set[asyncio.Future[str]] = set()
+        self._told = False
         self._channel, self._connected = Channel(self._receive), False
         self._task = spawn(self._connect())
 
@@ -62,14 +64,30 @@ class _Link:
             if self._waiting.pop(number, None):
                 channel.send(Kind.CANCEL, number)
 
+    def tell(self, note: bytes, lost: asyncio.Future[str]) -> None:
+        self.unused_ticks, self._told = 0, True
+        if lost not in self._tellers:
+            self._tellers = {lost, *(other for other in self._tellers if not other.done())}
+        if self.down:
+            self._warn_tellers()
+        else:
+            self._channel.send(Kind.NOTE, next(self._numbers), note)
+
+    def _warn_tellers(self) -> None:
+        while self._tellers:
+            if not (lost := self._tellers.pop()).done():
+                lost.set_result(self.name)
+
     def tick(self) -> None:
         """Suspicion outlasts a cancelled call, so that impatient callers still find out a silent peer."""
         self.unused_ticks = 0 if self._waiting else self.unused_ticks + 1
-        if self.down or self._frames != self._channel.frames or not (self._waiting or self._quiet_ticks):
+        expecting = self._waiting or self._told or self._quiet_ticks
+        if self.down or self._frames != self._channel.frames or not expecting:
             self._frames, self._quiet_ticks = self._channel.frames, 0
             return
         self._quiet_ticks += 1
         if self._quiet_ticks == PING_AFTER_TICKS:
+            self._told = not self._channel.is_drained  # the answer vouches for every note that went before the ping
             self._channel.send(Kind.PING, 0)
         elif self._quiet_ticks >= DOWN_AFTER_TICKS:
             self._fail("is silent")
@@ -92,7 +110,8 @@ class _Link:
         if not self.down and not quietly:
             log.warning("%s %s.", self.name, why)
         waiting, self._waiting, self.down = self._waiting, {}, why
-        self._channel = Channel(self._receive)
+        self._channel, self._told = Channel(self._receive), False
+        self._warn_tellers()
         for reply in waiting.values():
             if not reply.done():
                 reply.set_exception(Unavailable(f"{self.name} {why}"))
@@ -135,6 +154,17 @@ class Links:
         payload = await (self._links.get(node) or self._link(node)).call(msgspec.msgpack.encode(request))
         self._switchboard.count(request.traffic, len(payload))
         return cast(Reply, _reply_reader(type(request))(payload))
+
+    def tell(self, node: str, note: bytes, lost: asyncio.Future[str]) -> None:
+        if node == self._name:
+            self._switchboard.accept_note(note)
+        elif node in self._links or self._url_of(node):
+            (self._links.get(node) or self._link(node)).tell(note, lost)
+        elif not lost.done():
+            lost.set_result(node)
+
+    def listen(self, accept: Callable[[bytes], None]) -> None:
+        self._switchboard.accept_note = accept
 
     def is_down(self, node: str) -> bool:
         return node in self._links and self._links[node].down is not None

@@ -5,6 +5,7 @@ import functools
 import logging
 import operator
 from collections import Counter
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -22,6 +23,7 @@ class Switchboard:
 
     def __init__(self) -> None:
         self.received, self.messages_received = Counter[str](), Counter[str]()
+        self.accept_note: Callable[[bytes], None] = lambda _: None
         self._handlers: Handlers = {}
 
     def open(self, handlers: Handlers) -> None:
@@ -52,6 +54,9 @@ class Switchboard:
         def receive(kind: Kind, number: int, payload: bytes) -> None:
             if kind is Kind.CALL:
                 running[number] = asyncio.create_task(reply_to(number, payload))
+            elif kind is Kind.NOTE:
+                self.count("analysis", len(payload))
+                self.accept_note(payload)
             elif kind is Kind.PING:
                 channel.send(Kind.PING, 0)
             elif kind is Kind.CANCEL and number in running:

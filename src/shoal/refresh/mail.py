@@ -1,22 +1,31 @@
-"""Carries a team's payloads between its seats, which run in threads, over the node's network."""
+"""Carries a team's payloads between its seats, which run in threads, over the node's network.
+
+A refresh sends a few thousand payloads from every node, so each goes one way with no reply, and a thread is woken
+only for the one that it is waiting for.
+"""
 
 import asyncio
 import threading
+from collections import deque
 from collections.abc import Sequence
 
-from shoal.windows.ports import Call, Handlers, Network, Unavailable
-from shoal.windows.tasks import spawn
+import msgspec
+
+from shoal.windows.ports import Network
 
 UNCLAIMED_FOR_S = 120.0
 
 
-class Deliver(Call[None]):
-    traffic = "analysis"
+class _Letter(msgspec.Struct, array_like=True, gc=False):
     attempt: str
     source: int
     target: int
     step: int
-    payload: bytes
+    payload: memoryview
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(_Letter).decode
 
 
 class Abandoned(Exception):
@@ -25,55 +34,51 @@ class Abandoned(Exception):
 
 class _Box:
     def __init__(self) -> None:
-        self.letters: dict[tuple[int, int], bytes] = {}
+        self.letters: dict[tuple[int, int], memoryview] = {}
+        self.awaited: tuple[int, int] | None = None
         self.changed = threading.Condition()
         self.claimed = self.abandoned = False
 
 
 class SeatPost:
-    """One seat's `Post`. `failed` ends with the name of a node that a payload could not reach."""
+    """One seat's `Post`. `lost` ends with the name of a node that a payload may not have reached."""
 
     def __init__(self, network: Network, box: _Box, attempt: str, seat: int, hosts: Sequence[str]) -> None:
         self._loop = asyncio.get_running_loop()
-        self.failed: asyncio.Future[str] = self._loop.create_future()
+        self.lost: asyncio.Future[str] = self._loop.create_future()
         self._network, self._box, self._attempt, self._seat, self._hosts = network, box, attempt, seat, hosts
-        self._sending: set[asyncio.Task[None]] = set()
+        self._outgoing = deque[tuple[str, bytes]]()
+        self._collection_due = False
 
     def send(self, seat: int, step: int, payload: bytes) -> None:
-        self._loop.call_soon_threadsafe(self._start, Deliver(self._attempt, self._seat, seat, step, payload))
+        letter = _Letter(self._attempt, self._seat, seat, step, memoryview(payload))
+        self._outgoing.append((self._hosts[seat], _encode(letter)))
+        if not self._collection_due:
+            self._collection_due = True
+            self._loop.call_soon_threadsafe(self._collect)
 
     def receive(self, seat: int, step: int) -> bytes:
         box = self._box
         with box.changed:
-            box.changed.wait_for(lambda: box.abandoned or (seat, step) in box.letters)
+            box.awaited = seat, step
+            box.changed.wait_for(lambda: box.abandoned or box.awaited in box.letters)
             if box.abandoned:
                 raise Abandoned
-            return box.letters.pop((seat, step))
+            return bytes(box.letters.pop(box.awaited))
 
-    async def flush(self) -> None:
-        if self._sending:
-            await asyncio.wait(self._sending)
-
-    def _start(self, letter: Deliver) -> None:
-        task = spawn(self._deliver(letter))
-        self._sending.add(task)
-        task.add_done_callback(self._sending.discard)
-
-    async def _deliver(self, letter: Deliver) -> None:
-        try:
-            await self._network.call(self._hosts[letter.target], letter)
-        except Unavailable:
-            if not self.failed.done():
-                self.failed.set_result(self._hosts[letter.target])
+    def _collect(self) -> None:
+        self._collection_due = False
+        while self._outgoing:
+            self._network.tell(*self._outgoing.popleft(), self.lost)
 
 
 class Mail:
     """A payload may arrive before its seat has heard of the attempt, so boxes are made on demand."""
 
     def __init__(self, network: Network) -> None:
-        self.handlers: Handlers = {Deliver: self._accept}
         self._network = network
         self._boxes: dict[tuple[str, int], _Box] = {}
+        network.listen(self._accept)
 
     def open(self, attempt: str, seat: int, hosts: Sequence[str]) -> SeatPost:
         box = self._box(attempt, seat)
@@ -86,11 +91,13 @@ class Mail:
             box.abandoned = True
             box.changed.notify()
 
-    async def _accept(self, letter: Deliver) -> None:
-        box = self._box(letter.attempt, letter.target)
+    def _accept(self, note: bytes) -> None:
+        letter = _decode(note)
+        box, key = self._box(letter.attempt, letter.target), (letter.source, letter.step)
         with box.changed:
-            box.letters[letter.source, letter.step] = letter.payload
-            box.changed.notify()
+            box.letters[key] = letter.payload
+            if key == box.awaited:
+                box.changed.notify()
 
     def _box(self, attempt: str, seat: int) -> _Box:
         key = attempt, seat

@@ -1,7 +1,7 @@
 """A node's part in an attempt: it passes the plan on, reads its lanes, and runs its seat.
 
-The call that brings the plan stays open until the work is done. A node that dies or falls silent therefore fails its
-caller, and cancelling the lead's call stops every seat.
+The call that brings the plan stays open until the root has the result or something fails. A node that dies or falls
+silent therefore fails its caller, and the end of the lead's call stops every seat.
 """
 
 import asyncio
@@ -9,7 +9,6 @@ import logging
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
-from typing import Any
 
 import msgspec
 
@@ -22,7 +21,7 @@ from shoal.refresh.result import Result
 from shoal.refresh.tables import Tables
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Call, Handlers, Unavailable
-from shoal.windows.tasks import PASSING, together
+from shoal.windows.tasks import PASSING, or_none, together
 
 MOST_QUERIES = 4
 
@@ -52,16 +51,11 @@ class RollCall(Call[list[str]]):
     seats: list[int]
 
 
-class _Failed(Exception):
-    def __init__(self, outcome: Outcome) -> None:
-        self.outcome = outcome
-
-
 class Worker:
     def __init__(self, keeper: Keeper, reader: Reader, tables: Tables) -> None:
         self._keeper, self._reader, self._tables, self._mail = keeper, reader, tables, Mail(keeper.network)
         self._queries: list[str] = []
-        self.handlers: Handlers = {Work: self._work, RollCall: self._roll_call, **self._mail.handlers}
+        self.handlers: Handlers = {Work: self._work, RollCall: self._roll_call}
 
     async def _roll_call(self, call: RollCall) -> list[str]:
         async def ask(seats: list[int]) -> list[str]:
@@ -73,45 +67,41 @@ class Worker:
         return list(chain.from_iterable(await together(map(ask, branches(len(call.names), call.root, call.seats)))))
 
     async def _work(self, call: Work) -> Outcome:
-        plan, others = call.plan, branches(len(call.plan.hosts), call.plan.root, call.seats)
+        plan, seat = call.plan, call.seats[0]
+        others = branches(len(plan.hosts), plan.root, call.seats)
         queries = self._queries if plan.job.is_query else []
         if len({*queries, plan.attempt}) > MOST_QUERIES:
             return Outcome(busy=self._keeper.name)
         queries.append(plan.attempt)
+        post = self._mail.open(plan.attempt, seat, plan.hosts)
+        works = [self._fill(plan, seat, post), self._lose_mail(post), *(self._delegate(plan, some) for some in others)]
+        tasks = [asyncio.ensure_future(work) for work in works]
         try:
-            results = await together(
-                [*(self._delegate(plan, seats) for seats in others), self._fill(plan, call.seats[0])]
-            )
-            return Outcome(results[-1])
-        except _Failed as failure:
-            return failure.outcome
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            return next(task.result() for task in tasks if task in done)
         finally:
+            for task in tasks:
+                task.cancel()
+            self._mail.close(plan.attempt, seat)
             queries.remove(plan.attempt)
 
-    async def _delegate(self, plan: Plan, seats: list[int]) -> None:
-        host = plan.hosts[seats[0]]
-        try:
-            outcome = await self._keeper.network.call(host, Work(plan, seats))
-        except Unavailable:
-            outcome = Outcome(blamed=host)
-        if outcome.blamed or outcome.busy:
-            raise _Failed(outcome)
+    @staticmethod
+    async def _lose_mail(post: SeatPost) -> Outcome:
+        return Outcome(blamed=await post.lost)
 
-    async def _fill(self, plan: Plan, seat: int) -> Result | None:
-        post = self._mail.open(plan.attempt, seat, plan.hosts)
-        running = asyncio.ensure_future(self._run_seat(plan, seat, post))
+    async def _delegate(self, plan: Plan, seats: list[int]) -> Outcome:
+        host = plan.hosts[seats[0]]
+        return await or_none(self._keeper.network.call(host, Work(plan, seats))) or Outcome(blamed=host)
+
+    async def _fill(self, plan: Plan, seat: int, post: SeatPost) -> Outcome:
         try:
-            either: list[asyncio.Future[Any]] = [running, post.failed]
-            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
-            blamed = post.failed.result() if post.failed.done() else self._keeper.name
-            if running.done() and (error := running.exception()):
-                log.warning("Seat %d failed: %s", seat, error, exc_info=None if isinstance(error, PASSING) else error)
-            elif not post.failed.done():
-                return running.result()
-            raise _Failed(Outcome(blamed=blamed))
-        finally:
-            running.cancel()
-            self._mail.close(plan.attempt, seat)
+            result = await self._run_seat(plan, seat, post)
+        except Exception as error:
+            log.warning("Seat %d failed: %s", seat, error, exc_info=not isinstance(error, PASSING))
+            return Outcome(blamed=self._keeper.name)
+        if seat != plan.root:
+            await asyncio.Future()  # its last payload may yet be lost, and only the root can know that it was not
+        return Outcome(result)
 
     async def _run_seat(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
         job, started = plan.job, time.perf_counter()
@@ -128,10 +118,8 @@ class Worker:
         team.seconds["seal and read"] = time.perf_counter() - started
         thread = ThreadPoolExecutor(1, "seat")  # its own, because seats block on each other
         try:
-            result = await asyncio.get_running_loop().run_in_executor(
+            return await asyncio.get_running_loop().run_in_executor(
                 thread, examine, holdings, job.question, self._keeper.calendar.settings, team, job.unless
             )
         finally:
             thread.shutdown(wait=False)
-        await post.flush()
-        return result

@@ -1,5 +1,6 @@
 """What the protocol needs from the world. A node supplies sockets and a disk; the simulator supplies its own."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any, ClassVar, Generic, NamedTuple, Protocol, TypeVar
 
@@ -29,6 +30,12 @@ class Network(Protocol):
 
         A node may call itself. Cancelling a call may cancel its handler.
         """
+
+    def tell(self, node: str, note: bytes, lost: asyncio.Future[str]) -> None:
+        """Sends one way. Unless `lost` is done by then, it gets the node's name if the note may not have arrived."""
+
+    def listen(self, accept: Callable[[bytes], None]) -> None:
+        """Names what takes this node's notes."""
 
     def is_down(self, node: str) -> bool:
         """A hint that saves time. No answer's correctness depends on it."""
