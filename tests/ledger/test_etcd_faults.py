@@ -65,7 +65,7 @@ async def test_a_stream_ends_when_its_member_loses_the_quorum(etcd):
         lines = gateway.stream("watch", {"create_request": {"key": b"k"}})
         assert b'"created":true' in await anext(lines)
         etcd.kill(1, 2)
-        assert [line async for line in lines] == []
+        assert all([b"no leader" in line async for line in lines])  # 3.4 ends it without a whole line
 
 
 async def test_a_swap_that_landed_unheard_is_unknown_and_not_lost(etcd, monkeypatch):

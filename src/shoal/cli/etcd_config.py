@@ -1,6 +1,7 @@
 """One etcd member's configuration file, and the command line that it becomes."""
 
 import shutil
+import subprocess
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
@@ -60,6 +61,12 @@ def etcd_program() -> str:
     raise CommandError("there is no etcd on PATH; install etcd 3.4 or later (on Debian: apt install etcd-server)")
 
 
+def _current_name(flag: str) -> str:
+    """etcd 3.6 took the prefix off its experimental flags, and later versions refuse it."""
+    usage = subprocess.run([etcd_program(), "--help"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+    return flag if f"--{flag}".encode() in usage else f"experimental-{flag}"
+
+
 def etcd_argv(config: EtcdConfig, state: Literal["new", "existing"], peer_urls: Mapping[str, str]) -> list[str]:
     """etcd reads `state` and `peer_urls` only when its disk is empty."""
     flags = {
@@ -76,7 +83,7 @@ def etcd_argv(config: EtcdConfig, state: Literal["new", "existing"], peer_urls: 
         "snapshot-count": 10_000,
         "pre-vote": "true",  # a member that was cut off does not unseat the leader when it returns
         "strict-reconfig-check": "false",  # it refuses to take a member back while any other is down
-        "experimental-peer-skip-client-san-verification": "true",  # a host may dial out from another address
+        _current_name("peer-skip-client-san-verification"): "true",  # a host may dial out from another address
         "logger": "zap",
         "log-level": "error",
     }

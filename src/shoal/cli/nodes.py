@@ -18,6 +18,7 @@ from shoal.cli.client import Cluster
 from shoal.cli.deployment import DEPLOYMENT_FILE, Deployment, host_folder
 from shoal.cli.errors import CommandError
 from shoal.cli.hosts import Host, parse_host
+from shoal.cli.layout import Layout
 from shoal.cli.terminal import note
 from shoal.windows.settings import Member
 
@@ -107,6 +108,8 @@ async def _drain(directory: Path, name: str, wait: bool) -> None:
     if deployed:
         with _editing(directory) as (deployment, _):
             deployment.nodes = [node for node in deployment.nodes if node.name != name]
+    else:  # `shoal up` would start it again when it resumes, and wait for it in vain
+        Layout(directory).config_file(name).unlink(missing_ok=True)
     note(f"{name} has left the cluster. Its host can be stopped, unless it also runs an etcd member.")
 
 
