@@ -1,0 +1,50 @@
+// Calls to the node that served this page.
+
+import { el, search } from "./dom.js";
+
+export const token = {
+  get: () => localStorage.getItem("token"),
+  set: (value) => localStorage.setItem("token", value),
+  forget: () => localStorage.removeItem("token"),
+};
+
+/** A `status` of 0 means that the node did not answer. */
+export class Refusal extends Error {
+  constructor(status, reason) {
+    super(`${reason[0].toUpperCase()}${reason.slice(1)}.`);
+    this.status = status;
+  }
+}
+
+async function call(method, path, body) {
+  const headers = { Authorization: `Bearer ${token.get().replace(/[^ -~]/g, "?")}` };
+  const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body) }).catch(() => {
+    throw new Refusal(0, "this node does not answer");
+  });
+  if (response.ok) return response;
+  const answer = await response.json().catch(() => ({}));
+  throw new Refusal(response.status, answer.error || `the node answered with status ${response.status}`);
+}
+
+export const send = async (method, path, body) => (await call(method, path, body)).json();
+
+export const get = (path, parameters = {}) => send("GET", path + search(parameters));
+
+/** Every page of a look-up, as one answer. */
+export async function lookUp(parameters) {
+  const whole = await get("lookup", parameters);
+  for (let page = whole; page.next; ) {
+    page = await get("lookup", { ...parameters, before: page.next });
+    whole.matches = whole.matches.concat(page.matches);
+    whole.unreadable.push(...page.unreadable);
+    whole.searched += page.searched;
+  }
+  return whole;
+}
+
+export async function download(path, parameters) {
+  const response = await call("GET", path + search(parameters));
+  const href = URL.createObjectURL(await response.blob());
+  el("a", { href, download: response.headers.get("Content-Disposition").split('"')[1] }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

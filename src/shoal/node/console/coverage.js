@@ -1,0 +1,91 @@
+// Is the picture whole? Windows and relays by slot, late and rejected records, and the nodes.
+
+import { badge, el, link, said, section, some, spelled, table } from "./dom.js";
+import { count, counted, moment, sum } from "./format.js";
+import { heading, readReport, titleOf, wholeness } from "./report.js";
+import { live } from "./status.js";
+
+const cell = (state, title) => el(`i.cell.${state}`, { title: `${spelled(title)}: ${state}` });
+const legend = (...states) => el("p.legend", states.map((state) => el("span", el(`i.cell.${state}`), state)));
+
+export async function coveragePage(parameters) {
+  const report = await readReport(parameters);
+  const back = report && link("groups", report.source, "Groups");
+  return [
+    report ? [heading(report, `${titleOf(report)}: coverage`), wholeness(report, back)] : el("h1", "No result yet"),
+    report && section("In this result", legend("sealed", "missing", "heard", "silent"), resultGrid(report)),
+    section("Since the latest result", legend("sealed", "unsealed", "open"), live("div", liveGrid)),
+    section("Late and rejected records", live("div", intake)),
+    section("Nodes", live("div", nodes)),
+  ];
+}
+
+function resultGrid({ coverage }) {
+  const slots = Map.groupBy(coverage.windows, (window) => window.start);
+  const relaysAt = new Map(coverage.relays.map((slot) => [slot.start, slot]));
+  const columns = [
+    ["Slot (UTC)", moment, "tight"],
+    ["Windows, by lane", (start) => windowCells(slots.get(start))],
+    ["Records", (start) => count(sum(slots.get(start).map((window) => window.records))), "number"],
+    ["Relays", (start) => relayCells(relaysAt.get(start))],
+  ];
+  return table(columns, [...slots.keys()], 30);
+}
+
+function windowCells(windows) {
+  const missing = windows.filter((window) => window.state === "missing").map((window) => String(window.lane));
+  const title = ({ lane, records, holders }) => `Lane ${lane}, ${counted(records, "record")} on ${holders.join(" ")}`;
+  return [
+    el("div.cells", windows.map((window) => cell(window.state, window.digest ? title(window) : `Lane ${window.lane}`))),
+    missing.length > 0 && el("small", "Missing lanes: ", some(missing, 12)),
+  ];
+}
+
+function relayCells(slot) {
+  if (!slot) return el("span.note", "read for late records only");
+  const silent = new Set(slot.silent);
+  const relays = [...slot.heard, ...silent].sort();
+  return [
+    el("div.cells", relays.map((relay) => cell(silent.has(relay) ? "silent" : "heard", relay))),
+    silent.size > 0 && el("small", "Silent: ", some(slot.silent, 8)),
+  ];
+}
+
+function liveGrid({ slots, settings }) {
+  function cells({ open, unsealed }) {
+    const state = (lane) => (open ? "open" : unsealed.includes(lane) ? "unsealed" : "sealed");
+    return el("div.cells", Array.from({ length: settings.lanes }, (_, lane) => cell(state(lane), `Lane ${lane}`)));
+  }
+  return table([["Slot (UTC)", (slot) => moment(slot.start), "tight"], ["Windows, by lane", cells, "wide"]], slots);
+}
+
+function intake(status) {
+  const total = (figure) => sum(status.nodes.map((node) => node[figure]));
+  const reasons = Map.groupBy(status.nodes.flatMap((node) => Object.entries(node.rejections)), ([reason]) => reason);
+  const rejected = [...reasons].map(([reason, counts]) => ["rejected", sum(counts.map(([, lines]) => lines)), reason]);
+  const late = ["late", total("late"), "it came after its window closed; it is saved in a later one, and still counts"];
+  const rows = [late, ...rejected.sort((a, b) => b[1] - a[1])].filter(([, lines]) => lines);
+  const columns = [
+    ["Fate", ([fate]) => badge(fate), "tight"],
+    ["Lines", ([, lines]) => count(lines), "number"],
+    ["Reason", ([, , reason]) => said(reason), "wide"],
+  ];
+  const totals = `${counted(total("saved"), "line")} saved, ${count(total("late"))} of them late, and ${count(total("rejected"))} rejected`;
+  return [el("p.note", `${totals}, by the nodes that are up, since each started.`), rows.length > 0 && table(columns, rows)];
+}
+
+function nodes(status, failure) {
+  const figure = (name) => (node) => (node.state === "down" ? "" : count(node[name]));
+  const columns = [
+    ["Node", (node) => said(node.name), "tight"],
+    ["State", (node) => badge(node.state), "tight"],
+    ["Lines saved", figure("saved"), "number"],
+    ["Backlog", figure("backlog"), "number"],
+    ["Copies short", figure("copies_short"), "number"],
+    ["Address", (node) => said(node.url), "wide"],
+  ];
+  const worstFirst = status.nodes.toSorted((a, b) => (a.state === "up") - (b.state === "up") || b.backlog - a.backlog);
+  const summary = failure ? `${failure.message} These figures are from ${moment(status.now)}.` : status.summary;
+  const kind = status.healthy && !failure ? "good" : "bad";
+  return [el(`p.callout.${kind}`, said(summary)), table(columns, worstFirst, 20)];
+}

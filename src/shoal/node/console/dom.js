@@ -1,0 +1,121 @@
+// Builds elements. A string child is always a text node, so nothing that a user wrote can become markup.
+
+import { count } from "./format.js";
+
+const UNSEEN = /(?![\u200c\u200d])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu;
+
+const present = (children) => [children].flat(Infinity).filter((child) => child || child === 0);
+
+export function fill(node, ...children) {
+  node.replaceChildren(...present(children));
+  return node;
+}
+
+/** `spec` is a tag with classes, such as "p.note". A plain object before the children sets properties. */
+export function el(spec, ...children) {
+  const [tag, ...classes] = spec.split(".");
+  const node = document.createElement(tag);
+  node.classList.add(...classes);
+  if (children[0]?.constructor === Object) Object.assign(node, children.shift());
+  return fill(node, children);
+}
+
+/** Control characters and direction marks are spelled out, as the commands do. */
+export function spelled(text) {
+  return text.replace(UNSEEN, (character) => {
+    const code = character.codePointAt(0);
+    const [mark, digits] = code < 0x100 ? ["x", 2] : code < 0x10000 ? ["u", 4] : ["U", 8];
+    return "\\" + ({ 9: "t", 10: "n", 13: "r" }[code] ?? mark + code.toString(16).padStart(digits, "0"));
+  });
+}
+
+/** A user's text, kept from reordering what is around it. */
+export const said = (text) => el("bdi", spelled(text));
+
+/** A list is a repeated parameter, and an absent value is left out. */
+export function search(parameters) {
+  const pairs = Object.entries(parameters).flatMap(([name, value]) => present(value).map((each) => [name, each]));
+  return pairs.length ? `?${new URLSearchParams(pairs)}` : "";
+}
+
+export const address = (page, parameters = {}) => `#/${page}${search(parameters)}`;
+
+export const link = (page, parameters, ...children) => el("a", { href: address(page, parameters) }, children);
+
+export const badge = (kind) => el(`span.badge.${kind}`, kind);
+
+export const section = (title, ...children) => el("section", el("h2", title), children);
+
+export const field = (label, control) => el("label", el("span", label), control);
+
+export const joined = (nodes, separator = " ") => present(nodes).flatMap((node, i) => (i ? [separator, node] : [node]));
+
+/** The first few, and a button for the rest. */
+export function some(items, most, show = said, separator = ", ") {
+  const onclick = () => fill(holder, joined(items.map(show), separator));
+  const rest = items.length > most && [" ", el("button.plain", { onclick }, `+${count(items.length - most)}`)];
+  const holder = el("span", joined(items.slice(0, most).map(show), separator), rest);
+  return holder;
+}
+
+/** A column is [heading, cell(row), class]. Rows are drawn a page at a time. */
+export function table(columns, rows, page = 50) {
+  const cell = (tag, kind, content) => el(kind ? `${tag}.${kind}` : tag, [content]);
+  const [body, more] = [el("tbody"), el("button.more", { onclick: extend })];
+  function extend() {
+    for (const row of rows.slice(body.children.length, body.children.length + page)) {
+      body.append(el("tr", columns.map(([, content, kind]) => cell("td", kind, content(row)))));
+    }
+    more.hidden = body.children.length === rows.length;
+    more.textContent = `Show more (${count(rows.length - body.children.length)} left)`;
+  }
+  extend();
+  const head = el("thead", el("tr", columns.map(([heading, , kind]) => cell("th", kind, heading))));
+  return el("div.table", el("table", head, body), more);
+}
+
+/** A search box, and a holder for what `show` makes of the rows whose `words` hold its text. */
+export function filtered(label, rows, words, show) {
+  const holder = el("div", show(rows));
+  const oninput = ({ target }) => {
+    const text = target.value.trim().normalize("NFKC").toLowerCase();
+    const kept = rows.filter((row) => words(row).some((word) => word?.toLowerCase().includes(text)));
+    fill(holder, kept.length ? show(kept) : el("p.note", "Nothing matches."));
+  };
+  return [el("input.filter", { type: "search", placeholder: label, ariaLabel: label, oninput }), holder];
+}
+
+export const problem = (error) => el("p.callout.bad", { role: "alert" }, spelled(error.message));
+
+/** Stands in for what a promise will make, so that a slow part holds up no other. */
+export function later(promise) {
+  const holder = el("div", el("p.note.loading", "Loading…"));
+  promise.then((made) => fill(holder, made), (error) => fill(holder, problem(error)));
+  return holder;
+}
+
+/** A handler that disables its control while it works, and shows any failure beside it. */
+function guarded(work) {
+  let failure;
+  return async (event) => {
+    event.preventDefault();
+    const [holder, control] = [event.currentTarget, event.submitter ?? event.currentTarget];
+    failure?.remove();
+    control.disabled = true;
+    try {
+      await work(holder);
+    } catch (error) {
+      holder.after((failure = problem(error)));
+    } finally {
+      control.disabled = false;
+    }
+  };
+}
+
+export const action = (label, work, spec = "button") => el(spec, { type: "button", onclick: guarded(work) }, label);
+
+/** `work` is given the named fields' values. */
+export function form(label, fields, work) {
+  const onsubmit = guarded((holder) => work(Object.fromEntries(new FormData(holder))));
+  return el("form", { onsubmit }, fields, el("button.primary", label));
+}

@@ -1,0 +1,81 @@
+// The parts of a group's page that come from its members' saved messages.
+
+import { get } from "./api.js";
+import { action, el, fill, filtered, said, section, some, table } from "./dom.js";
+import { count, counted, moment, percent } from "./format.js";
+import { bar } from "./plots.js";
+import { keywordLink, userLink } from "./report.js";
+
+/** Whether a missing window or a netsplit touches the group. */
+export function touches({ missing, silent, renamed }) {
+  const own = missing.filter((window) => window.members);
+  const carriers = silent.filter((each) => each.carries_members).map((each) => each.relay);
+  const sentences = [
+    missing.length
+      ? `${counted(missing.length, "window")} missing, ${count(own.length)} of them in its members' lanes. `
+      : "No window is missing. ",
+    carriers.length > 0 && ["Relays that carry its members were silent for a time: ", some(carriers, 6), ". "],
+    !carriers.length && (silent.length ? "No silent relay is known to carry its members. " : "No relay was silent. "),
+    renamed > 0 && `${counted(renamed, "member")} also spoke under other names, as after a netsplit.`,
+  ];
+  return el(`p.callout.${missing.length ? "bad" : carriers.length || renamed ? "warn" : "good"}`, sentences);
+}
+
+export function keywordRates(group, evidence) {
+  if (!group.keywords.length) return el("p.note", "This group has no keywords of its own.");
+  const rates = new Map(group.rates.map((rate) => [rate.keyword, rate]));
+  const counts = new Map(evidence?.keywords.map((each) => [each.keyword, each]));
+  const share = (keyword, whose, kind) => {
+    const rate = rates.get(keyword)?.[whose];
+    return rate !== undefined && [bar(rate, kind), percent(rate)];
+  };
+  const columns = [
+    ["Keyword", keywordLink],
+    ["Members' messages", (keyword) => share(keyword, "members", "strong"), "tight"],
+    ["Everyone else's", (keyword) => share(keyword, "background", "faint"), "tight"],
+    evidence && ["Messages", (keyword) => count(counts.get(keyword).messages), "number"],
+    evidence && ["Members", (keyword) => count(counts.get(keyword).members), "number"],
+  ];
+  return table(columns.filter(Boolean), group.keywords, 8);
+}
+
+export function membersAndSamples(evidence, source) {
+  const holder = el("div", samples(evidence.samples));
+  async function showSamplesOf({ name }) {
+    const everyone = action("Show the whole group's", () => fill(holder, samples(evidence.samples)), "button.plain");
+    const theirs = (await get("evidence", { ...source, member: name })).samples;
+    fill(holder, el("p", "From ", said(name), " only. ", everyone), samples(theirs));
+    holder.parentElement.scrollIntoView({ block: "start" });
+  }
+  const columns = [
+    ["Member", (member) => userLink(member.name)],
+    ["Other names", (member) => some(member.other_names, 3)],
+    ["Messages", (member) => count(member.messages), "number"],
+    ["With keywords", (member) => count(member.with_keywords), "number"],
+    ["In bursts", (member) => count(member.in_bursts), "number"],
+    ["Keywords used", (member) => some(member.keywords, 5), "wide"],
+    ["", (member) => action("Samples", () => showSamplesOf(member), "button.plain")],
+  ];
+  const names = (member) => [member.name, ...member.other_names];
+  const burst = `A burst is ${count(evidence.bin_s)} s in which at least 3 members spoke, and twice as many as usual.`;
+  return [
+    section("Sample messages", holder),
+    section(
+      "Why each member is in it",
+      el("p.note", burst),
+      filtered("Find a member", evidence.members, names, (members) => table(columns, members, 25)),
+    ),
+  ];
+}
+
+function samples(messages) {
+  const unknown = { title: "The record named no relay, or the node that took it in is down." };
+  const columns = [
+    ["Time (UTC)", (each) => moment(each.ts), "tight"],
+    ["User", (each) => [userLink(each.user), each.name !== each.user && el("small", "as ", said(each.name))]],
+    ["Room", (each) => said(each.room)],
+    ["Relays", (each) => (each.relays.length ? some(each.relays, 3) : el("span.note", unknown, "not known"))],
+    ["Text", (each) => el("div.text", said(each.text)), "wide"],
+  ];
+  return table(columns, messages, 10);
+}

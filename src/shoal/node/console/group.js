@@ -1,0 +1,61 @@
+// One group: its evidence, its past, and the analyst's decision.
+
+import { get, lookUp } from "./api.js";
+import { allowForm, verdictPanel } from "./decisions.js";
+import { badge, el, joined, later, link, section, some, table } from "./dom.js";
+import { keywordRates, membersAndSamples, touches } from "./evidence.js";
+import { count, counted, moment, span } from "./format.js";
+import { hiddenByAllowlist } from "./groups.js";
+import { matchesTable } from "./history.js";
+import { membersPlot } from "./plots.js";
+import { exports, readReport, titleOf, userLink } from "./report.js";
+
+export async function groupPage(parameters, reload) {
+  const id = parameters.get("group") || "none";
+  const report = await readReport(parameters, { group: id });
+  const [group] = report.groups;
+  const back = el("p.note", link("groups", report.source, titleOf(report)), ` · ${span(report)} UTC`);
+  if (!group) return [back, el("h1", id), hiddenByAllowlist(report)];
+
+  const source = { ...report.source, group: id };
+  const [evidence, past] = [get("evidence", source), lookUp({ group: id })];
+  const whenRead = (draw, without = () => null) => later(evidence.then(draw, without));
+  const track = report.tracking[id];
+  const facts = [counted(group.members.length, "member"), `score ${count(group.score)}`, group.pattern];
+  const allow = el("details", el("summary", "Allowlist every member"), allowForm(reload, group.members));
+  return [
+    back,
+    el("div.title", el("h1", id), track && badge(track.status), exports(source)),
+    el("p", joined([...facts, el("span", "in ", some(group.rooms, 6))], " · ")),
+    changes(track),
+    later(evidence.then((found) => [touches(found), section("Members against time", totals(found), membersPlot(found))])),
+    el(
+      "div.columns",
+      section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
+      section("Decide", verdictPanel(id), allow),
+    ),
+    whenRead((found) => membersAndSamples(found, source), () => plainMembers(group, report)),
+    hiddenByAllowlist(report),
+    section("In retained versions", later(past.then((found) => matchesTable(found, 10)))),
+  ];
+}
+
+function totals({ messages, with_keywords: marked }) {
+  return el("p.note", `The members wrote ${counted(messages, "message")}, ${count(marked)} with the group's keywords.`);
+}
+
+function changes(track) {
+  if (!track || track.status === "new") return null;
+  const { compared_with: version, joined: came, left } = track;
+  const names = (users, verb) => users.length > 0 && [` ${count(users.length)} ${verb}: `, some(users, 8, userLink), "."];
+  const since = version && [" Since ", link("groups", { version }, `version ${version}`)];
+  const change = came.length || left.length ? [":", names(came, "joined"), names(left, "left")] : " nobody joined or left.";
+  return el("p", `First seen in the range ending ${moment(track.first_seen)}.`, since && [since, change]);
+}
+
+/** When the messages cannot be read, the result still has the names. */
+function plainMembers(group, report) {
+  const others = new Map(Object.entries(report.other_names));
+  const columns = [["Member", userLink], ["Other names", (name) => some(others.get(name) ?? [], 5)]];
+  return section("Members", table(columns, group.members));
+}

@@ -1,0 +1,27 @@
+// Asks for the groups in any sealed range, or inside some rooms.
+
+import { get } from "./api.js";
+import { address, el, field, form } from "./dom.js";
+import { duration, iso, moment } from "./format.js";
+
+export async function queryPage() {
+  const { closed_through: closed, settings } = await get("status");
+  const time = (name, epoch) => el("input", { name, type: "datetime-local", step: 1, required: true, value: iso(epoch) });
+  const fields = [
+    field("From (UTC)", time("from", Math.max(closed - settings.horizon_s, 0))),
+    field("To (UTC)", time("to", closed)),
+    field("Rooms, one on each line; none means all", el("textarea", { name: "rooms", rows: 3 })),
+    el("label.check", el("input", { name: "missing", type: "checkbox" }), "Answer even if windows are missing"),
+  ];
+  const limits = `Windows are closed through ${moment(closed)}, and messages are kept for ${duration(settings.retain_s)}.`;
+  return [el("h1", "Query"), el("p.note", limits), el("section.narrow", form("Run the query", fields, run))];
+}
+
+/** It is asked here first, so that a refusal leaves the form as it was. The node keeps the answer. */
+async function run({ from, to, rooms, missing }) {
+  const epoch = (text) => Date.parse(`${text}Z`) / 1000;
+  const room = rooms.split("\n").map((line) => line.trim());
+  const source = { from: epoch(from), to: epoch(to), room, allow_missing: Boolean(missing) };
+  await get("report", source);
+  location.hash = address("groups", source);
+}

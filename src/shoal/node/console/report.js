@@ -1,0 +1,71 @@
+// What the pages of one result share: where it comes from, how fresh and whole it is, and its exports.
+
+import { download, get } from "./api.js";
+import { action, el, joined, link, said, some } from "./dom.js";
+import { clock, count, counted, duration, span } from "./format.js";
+import { live } from "./status.js";
+
+/** The report that the address names, with the `source` that names it for good. Null before the first result. */
+export async function readReport(parameters, more = {}) {
+  const names = ["version", "from", "to", "room", "allow_missing"];
+  const asked = Object.fromEntries(names.map((name) => [name, parameters.getAll(name)]));
+  const isLatest = !parameters.has("version") && !parameters.has("from");
+  try {
+    const report = await get("report", { ...asked, ...more });
+    const source = report.version ? { version: report.version } : asked;
+    return { hidden: [], verdicts: {}, ...report, source };
+  } catch (error) {
+    if (error.status === 404 && isLatest && !more.group) return null;
+    throw error;
+  }
+}
+
+export const titleOf = (report) => (report.version ? `Version ${report.version}` : "Query");
+
+export const missingWindows = (report) => report.coverage.windows.filter((window) => window.state === "missing");
+
+export const silentRelays = (report) => [...new Set(report.coverage.relays.flatMap((slot) => slot.silent))].sort();
+
+export function nextRefresh({ now, next_refresh: next }) {
+  return `next refresh at ${clock(next)}, ${next > now ? `in ${duration(next - now)}` : "under way"}`;
+}
+
+export function heading(report, title) {
+  const rooms = report.source.room?.length > 0 && ["in ", some(report.source.room, 5)];
+  const age = live("span", (status) => ` · ended ${duration(status.now - report.to)} ago · ${nextRefresh(status)}`);
+  const totals = `${counted(report.messages, "message")} from ${counted(report.users, "user")}`;
+  const latest = live("div", ({ latest_version: version }) => {
+    const notice = [`The latest result is version ${version}. `, link("groups", { version }, "Show it")];
+    return report.version && version && version !== report.version && el("p.callout", notice);
+  });
+  return [
+    el("div.title", el("h1", title), exports(report.source)),
+    el("p.note", joined([`${span(report)} UTC`, rooms && el("span", rooms), totals], " · "), age),
+    latest,
+  ];
+}
+
+export function exports(source) {
+  const button = (name) => action(name, () => download("report", { ...source, format: name.toLowerCase() }));
+  return el("div.exports", el("span.note", "Export"), ["JSON", "CSV", "GraphML"].map(button));
+}
+
+/** One line on whether the picture is whole. */
+export function wholeness(report, ...more) {
+  const [missing, silent, gaps] = [missingWindows(report), silentRelays(report), report.coverage.alias_gaps];
+  const windows = counted(report.coverage.windows.length, "window");
+  const kind = missing.length || gaps.length ? "bad" : silent.length ? "warn" : "good";
+  return el(
+    `p.callout.${kind}`,
+    el("strong", missing.length ? `${count(missing.length)} of ${windows} missing. ` : `All ${windows} sealed. `),
+    missing.length > 0 && "Groups may be smaller than they are, or absent. ",
+    gaps.length > 0 && `${counted(gaps.length, "earlier window")} could not be read, and may hold aliases. `,
+    silent.length > 0 && [`${counted(silent.length, "relay")} silent for a time: `, some(silent, 6), ". "],
+    !silent.length && report.messages > 0 && "No relay was silent. ",
+    more,
+  );
+}
+
+export const keywordLink = (keyword) => Object.assign(link("lookup", { keyword }, said(keyword)), { className: "chip" });
+
+export const userLink = (user) => link("lookup", { user }, said(user));
