@@ -6,6 +6,7 @@ payload cannot go on before it would have arrived. The last clock to stop gives 
 """
 
 import asyncio
+import gc
 import multiprocessing
 import socket
 import struct
@@ -136,6 +137,7 @@ def run_seats(size: int, cores: int, prepare: Callable[[int], Any], jobs: list[C
             reports.put(error)
             raise
 
+    gc.freeze()
     seats = [fork.Process(target=sit, args=(seat,)) for seat in range(size)]
     for process in seats:
         process.start()
