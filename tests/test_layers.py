@@ -1,0 +1,27 @@
+import ast
+from pathlib import Path
+
+import shoal
+
+LAYERS = ["records", "analysis", "ledger", "windows", "refresh", "casework", "node", "traffic", "cli"]
+ROOT = Path(shoal.__file__).parent
+
+
+def imported_layers(path):
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            prefix = f"{node.module}." if isinstance(node, ast.ImportFrom) else ""
+            names = [f"{prefix}{alias.name}".split(".") for alias in node.names]
+            yield from (name[1] for name in names if name[0] == "shoal" and len(name) > 1)
+
+
+def test_each_layer_imports_only_those_before_it():
+    assert {path.parent.name for path in ROOT.glob("*/__init__.py")} == set(LAYERS)
+    backwards = [
+        (str(path.relative_to(ROOT)), other)
+        for place, layer in enumerate(LAYERS)
+        for path in (ROOT / layer).rglob("*.py")
+        for other in imported_layers(path)
+        if other in LAYERS[place + 1 :]
+    ]
+    assert backwards == []
