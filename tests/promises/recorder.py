@@ -5,7 +5,7 @@ import contextlib
 import random
 
 from tests.promises.client import Client
-from tests.promises.history import FORMAT, missing_windows, now, writing
+from tests.promises.history import FORMAT, now, writing
 from tests.promises.readback import Readback
 from tests.promises.traffic import ROOMS, TICK_S, Traffic
 
@@ -52,13 +52,12 @@ class Recorder:
         self.client, self.settings, self.origin = client, settings, origin
         self.traffic = Traffic(seed, origin, settings, rate)
         self.random = random.Random(seed)
-        self.newest = None  # the highest version that `latest` has brought
-        self.incomplete = []  # such results, with a missing window
+        self.results = []  # every version from the one that was latest at the start, as they appear
         self.batches = 0
         self.deliveries, self.calls = set(), set()
         window_s = settings["window_s"]
         self.load = asyncio.create_task(self._load())
-        polls = [(self._latest, 0.1), (self._version, 0.5), (self._status, 1)]
+        polls = [(self._latest, 0.1), (self._next_version, 0.2), (self._version, 0.5), (self._status, 1)]
         polls += [(self._query, window_s / 2), (self._messages, window_s / 2)]
         self.polls = [asyncio.create_task(self._poll(ask, gap_s)) for ask, gap_s in polls]
 
@@ -116,13 +115,17 @@ class Recorder:
 
     async def _latest(self, node):
         call = await self.client.latest(node)
-        if call["status"] == 200 and call["answer"]["version"] > self._newest_version():
-            self.newest = call["answer"]
-            if missing_windows(self.newest):
-                self.incomplete.append(self.newest)
+        if call["status"] == 200 and not self.results:
+            self.results.append(call["answer"])
+
+    async def _next_version(self, node):
+        if self.results:
+            call = await self.client.version(node, self._newest_version() + 1)
+            if call["status"] == 200 and call["request"] == self._newest_version() + 1:
+                self.results.append(call["answer"])
 
     def _newest_version(self):
-        return self.newest["version"] if self.newest else 0
+        return self.results[-1]["version"] if self.results else 0
 
     async def _version(self, node):
         await self.client.version(node, max(1, self._newest_version() + 2 - int(self.random.expovariate(0.3))))

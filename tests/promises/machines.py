@@ -1,0 +1,165 @@
+"""Real clusters on this machine, and what can go wrong with their processes and disks."""
+
+import contextlib
+import errno
+import json
+import shutil
+import subprocess
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import psutil
+
+from tests.promises.readback import SHOAL
+
+NODES = 5
+SETTINGS = ["--window", "2", "--every", "6", "--horizon", "6", "--grace", "0.5"]
+PATIENCE_S = 120
+
+
+def wait_for(condition, what):
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting for {what}")
+        time.sleep(0.005)
+
+
+@dataclass
+class Machine:
+    name: str
+    argv: list
+    disk: Path
+    log: Path
+    process: psutil.Process | None = None
+    supervises: bool = False  # its children belong to it, and share its fate
+    log_start: int = 0
+
+    def start(self):
+        with self.log.open("ab") as log:
+            self.log_start = log.tell()
+            self.process = psutil.Popen(self.argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def has_said(self, words):
+        """Since it was last started."""
+        return words.encode() in self.log.read_bytes()[self.log_start :]
+
+    def pause(self):
+        self._each(psutil.Process.suspend)
+
+    def resume(self):
+        self._each(psutil.Process.resume)
+
+    def kill(self):
+        self.pause()
+        killed = self._each(psutil.Process.kill)
+        wait_for(lambda: all(map(_gone, killed)), f"{self.name} to die")
+
+    def files(self):
+        return sorted(path for path in self.disk.rglob("*") if path.is_file())
+
+    def wipe(self):
+        for path in self.disk.iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+    def back_up(self):
+        self.pause()
+        shutil.rmtree(self._backup, ignore_errors=True)
+        shutil.copytree(self.disk, self._backup)
+        self.resume()
+
+    def restore(self):
+        self.wipe()
+        shutil.copytree(self._backup, self.disk, dirs_exist_ok=True)
+
+    def corrupt(self, random):
+        """Flips a few bytes in every file."""
+        for path in self.files():
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                size = path.stat().st_size
+                for offset in random.sample(range(size), min(size, 3)):
+                    file.seek(offset)
+                    flipped = bytes(byte ^ 0x04 for byte in file.read(1))
+                    file.seek(offset)
+                    file.write(flipped)
+
+    def fill_disk(self):
+        """Only on a disk of its own, from `small_disks`."""
+        assert self.disk.is_mount()
+        with (self.disk / "ballast").open("ab", buffering=0) as file:
+            try:
+                while True:
+                    file.write(bytes(1 << 20))
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+
+    def free_disk(self):
+        (self.disk / "ballast").unlink()
+
+    @property
+    def _backup(self):
+        return self.log.with_suffix(".backup")
+
+    def _each(self, action):
+        processes = [self.process] if self.process else []
+        with contextlib.suppress(psutil.NoSuchProcess):
+            processes += self.process.children(recursive=True) if self.process and self.supervises else []
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                action(process)
+        return processes
+
+
+def _gone(process):
+    try:
+        return not process.is_running() or (process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1)
+    except psutil.NoSuchProcess:
+        return True
+
+
+@dataclass
+class Site:
+    directory: Path  # holds cluster.json
+    nodes: list
+    etcd: list = field(default_factory=list)
+
+
+@contextlib.contextmanager
+def local_site(folder, etcd):
+    directory = folder / "cluster"
+    argv = [*SHOAL, "up", "--nodes", str(NODES), "--dir", str(directory), *SETTINGS, *["--etcd"] * etcd]
+    with (folder / "up.log").open("wb") as log:
+        up = subprocess.Popen(argv, stdout=log, stderr=log)
+    site = Site(directory, [])
+    try:
+        wait_for(lambda: (directory / "cluster.json").exists() or up.poll() is not None, "the cluster to start")
+        assert up.poll() is None, (folder / "up.log").read_text()
+        manifest = json.loads((directory / "cluster.json").read_text())
+        site.nodes = [_listed(directory, entry, supervises=False) for entry in manifest["nodes"]]
+        site.etcd = [_listed(directory, entry, supervises=True) for entry in manifest.get("etcd", [])]
+        yield site
+    finally:
+        for machine in site.nodes + site.etcd:
+            machine.kill()
+        up.terminate()
+        up.wait()
+
+
+def _listed(directory, entry, supervises):
+    log = directory / "logs" / f"{entry['name']}.log"
+    return Machine(entry["name"], entry["argv"], Path(entry["dir"]), log, psutil.Process(entry["pid"]), supervises)
+
+
+@contextlib.contextmanager
+def small_disks(folder, etcd):
+    """A local site whose nodes each have a file system of their own. Needs a private mount namespace."""
+    with local_site(folder, etcd) as site:
+        for node in site.nodes:
+            node.kill()
+            node.back_up()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96m", "tmpfs", node.disk], check=True)
+            node.restore()
+            node.start()
+        yield site

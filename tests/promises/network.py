@@ -1,0 +1,66 @@
+"""Hosts in network namespaces, set up with `shoal init` and `shoal host`, and cuts between them.
+
+Run it inside private mount and network namespaces: nothing then touches the machine's own network, or outlives the run.
+Clients sit on the bridge, and reach every host whatever is cut.
+"""
+
+import contextlib
+import subprocess
+
+from tests.promises.machines import NODES, SETTINGS, Machine, Site
+from tests.promises.readback import SHOAL
+
+ADDRESSES = {f"n{number}": f"10.77.0.{number + 1}" for number in range(NODES)}
+
+
+def _run(command, **options):
+    subprocess.run(command.split(), check=True, text=True, **options)
+
+
+@contextlib.contextmanager
+def networked_site(folder, etcd):
+    """The first three hosts also run the etcd members."""
+    assert etcd, "hosts share no SQLite file"
+    _wire()
+    directory = folder / "cluster"
+    init = [*SHOAL, "init", *ADDRESSES.values(), "--dir", str(directory), *SETTINGS]
+    subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+    (directory / "logs").mkdir()
+    hosts = []
+    try:
+        for name, address in ADDRESSES.items():
+            home = directory / "hosts" / address
+            argv = ["ip", "netns", "exec", name, *SHOAL, "host", str(home)]
+            hosts.append(Machine(name, argv, home / "data", directory / "logs" / f"{name}.log", supervises=True))
+            hosts[-1].start()
+        yield Site(directory, hosts)
+    finally:
+        for host in hosts:
+            host.kill()
+
+
+def _wire():
+    _run("mount --mkdir -t tmpfs tmpfs /run/netns")
+    _run("ip link add name hub type bridge")
+    _run("ip address add 10.77.0.254/24 dev hub")
+    _run("ip link set dev hub up")
+    for name, address in ADDRESSES.items():
+        _run(f"ip netns add {name}")
+        _run(f"ip link add name to-{name} type veth peer name eth0 netns {name}")
+        _run(f"ip link set dev to-{name} master hub up")
+        _run(f"ip -n {name} address add {address}/24 dev eth0")
+        _run(f"ip -n {name} link set dev eth0 up")
+        _run(f"ip -n {name} link set dev lo up")
+
+
+def cut(senders, receivers):
+    """Silently drops every packet in this one direction."""
+    sources = ", ".join(ADDRESSES[host.name] for host in senders)
+    rules = f"table ip cut {{ chain input {{ type filter hook input priority 0; ip saddr {{ {sources} }} drop; }}; }}\n"
+    for host in receivers:
+        _run(f"ip netns exec {host.name} nft -f -", input=rules)
+
+
+def heal():
+    for name in ADDRESSES:
+        _run(f"ip netns exec {name} nft flush ruleset")

@@ -1,0 +1,77 @@
+"""One scenario on one ledger with one seed, in a process of its own."""
+
+import asyncio
+import functools
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from tests.promises.checker import figures, report, violations
+from tests.promises.history import History
+from tests.promises.recorder import recording
+from tests.promises.scenarios import SCENARIOS
+from tests.promises.stage import Stage
+
+ROOT = Path(__file__).parents[2]
+ISOLATED = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+@functools.cache
+def cannot_isolate():
+    """Why scenarios with their own networks or disks cannot run here, or None."""
+    if absent := [tool for tool in ("unshare", "ip", "nft") if not shutil.which(tool)]:
+        return f"needs {', '.join(absent)} (packages util-linux, iproute2 and nftables)"
+    if os.geteuid() != 0 or subprocess.run([*ISOLATED, "nft", "list", "ruleset"], capture_output=True).returncode:
+        return "needs root, with leave to make namespaces"
+    return None
+
+
+@dataclass
+class Outcome:
+    passed: bool
+    report: str
+    figures: dict
+
+
+def run(name, ledger, seed, folder):
+    """Leaves the history, the nodes' logs and their disks in `folder`."""
+    scenario = SCENARIOS[name]
+    argv = [*ISOLATED * scenario.needs_root, sys.executable, "-m", __spec__.name, name, ledger, str(seed), str(folder)]
+    with (folder / "trial.log").open("w+") as log:
+        status = subprocess.run(argv, cwd=ROOT, stdout=log, stderr=log).returncode
+        log.seek(0)
+        trouble = log.read()[-2000:] if status else ""
+    path = folder / "history.jsonl"
+    if not path.exists() or not path.stat().st_size:
+        return Outcome(False, trouble, {})
+    history = History.load(path)
+    found = violations(history, scenario.single_faults)
+    return Outcome(not found and not status, f"{report(history, found)}\n{trouble}", figures(history))
+
+
+async def _play(scenario, site, seed, folder):
+    async with recording(site.directory, folder / "history.jsonl", seed) as recorder:
+        stage = Stage(site, recorder, seed)
+        await stage.healthy()
+        await stage.result()
+        await scenario.play(stage)
+        await stage.healthy()
+        await asyncio.sleep(stage.window_s)  # those who came back serve a whole window of traffic
+
+
+def _main(name, ledger, seed, folder):
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    scenario = SCENARIOS[name]
+    if scenario.needs_root:
+        assert os.getpid() == 1, "this scenario mounts and wires things, and runs only in namespaces of its own"
+        subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
+    with scenario.site(Path(folder), ledger == "etcd") as site:
+        asyncio.run(_play(scenario, site, int(seed), Path(folder)))
+
+
+if __name__ == "__main__":
+    _main(*sys.argv[1:])
