@@ -44,11 +44,13 @@ class Stage:
                 await asyncio.sleep(0.05)
         return min(found, key=lambda result: (result["to"], result["version"]))
 
-    async def acknowledgements(self):
-        """Waits until every batch offered so far is acknowledged."""
+    async def carries_on(self):
+        """With the fault still in place, this period's result is published and its records are acknowledged."""
+        result = await self.result()
         async with _patiently("acknowledgements"):
             if self.recorder.deliveries:
                 await asyncio.wait(self.recorder.deliveries)
+        return result
 
     async def healthy(self):
         """Waits as an operator would between two repairs: etcd members serve, and every node says "healthy"."""

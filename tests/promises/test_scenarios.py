@@ -1,10 +1,14 @@
 """Real processes fail under load, and every promise must hold for what clients saw."""
 
+import json
 import shutil
+import subprocess
+import sys
 
 import pytest
 
 from tests.promises import trial
+from tests.promises.machines import local_site
 from tests.promises.scenarios import SCENARIOS
 from tests.support.etcd import require_etcd
 
@@ -27,3 +31,24 @@ def test_the_promises_hold(name, ledger, tmp_path):
     for exercised in ("acknowledged", "late", "with_groups", "verified", "queries_answered"):
         assert outcome.figures[exercised] > 0, outcome.report
     shutil.rmtree(tmp_path)
+
+
+def test_the_commands_pass_a_real_history_and_catch_one_lost_message(tmp_path):
+    def promises(*arguments):
+        argv = [sys.executable, "-m", "tests.promises", *map(str, arguments)]
+        return subprocess.run(argv, cwd=trial.ROOT, capture_output=True, text=True)
+
+    path = tmp_path / "history.jsonl"
+    with local_site(tmp_path, etcd=False) as site:
+        recorded = promises("record", "--cluster", site.directory, "--seconds", 4, "--seed", SEED, "--out", path)
+    assert recorded.returncode == 0, recorded.stderr
+    honest = promises("check", path, "--single-faults")
+    assert honest.returncode == 0, honest.stdout
+
+    events = [json.loads(line) for line in path.read_text().splitlines()]
+    listings = [event["answer"] for event in events if event["kind"] == "messages" and event["status"] == 200]
+    next(listing for listing in reversed(listings) if listing).pop()
+    path.write_text("\n".join(map(json.dumps, events)))
+    doctored = promises("check", path)
+    assert doctored.returncode == 1
+    assert "promise 1: BROKEN" in doctored.stdout

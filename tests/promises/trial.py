@@ -49,7 +49,7 @@ def run(name, ledger, seed, folder):
     if not path.exists() or not path.stat().st_size:
         return Outcome(False, trouble, {})
     history = History.load(path)
-    found = violations(history, scenario.single_faults)
+    found = violations(history, scenario.one_at_a_time)
     return Outcome(not found and not status, f"{report(history, found)}\n{trouble}", figures(history))
 
 
