@@ -10,7 +10,7 @@ from shoal.analysis.tensor import Array
 _LONGEST_HABIT = 1024
 
 
-def sigmas(count: Array, total: Array, share: Array) -> Array:
+def sigmas(count: Array | float, total: Array | float, share: Array | float) -> Array:
     """How far `count` of `total` draws lies above the expected `share`, as the root of the binomial deviance."""
     share = np.clip(share, 1e-12, 1 - 1e-9)
     total = np.maximum(total, np.maximum(count, 1e-9))

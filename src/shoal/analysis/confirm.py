@@ -1,23 +1,34 @@
 """From seeds to members, on the unscreened messages: learn each signature, match everyone against it, and repeat."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
 from shoal.analysis import tally
 from shoal.analysis.index import Index
-from shoal.analysis.learn import Profile, sample_of
+from shoal.analysis.profile import Profile
 from shoal.analysis.propose import Seed
 from shoal.analysis.screen import Entries
-from shoal.analysis.signature import Match, Signature, match
+from shoal.analysis.signature import Match
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
-from shoal.analysis.verdict import pattern, score
 
 ROUNDS = 4
+SAMPLED_MEMBERS = 150
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 SAME_GROUP = 0.7
+
+
+class Model(Protocol):
+    """A kind of group. `match` runs on every seat, and the rest on the root."""
+
+    index: Index
+
+    def profile(self, counts: tally.Tally) -> Profile | None: ...
+    def signature(self, profile: Profile) -> tuple[Any, ...]: ...
+    def match(self, signature: tuple[Any, ...]) -> Match: ...
+    def pattern(self, profile: Profile) -> str | None: ...
 
 
 class Verdict(NamedTuple):
@@ -39,37 +50,64 @@ class Found:
 
 
 def confirm(
-    index: Index, entries: Entries, talk: Array, seeds: list[Seed], known: list[Found], team: Team
-) -> tuple[list[Found], Array]:
-    """The groups, and this seat's messages that the candidates accounted for, whether or not they were groups."""
-    counter = tally.Counter(index, entries, [one.acts for one in known])
-    matches, samples = [Match(seed.messages) for seed in seeds], [sample_of(seed.size) for seed in seeds]
+    model: Model, entries: Entries, seeds: list[Seed], known: list[Found], team: Team
+) -> tuple[list[Found], list[Array]]:
+    """The new groups, and this seat's acts of every candidate, whether or not it was a group."""
+    counter = tally.Counter(model.index, entries, [one.acts for one in known])
+    matches, sizes = [Match(seed.messages) for seed in seeds], [seed.size for seed in seeds]
 
-    def learn(tallies: tally.Tallies) -> list[Signature]:
-        profiles = (Profile.of(one, index) for one in tally.split(tallies, len(index.bins)))
-        return [profile.signature() for profile in profiles if profile]
+    def profiles(tallies: tally.Tallies) -> list[Profile | None]:
+        return _different([model.profile(one) for one in tally.split(tallies, len(model.index.bins))])
+
+    def learn(tallies: tally.Tallies) -> list[tuple[int, tuple[Any, ...]]]:
+        return [(profile.size, model.signature(profile)) for profile in profiles(tallies) if profile]
 
     def judge(tallies: tally.Tallies) -> list[Verdict | None]:
-        each = tally.split(tallies, len(index.bins))
-        return _distinct([_verdict(Profile.of(one, index)) for one in each], each, known)
+        each = profiles(tallies)
+        return _new([profile and _verdict(model, profile) for profile in each], each, known)
+
+    def count() -> tally.Tallies:
+        return counter.count(matches, [_sample_of(size) for size in sizes])
 
     for _ in range(ROUNDS):
-        if not matches:
-            break
-        signatures = [Signature(*one) for one in team.combine(counter.count(matches, samples), tally.merge, learn)]
-        matches, samples = [match(index, talk, one) for one in signatures], [one.sample for one in signatures]
-    verdicts = team.combine(counter.count(matches, samples), tally.merge, judge) if matches else []
-    found = [Found(Verdict(*one), acts) for one, (acts, *_) in zip(verdicts, matches, strict=True) if one]
-    return found, np.concatenate(
-        [np.zeros(0, np.int64), *(one.messages for one in seeds), *(one.acts for one in matches)]
-    )
+        learned = team.combine(count(), tally.merge, learn) if matches else []
+        matches, sizes = [model.match(signature) for _, signature in learned], [size for size, _ in learned]
+    verdicts = team.combine(count(), tally.merge, judge) if matches else []
+    found = [Found(Verdict(*verdict), one.acts) for verdict, one in zip(verdicts, matches, strict=True) if verdict]
+    return found, [one.acts for one in matches]
 
 
-def _distinct(verdicts: list[Verdict | None], tallies: list[tally.Tally], known: list[Found]) -> list[Verdict | None]:
-    """Of candidates that came to the same group, keep the strongest, and none if the group is known."""
+def _sample_of(size: float) -> float:
+    """A power of two, so that a member more or less does not change who is sampled."""
+    return float(2.0 ** -np.floor(np.log2(max(1, size / SAMPLED_MEMBERS))))
+
+
+def _different(profiles: list[Profile | None]) -> list[Profile | None]:
+    """Candidates that have come to the same members and words need be followed only once."""
+    kept: dict[int, Profile] = {}
+    for at, profile in enumerate(profiles):
+        if profile and not any(
+            profile.tally.common[place] == profile.size == other.size and np.array_equal(profile.words, other.words)
+            for place, other in kept.items()
+        ):
+            kept[at] = profile
+    return [kept.get(at) for at in range(len(profiles))]
+
+
+def _verdict(model: Model, profile: Profile) -> Verdict | None:
+    if (pattern := model.pattern(profile)) is None:
+        return None
+    rooms = profile.tally.rooms
+    busiest = rooms.room[np.argsort(-rooms.acts, kind="stable")[:SHOWN_ROOMS]]
+    return Verdict(pattern, round(profile.score, 1), profile.size, profile.words[:SHOWN_WORDS], busiest)
+
+
+def _new(verdicts: list[Verdict | None], profiles: list[Profile | None], known: list[Found]) -> list[Verdict | None]:
+    """Of candidates that came to much the same group, keep the strongest, and none if the group is known."""
     kept = {len(verdicts) + at: one.verdict for at, one in enumerate(known)}
-    for at, verdict in sorted(((at, one) for at, one in enumerate(verdicts) if one), key=lambda pair: -pair[1].score):
-        if not any(_repeats(verdict, other, tallies[at].common[place]) for place, other in kept.items()):
+    groups = [(at, one, of) for at, (one, of) in enumerate(zip(verdicts, profiles, strict=True)) if one and of]
+    for at, verdict, profile in sorted(groups, key=lambda group: (-group[1].score, group[1].words[0])):
+        if not any(_repeats(verdict, other, profile.tally.common[place]) for place, other in kept.items()):
             kept[at] = verdict
     return [kept.get(at) for at in range(len(verdicts))]
 
@@ -79,11 +117,3 @@ def _repeats(verdict: Verdict, other: Verdict, common: int) -> bool:
     if 2 * common > SAME_GROUP * (verdict.size + other.size):
         return True
     return 2 * common > min(verdict.size, other.size) and bool(np.isin(verdict.words, other.words).any())
-
-
-def _verdict(profile: Profile | None) -> Verdict | None:
-    if profile is None or (kind := pattern(profile)) is None:
-        return None
-    rooms = profile.tally.rooms
-    busiest = rooms.room[np.argsort(-rooms.acts, kind="stable")[:SHOWN_ROOMS]]
-    return Verdict(kind, round(score(profile), 1), profile.tally.sums.members, profile.words[:SHOWN_WORDS], busiest)

@@ -38,7 +38,7 @@ def message_of(tokens: Array) -> Array:
 
 @dataclass(frozen=True)
 class Totals:
-    """The whole team's. `length` is the mean words in a message, and `slices` how many slices the largest seat needs."""
+    """The whole team's. `length` is the mean words in a message, and `slices` what the largest seat needs."""
 
     users: int
     messages: int
@@ -48,10 +48,11 @@ class Totals:
 
 @dataclass(frozen=True)
 class Index:
-    """Columns from `row` to `in_room` have an entry for each message, and the next two for each user.
+    """Columns from `row` to `in_room` have an entry for each message, and the next three for each user.
 
-    `room_size` is the team's messages in the message's room, and `in_room` its user's. `draw` is a number in [0, 1)
-    that depends only on the user's name. `uses` is the team's messages with each of this seat's sorted `words`.
+    `room_size` is the team's messages in the message's room, and `in_room` its user's. `activity` is a user's
+    messages, and `volume` their words in messages of mean length. `draw`, in [0, 1), depends only on their name.
+    `uses` is the team's messages with each of this seat's sorted `words`.
     """
 
     table: Table
@@ -65,6 +66,7 @@ class Index:
     room_size: Array
     in_room: Array
     activity: Array
+    volume: Array
     draw: Array
     tokens: Array
     words: Array
@@ -81,6 +83,7 @@ class Index:
         tokens = _tokens(table, row)
         totals = _totals(table, bins, len(tokens), team)
         words, uses = _uses(tokens, totals.slices, team)
+        lengths = np.diff(table.word_starts).astype(np.int32)
         return cls(
             table=table,
             bins=bins,
@@ -88,11 +91,12 @@ class Index:
             row=row,
             user=table.user[row],
             bin=bin_,
-            length=np.diff(table.word_starts).astype(np.int32)[row],
+            length=lengths[row],
             room=room,
             room_size=room_size,
             in_room=np.repeat(in_room, in_room),
             activity=np.bincount(table.user, minlength=len(table.names)).astype(np.int32),
+            volume=np.bincount(table.user, lengths, len(table.names)) / max(totals.length, 1),
             draw=(stable_hashes(table.names) >> np.uint64(40)) / (1 << 24),
             tokens=tokens,
             words=words,

@@ -14,6 +14,7 @@ from shoal.analysis.runs import runs
 from shoal.analysis.tensor import Array
 
 HABIT_CHANCE = 0.03
+SUBJECT_REPEATS = 0.2
 FEWEST_USERS = 4
 BURST_SIGMAS = 3.0
 CLEAR_SIGMAS = 4.5
@@ -42,6 +43,8 @@ class Mark(IntFlag):
     CLEAR_BURST = 4
     ANY_BURST = 8
     """The same, counting every room."""
+    CLEAR_HABIT = 32
+    """More of those who say the word repeat it than for any subject of real chat."""
     TALK = 16
     """The room says the word far more than other rooms do, among other things."""
 
@@ -82,12 +85,14 @@ def marks(keys: Array, counts: Array, bin_shares: Array, second_use: float) -> A
     strays = np.bincount(cell, counts * is_stray, shape[0] * shape[1]).reshape(shape)
     chance = np.minimum(HABIT_CHANCE, second_use * everywhere.sum(1))
     repeaters = np.bincount(word, habits * stray)
-    shared = (repeaters >= FEWEST_USERS) & (sigmas(repeaters, np.bincount(word, users * stray), chance) > BURST_SIGMAS)
+    sayers = np.bincount(word, users * stray)
+    shared = (repeaters >= FEWEST_USERS) & (sigmas(repeaters, sayers, chance) > BURST_SIGMAS)
+    clear = shared & (sigmas(repeaters, sayers, SUBJECT_REPEATS) > BURST_SIGMAS)
 
     bursts = _bursts(strays, bin_shares)
-    for_strays = (shared[:, None] * Mark.SHARED_HABIT + (bursts > BURST_SIGMAS) * Mark.BURST) + (
-        bursts > CLEAR_SIGMAS
-    ) * Mark.CLEAR_BURST
+    for_strays = (
+        (shared * Mark.SHARED_HABIT + clear * Mark.CLEAR_HABIT)[:, None] + (bursts > BURST_SIGMAS) * Mark.BURST
+    ) + (bursts > CLEAR_SIGMAS) * Mark.CLEAR_BURST
     for_all = (_bursts(everywhere, bin_shares) > BURST_SIGMAS) * Mark.ANY_BURST
     by_cell = np.stack([for_all | Mark.TALK, for_all | for_strays], 2).astype(np.uint8)
     return np.asarray(by_cell.ravel()[2 * cell + is_stray])

@@ -1,9 +1,9 @@
-"""Pairs of words that several users each repeat. They expose campaigns whose single words are ordinary."""
+"""Whole texts, and repeated pairs of words, that users share. They expose campaigns whose single words are ordinary."""
 
 import numpy as np
 
 from shoal.analysis.chance import sigmas
-from shoal.analysis.index import Index
+from shoal.analysis.index import MESSAGE_BITS, Index, message_of, word_of
 from shoal.analysis.runs import firsts, runs
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
@@ -11,9 +11,21 @@ from shoal.analysis.tensor import Array
 NEIGHBOURS = 4
 """A word pairs with this many of its message's repeated words, the next in order of hash, to keep the cost linear."""
 PHRASE_SIGMAS = 3.5
+SHORTEST_COPY, FEWEST_COPIERS = 5, 5
 
 _MIX = np.uint64(0x9E3779B97F4A7C15)
 _USER_BITS = np.uint64(24)
+
+
+def copied(index: Index, team: Team) -> Array:
+    """For each message: whether its text is long, and enough users sent the same to make a group."""
+    long = np.flatnonzero(index.length >= SHORTEST_COPY)
+    texts = np.sort(word_of(index.table.text[index.row[long]]) << np.uint64(MESSAGE_BITS) | long.view(np.uint64))
+    text, message = word_of(texts), message_of(texts)
+    result = np.zeros(len(index.row), bool)
+    new_user = firsts(text) | firsts(index.user[message])
+    result[message] = team.keyed(text, new_user, lambda _, users: users >= FEWEST_COPIERS)
+    return result
 
 
 def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array, team: Team) -> Array:
@@ -37,7 +49,7 @@ def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array
     left, right, totals = left[some], right[some], index.totals
     together = index.uses_of(word[left]) / totals.messages * index.uses_of(word[right]) / totals.users
     chance = np.minimum(np.square(4 * together), 0.25)
-    shared = sigmas(users[some] - 1, np.array(totals.users), chance + 0.002 / totals.users) > PHRASE_SIGMAS
+    shared = sigmas(users[some] - 1, totals.users, chance + 0.002 / totals.users) > PHRASE_SIGMAS
     result = np.zeros(len(word), bool)
     result[left[shared]] = result[right[shared]] = True
     return result

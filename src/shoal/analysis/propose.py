@@ -9,17 +9,16 @@ from shoal.analysis.findings import Merge
 from shoal.analysis.index import Index
 from shoal.analysis.marks import FEWEST_USERS
 from shoal.analysis.runs import distinct, firsts, merge_rows, runs
-from shoal.analysis.screen import Entries
+from shoal.analysis.screen import FULL_WEIGHT, Entries
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
-from shoal.analysis.tucker import Model, Sparse, decompose, rotate
+from shoal.analysis.tucker import Model, Ranks, Sparse, decompose, rotate
 
-RANKS = (48, 48, 20)
 MAX_KEYWORDS = 2048
-USER_FLOOR, CELL_FLOOR = 6, 15
+USER_FLOOR, CELL_FLOOR = 2 * FULL_WEIGHT, 6 * FULL_WEIGHT
 """Added to a user's and a cell's weight before scaling, so that a few stray entries make a weak component."""
 
-_FIXED_POINT = 1 << 16
+_FIXED_POINT = 1 << 14
 
 
 @dataclass(frozen=True)
@@ -30,18 +29,13 @@ class Seed:
     size: float
 
 
-@dataclass(frozen=True)
-class Proposal:
-    seeds: list[Seed]
-    fit: float
-
-
-def propose(index: Index, entries: Entries, merge: Merge, team: Team) -> Proposal:
+def propose(index: Index, entries: Entries, ranks: Ranks, merge: Merge, team: Team) -> tuple[list[Seed], float]:
+    """A seed for each component, and the model's fit."""
     with team.phase("scale", "counts"):
         tensor, message = scaled_tensor(index, entries, team)
     with team.phase("tucker", "factors"):
-        model = rotate(decompose(tensor, RANKS, team, merge), team)
-        return Proposal(_seeds(model, tensor, message, team), model.fit)
+        model = rotate(decompose(tensor, ranks, team, merge), team)
+        return _seeds(model, tensor, message, team), model.fit
 
 
 def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, Array]:
@@ -51,8 +45,10 @@ def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, A
     size, so large groups do not crowd out small ones.
     """
     user, bin_ = index.user[entries.message], index.bin[entries.message]
-    user_total = np.bincount(user, entries.weight, len(index.activity)) + index.activity + USER_FLOOR
-    by_user = np.square(entries.weight) / user_total[user]
+    user_total = (
+        np.bincount(user, entries.weight, len(index.activity)) + FULL_WEIGHT * np.sqrt(index.activity) + USER_FLOOR
+    )
+    by_user = (entries.weight / FULL_WEIGHT) ** 4 * FULL_WEIGHT**2 / user_total[user]
     new_user = firsts(entries.word) | firsts(user)
     values = np.stack([entries.weight, by_user * _FIXED_POINT, new_user], 1).astype(np.int32)
     answers = team.keyed(entries.word << np.uint64(BIN_BITS) | bin_, values, _weigh, BIN_BITS)
@@ -75,7 +71,7 @@ def _weigh(cells: Array, totals: Array) -> Array:
     """Each cell's total, and the energy that its word's users share with each other."""
     weight, by_user, users = totals.T
     starts, lengths = runs(cells >> np.uint64(BIN_BITS))
-    energy = np.add.reduceat(by_user * np.maximum(weight - 2, 0) // (weight + CELL_FLOOR) // weight, starts)
+    energy = np.add.reduceat(by_user * np.maximum(weight - FULL_WEIGHT, 0) // (weight + CELL_FLOOR) // weight, starts)
     energy *= np.add.reduceat(users, starts) >= FEWEST_USERS - 1
     return np.stack([weight + CELL_FLOOR, np.repeat(energy, lengths)], 1).astype(np.int32)
 
@@ -109,7 +105,7 @@ def _seeds(model: Model, tensor: Sparse, message: Array, team: Team) -> list[See
     for component, keyword, typical, size in team.sum(np.stack([(scores**2).sum(0), (scores**3).sum(0)]), anchor):
         chosen = np.zeros(len(scores), bool)
         chosen[tensor.user[tensor.keyword == keyword]] = True
-        at = np.flatnonzero((chosen & (scores[:, component] > 0.25 * typical))[tensor.user])
+        at = np.flatnonzero((chosen & (scores[:, component] > 0.3 * typical))[tensor.user])
         loading = np.einsum("ek,ek->e", model.keywords[tensor.keyword[at]], by_bin[tensor.bin[at], :, component])
         best = np.zeros(len(scores), loading.dtype)
         np.maximum.at(best, tensor.user[at], loading)

@@ -1,15 +1,15 @@
 """The screen: keep the tokens that ordinary talk does not explain, so that Tucker3 spends no component on a room."""
 
 import functools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from shoal.analysis.bins import BIN_BITS
 from shoal.analysis.chance import repeats_beyond
-from shoal.analysis.index import MESSAGE_BITS, Index, message_of, sliced, word_of
+from shoal.analysis.index import MESSAGE_BITS, WORD_BITS, Index, message_of, sliced, word_of
 from shoal.analysis.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, marks, places, room_codes, without_room
-from shoal.analysis.phrases import in_shared_phrases
+from shoal.analysis.phrases import copied, in_shared_phrases
 from shoal.analysis.runs import firsts, ranges, runs
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
@@ -19,20 +19,32 @@ FREQUENT = 10_000
 TALKATIVE = 4.0
 """Whoever says a given word tends to be talkative: about this many times the mean user, in real chat."""
 REPEAT_CHANCE = 0.25
+FULL_WEIGHT = 16
 
-_HABIT, _REPEAT = np.uint8(32), np.uint8(64)
+_HABIT, _REPEAT = np.uint8(64), np.uint8(128)
 
 
 @dataclass(frozen=True)
 class Entries:
-    """Kept tokens, in order of word and message. A weight is 1 for a lone word, and more in a suspect message."""
+    """Kept tokens, in order of word and message. Weights run from 1 to FULL_WEIGHT."""
 
     word: Array
     message: Array
     weight: Array
+    timed: Array
 
     def take(self, which: Array) -> "Entries":
-        return Entries(self.word[which], self.message[which], self.weight[which])
+        return Entries(self.word[which], self.message[which], self.weight[which], self.timed[which])
+
+    def without(self, messages: list[Array]) -> "Entries":
+        return self.take(~np.isin(self.message, np.concatenate([self.message[:0], *messages])))
+
+    def for_bursts(self) -> "Entries":
+        """With less weight on the weaker entries that are in no burst."""
+        return replace(
+            self,
+            weight=np.where(self.timed, self.weight, (self.weight.astype(np.int32) ** 3 - 1) // FULL_WEIGHT**2 + 1),
+        )
 
 
 def screen(index: Index, team: Team) -> tuple[Entries, Array]:
@@ -40,7 +52,10 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
     mark = np.concatenate([_marked(index, part, place, team) for part in sliced(index.tokens, index.totals.slices)])
     talk = _has(mark, Mark.TALK)
-    at = np.flatnonzero(_has(mark, Mark.BURST | Mark.ANY_BURST) | (_has(mark, _REPEAT) & ~talk))
+    copy = copied(index, team)
+    at = np.flatnonzero(
+        copy[message_of(index.tokens)] | _has(mark, Mark.BURST | Mark.ANY_BURST) | (_has(mark, _REPEAT) & ~talk)
+    )
     mark, word, message = mark[at], word_of(index.tokens[at]), message_of(index.tokens[at])
 
     habit = _has(mark, _HABIT) & _has(mark, Mark.SHARED_HABIT)
@@ -48,9 +63,30 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     phrase = in_shared_phrases(index, word, message, _has(mark, _REPEAT) & ~talk[at], team)
     scripted = _scripted(index, word, message, _has(mark, Mark.ANY_BURST), team)
     talk[at[scripted]] = False
-    strong = phrase | scripted | (burst & (habit | (np.bincount(message[burst], minlength=len(place))[message] >= 2)))
-    weight = np.where(strong, np.uint8(3), habit | _has(mark, Mark.CLEAR_BURST))
-    return Entries(word, message, weight).take(weight > 0), talk
+    company = np.bincount(message[burst], minlength=len(place))[message] >= 2
+    clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST)
+    kept = np.flatnonzero(habit | clear | copy[message] | phrase | scripted | (burst & company))
+    word, message = word[kept], message[kept]
+    return Entries(word, message, _weights(index, word, message, clear[kept], team), (burst | scripted)[kept]), talk
+
+
+def _weights(index: Index, word: Array, message: Array, clear: Array, team: Team) -> Array:
+    """Entries weigh more in a message that holds little else, and less among a room's regulars."""
+    together = np.bincount(message, minlength=len(index.row))
+    weight = np.maximum(np.minimum(2 * together[message] / np.maximum(index.length[message], 4), 1), 0.8 * clear)
+    user = index.user[message]
+    weight = np.maximum(weight, np.minimum(1, np.bincount(user)[user] / (index.volume[user] * index.totals.length)))
+    visit = np.cumsum(firsts(index.user) | firsts(index.room))
+    regular = np.bincount(visit, together > 0)[visit[message]] < 0.5 * index.in_room[message]
+
+    def elsewhere(keys: Array, entries: Array) -> Array:
+        starts, lengths = runs(word_of(keys))
+        return (FULL_WEIGHT * (1 - entries / np.repeat(np.add.reduceat(entries, starts), lengths))).astype(np.uint8)
+
+    keys = word << np.uint64(MESSAGE_BITS) | index.room[message] >> np.uint64(WORD_BITS)
+    spread = team.keyed(keys, np.ones(len(keys), np.uint8), elsewhere, MESSAGE_BITS) / FULL_WEIGHT
+    weight *= np.where(regular, np.clip(1.5 * spread + index.room_size[message] / index.totals.messages, 0.4, 1), 1)
+    return np.asarray(np.ceil(FULL_WEIGHT * weight).astype(np.uint8))
 
 
 def _has(mark: Array, flags: int | np.uint8) -> Array:
@@ -95,7 +131,7 @@ def _repeats(index: Index, new_user: Array, message: Array, user: Array, uses: A
     starts, times = runs(again - np.arange(len(again)))
     first, times = again[starts] - 1, times + 1
     activity = index.activity.take(user[first])
-    expected = activity * (uses[first] / index.totals.messages)
+    expected = index.volume.take(user[first]) * (uses[first] / index.totals.messages)
     always = times >= np.maximum(3, 0.75 * activity)
     is_repeat = always | repeats_beyond(times, expected, REPEAT_CHANCE)
     is_habit = always | repeats_beyond(times, expected, HABIT_CHANCE)

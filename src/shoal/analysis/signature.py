@@ -17,10 +17,7 @@ LONGEST_ODDS = 30.0
 
 
 class Signature(NamedTuple):
-    """A message's log odds are `base` plus the `weights` of its `words`: one for most rooms, one where it is talk.
-
-    `sample` is the share of members to tally.
-    """
+    """A message's log odds are `base` plus the `weights` of its `words`: one for most rooms, one where it is talk."""
 
     words: Array
     weights: Array
@@ -30,7 +27,6 @@ class Signature(NamedTuple):
     timed: bool
     fewest_acts: int
     least_evidence: float
-    sample: float
 
 
 class Match(NamedTuple):
@@ -40,6 +36,11 @@ class Match(NamedTuple):
     evidence: float = 0.0
     others: int = 0
     fringe: int = 0
+
+
+def exact(nats: Array) -> Array:
+    """Rounded so that sums come out the same in any order."""
+    return np.asarray(np.round(nats * 256) / 256)
 
 
 def match(index: Index, talk: Array, signature: Signature) -> Match:
@@ -57,7 +58,9 @@ def match(index: Index, talk: Array, signature: Signature) -> Match:
     member = (acts >= signature.fewest_acts) & (evidence > signature.least_evidence)
     others = ~member & (acts > 0)
     fringe = others & (2 * acts >= signature.fewest_acts) & (evidence > 0)
-    return Match(message[is_act & np.repeat(member, lengths)], evidence[member].sum(), others.sum(), fringe.sum())
+    return Match(
+        message[is_act & np.repeat(member, lengths)], exact(evidence[member]).sum(), others.sum(), fringe.sum()
+    )
 
 
 def _text_odds(index: Index, talk: Array, signature: Signature) -> tuple[Array, Array]:

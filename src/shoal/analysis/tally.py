@@ -29,6 +29,7 @@ class Sums(NamedTuple):
     others: int
     fringe: int
     evidence: int
+    devotion: int
     sampled_members: int
     sampled_acts: int
     sampled_words: int
@@ -75,6 +76,11 @@ class Tally:
         return self.sums.evidence / _FIXED_POINT
 
     @property
+    def devotion(self) -> float:
+        """The share of a member's messages that are acts, on average."""
+        return self.sums.devotion / _FIXED_POINT / self.sums.members
+
+    @property
     def typical_acts(self) -> int:
         return int(np.searchsorted(np.cumsum(self.by_acts), self.sums.members / 2))
 
@@ -111,6 +117,7 @@ class Counter:
             total(candidate),
             total(of_member, index.activity[member]),
             np.array([(found.others, found.fringe, found.evidence * _FIXED_POINT) for found in matches]),
+            total(of_member, acts * _FIXED_POINT // index.activity[member]),
             total(of_member, sampled[starts]),
             total(candidate, sampled),
             total(candidate, sampled * index.length[message]),

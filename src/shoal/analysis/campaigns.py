@@ -1,0 +1,60 @@
+"""The search for coordinated groups: screen, propose and confirm, then go on with what is left."""
+
+from dataclasses import dataclass
+from typing import Any
+
+from shoal.analysis.confirm import Found, confirm
+from shoal.analysis.findings import Merge
+from shoal.analysis.index import Index
+from shoal.analysis.learn import FEWEST_SAYERS, signature_of
+from shoal.analysis.profile import Profile
+from shoal.analysis.propose import propose
+from shoal.analysis.screen import screen
+from shoal.analysis.signature import Match, Signature, match
+from shoal.analysis.tally import Tally
+from shoal.analysis.team import Team
+from shoal.analysis.tensor import Array
+from shoal.analysis.verdict import pattern_of
+
+RANKS = (48, 48, 20)
+WORTH_ANOTHER_PASS = 3
+"""A later pass that finds fewer groups spent most of its components on noise, so nothing was crowded out."""
+
+
+@dataclass
+class _Campaign:
+    index: Index
+    talk: Array
+
+    def profile(self, counts: Tally) -> Profile | None:
+        return Profile.of(counts, self.index, FEWEST_SAYERS, least_sigmas=4)
+
+    def signature(self, profile: Profile) -> Signature:
+        return signature_of(profile)
+
+    def match(self, signature: tuple[Any, ...]) -> Match:
+        return match(self.index, self.talk, Signature(*signature))
+
+    def pattern(self, profile: Profile) -> str | None:
+        return pattern_of(profile)
+
+
+def campaigns(index: Index, merge: Merge, team: Team) -> tuple[list[Found], float]:
+    """The groups, and the fit of the first pass, whose tensor holds all that the screen kept.
+
+    Every other pass favours bursts. A group that changes its words needs a keyword component for each change, and
+    loses them to ordinary habits.
+    """
+    with team.phase("screen", "counts"):
+        entries, talk = screen(index, team)
+    found: list[Found] = []
+    fits: list[float] = []
+    while True:
+        seeds, fit = propose(index, entries.for_bursts() if len(fits) % 2 else entries, RANKS, merge, team)
+        fits.append(fit)
+        with team.phase("confirm", "evidence"):
+            new, examined = confirm(_Campaign(index, talk), entries, seeds, found, team)
+        found += new
+        if len(seeds) < RANKS[0] or (len(fits) > 1 and len(new) < WORTH_ANOTHER_PASS):
+            return found, fits[0]
+        entries = entries.without(examined)
