@@ -21,7 +21,7 @@ from shoal.cli.manifest import read_manifest
 from shoal.cli.terminal import harmless, note
 
 T = TypeVar("T")
-Params = Mapping[str, str | int | float]
+Params = Mapping[str, str | int | float | Sequence[str]]
 
 PATIENCE_S = 20.0
 QUIET_S = 1.0  # a node that has said nothing for this long is asked whether it is alive

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from shoal.cli import options, render
 from shoal.cli.client import Cluster
-from shoal.cli.results import published
+from shoal.cli.results import published, reported
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -25,4 +25,4 @@ def run(arguments: argparse.Namespace) -> int:
 
 async def _read(directory: Path, version: int | None, wait_s: float) -> bytes:
     async with Cluster.open(directory) as cluster:
-        return await published(cluster, version, wait_s)
+        return await reported(cluster, await published(cluster, version, wait_s))

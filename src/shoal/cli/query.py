@@ -8,7 +8,7 @@ from pathlib import Path
 from shoal.cli import options, render
 from shoal.cli.client import Cluster, Refused
 from shoal.cli.errors import CommandError
-from shoal.cli.results import queried
+from shoal.cli.results import queried, reported
 
 WAIT_S = 10
 
@@ -49,7 +49,7 @@ def _plain(epoch: float) -> float:
 async def _ask(directory: Path, query: dict[str, object], wait_s: float) -> bytes:
     async with Cluster.open(directory) as cluster:
         try:
-            return await queried(cluster, query, wait_s)
+            return await reported(cluster, await queried(cluster, query, wait_s))
         except Refused as refusal:
             if refusal.status != HTTPStatus.CONFLICT:
                 raise

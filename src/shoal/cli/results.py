@@ -6,8 +6,13 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from http import HTTPStatus
 
+import msgspec
+
+from shoal.casework.decisions import Allowlist, Verdicts
+from shoal.casework.report import report_of
 from shoal.cli.client import PATIENCE_S, Cluster, Refused
 from shoal.cli.terminal import progress
+from shoal.refresh.result import Result
 
 POLL_S = 0.05
 LONGEST_POLL_S = 2.0
@@ -23,6 +28,15 @@ async def queried(cluster: Cluster, query: Mapping[str, object], wait_s: float) 
     """The answer to a query, as JSON."""
     ask = partial(cluster.request, "POST", "/v1/queries", json=query, patience_s=max(PATIENCE_S, wait_s))
     return await _when_ready(ask, HTTPStatus.CONFLICT, wait_s)
+
+
+async def reported(cluster: Cluster, encoded: bytes) -> bytes:
+    """A result less the allowlist, and with its groups' verdicts, as JSON."""
+    allowlist, verdicts = (
+        await cluster.get("/v1/allowlist", Allowlist),
+        await cluster.get("/v1/verdicts", list[Verdicts]),
+    )
+    return msgspec.json.encode(report_of(msgspec.json.decode(encoded, type=Result), allowlist.users, verdicts))
 
 
 async def _when_ready(ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float) -> bytes:

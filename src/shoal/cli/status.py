@@ -2,6 +2,8 @@
 
 import argparse
 import asyncio
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -13,6 +15,7 @@ from shoal.cli.terminal import harmless, moment, size, table
 from shoal.windows.settings import Settings
 
 PATIENCE_S = 8.0
+MOST_REASONS = 5
 
 
 class NodeStatus(msgspec.Struct):
@@ -23,6 +26,9 @@ class NodeStatus(msgspec.Struct):
     state: str
     copies_short: int | None = None
     backlog: int | None = None
+    saved: int = 0
+    late: int = 0
+    rejections: dict[str, int] = {}
     bytes_received: dict[str, int] | None = None
     cpu_s: float | None = None
     memory_bytes: int | None = None
@@ -34,6 +40,7 @@ class Status(msgspec.Struct):
     now: float
     closed_through: float
     latest_version: int | None
+    next_refresh: float
     settings: Settings
     nodes: list[NodeStatus]
 
@@ -68,13 +75,24 @@ def describe(status: Status) -> str:
             harmless(f"{'Healthy' if status.healthy else 'NOT HEALTHY'}. {status.summary}"),
             "",
             f"Time      {moment(status.now)} ({clock}); windows are closed through {moment(status.closed_through)}",
-            f"Results   {f'version {status.latest_version} is the latest' if status.latest_version else 'none yet'}",
+            f"Results   {f'version {status.latest_version} is the latest' if status.latest_version else 'none yet'}; "
+            f"the next refresh is at {moment(status.next_refresh)}",
+            *_records(status.nodes),
             f"Settings  {settings.lanes} lanes, {settings.window_s} s windows, a result every {settings.every_s} s "
             f"over {settings.horizon_s} s, data kept {settings.retain_s} s",
             "",
             table(header, [_row(node) for node in status.nodes]),
         ]
     )
+
+
+def _records(nodes: list[NodeStatus]) -> Iterator[str]:
+    """As counted by the nodes that are up, since each started."""
+    reasons = sum((Counter(node.rejections) for node in nodes), Counter[str]())
+    saved, late = sum(node.saved for node in nodes), sum(node.late for node in nodes)
+    yield f"Records   {saved:,} saved, {late:,} of them late; {reasons.total():,} rejected"
+    for reason, count in reasons.most_common(MOST_REASONS):
+        yield harmless(f"{'':10}{count:,}: {reason}")
 
 
 def _row(node: NodeStatus) -> list[str | int | float]:

@@ -1,0 +1,36 @@
+"""The words for what is known about a result's groups beyond the result: their past, verdicts and the allowlist."""
+
+from collections.abc import Iterator
+
+from shoal.casework.decisions import Ruling
+from shoal.casework.report import Report
+from shoal.cli.terminal import counted, harmless, moment, some
+from shoal.refresh.result import Result
+
+
+def history(group: str, result: Result) -> str:
+    """Such as "continuing +3 -1"."""
+    if (track := result.tracking.get(group)) is None:
+        return ""
+    changes = [f"{sign}{len(names)}" for sign, names in (("+", track.joined), ("-", track.left)) if names]
+    return " ".join([track.status, *changes])
+
+
+def ruling(group: str, result: Result) -> Ruling | None:
+    return (result.verdicts or {}).get(group) if isinstance(result, Report) else None
+
+
+def about(group: str, result: Result) -> Iterator[str]:
+    if track := result.tracking.get(group):
+        yield f"{track.status.capitalize()}; first seen in the range that ends at {moment(track.first_seen)}."
+        for verb, names in (("joined", track.joined), ("left", track.left)):
+            if names:
+                yield harmless(f"{len(names):,} {verb} since version {track.compared_with}: {some(names, 10)}")
+    if standing := ruling(group, result):
+        yield harmless(f"Verdict: {standing.verdict} ({standing.reason})")
+
+
+def hidden_lines(result: Result) -> Iterator[str]:
+    for hidden in (result.hidden or ()) if isinstance(result, Report) else ():
+        what = "all" if hidden.whole else counted(len(hidden.members), "member")
+        yield harmless(f"The allowlist hid {what} of {hidden.group}: {some(hidden.members, 10)}")
