@@ -11,14 +11,47 @@ STUCK = "the healed cluster did not converge"
 
 
 async def converge(world):
+    await _until_whole(world, _complaints, 1.0)
+
+
+async def recover(world):
+    """Only as far as a next fault needs, while traffic goes on."""
+    await _until_whole(world, _weaknesses, 0.25)
+
+
+async def _until_whole(world, complaints, pause_s):
     """Nodes that are listed but stopped are started, as a supervisor would; nothing else is done for them."""
-    for _ in range(PATIENCE_S):
+    give_up_at = world.loop.now + PATIENCE_S
+    while True:
         for machine in world.listed():
             world.start(machine)
-        await asyncio.sleep(1)
-        if (complaint := next(_complaints(world), None)) is None:
-            return
-    world.fail(STUCK, complaint)
+        await asyncio.sleep(pause_s)
+        if (complaint := next(complaints(world), None)) is None:
+            break
+        if world.loop.now > give_up_at:
+            world.fail(STUCK, complaint)
+    world.promises.faulty.clear()
+    world.promises.spoiled.clear()
+
+
+def _weaknesses(world):
+    history = world.promises.history
+    for machine in world.listed():
+        if machine.node not in world.ready() or not machine.node.keeper.caught_up.is_set():
+            yield f"{machine} has not caught up"
+        if down := [name for name in machine.node.calendar.urls if machine.node.keeper.network.is_down(name)]:
+            yield f"{machine} has no link to {down}"
+    yield from _unsealed(history, history.page.closed + 1)
+    for item in (*history.seals.values(), *history.pointers.values()):
+        if any(len(world.promises.keepers(copy.digest)) < 3 for copy in filter(history.is_retained, item.copies)):
+            yield f"{item} is short of copies"
+
+
+def _unsealed(history, stop):
+    for slot in history.page.opened_in(history.page.alias_floor, stop):
+        for window in (Window(lane, slot) for lane in range(history.settings.lanes)):
+            if window not in history.seals:
+                yield f"{window} is not sealed"
 
 
 def _complaints(world):
@@ -27,10 +60,7 @@ def _complaints(world):
         yield f"away: {history.page.away}; draining: {history.roster.draining}"
     if strays := [node.machine for node in world.ready() if node.machine not in world.listed()]:
         yield f"{strays} still run"
-    for slot in sorted(history.opened):
-        for window in (Window(lane, slot) for lane in range(world.settings.lanes)):
-            if slot >= history.page.alias_floor and window not in history.seals:
-                yield f"{window} is not sealed"
+    yield from _unsealed(history, max(history.opened, default=0) + 1)
     yield from _about_results(history, world.settings)
     yield from _about_disks(world, history)
 

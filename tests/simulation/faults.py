@@ -26,7 +26,7 @@ def in_force(faults, fault):
 class Faults:
     """With `alone`, everything happens to the victim. Each round uses only some kinds, so that they run deep."""
 
-    def __init__(self, world, alone):
+    def __init__(self, world, alone, only_restarts=False):
         self._world, self._random, self._weather, self._promises = world, world.random, world.weather, world.promises
         self._alone, self._victim = alone, self._random.choice(world.listed()).name
         self._backups = [Platter()]
@@ -36,6 +36,8 @@ class Faults:
         self._kinds = self._random.sample(kinds, self._random.randint(2, 8))
         if alone and self._random.random() < 0.1:
             self._kinds = [self.ledger_outage]
+        if only_restarts:
+            self._kinds = [self.crash, self.spoil_disk, self.spoil_disk, self.replace]
 
     async def strike(self):
         """Often just after a step of the protocol, where a fault does the most harm."""

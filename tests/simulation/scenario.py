@@ -5,7 +5,7 @@ from random import Random
 
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
-from tests.simulation.convergence import converge
+from tests.simulation.convergence import converge, recover
 from tests.simulation.faults import Faults
 from tests.simulation.world import EPOCH, World
 
@@ -38,6 +38,14 @@ async def _keep_starting(world, work, mean_gap_s, for_s):
     await asyncio.gather(*started)
 
 
+async def _one_after_another(world, for_s):
+    """As in a rolling restart: once a node has recovered, the next fault counts as the only one, bad disk or not."""
+    until = world.loop.now + for_s
+    while world.loop.now < until:
+        await Faults(world, alone=True, only_restarts=True).strike()
+        await recover(world)
+
+
 async def _drive_clock(world, clients):
     while True:
         await asyncio.sleep(1)
@@ -49,14 +57,14 @@ async def play(world):
     if world.settings.clock is not None:
         world.loop.outside.start(_drive_clock(world, clients))
     for _ in range(random.choice([1, 1, 2])):
-        alone, for_s = random.random() < 0.35, random.uniform(15, 45)
-        world.tell(f"a round of faults, on {'one node' if alone else 'any nodes'}")
+        whom, for_s = random.choices(["one node", "any nodes", "each in turn"], [3, 5, 2])[0], random.uniform(15, 45)
+        world.tell(f"a round of faults, on {whom}")
         await asyncio.gather(
-            _keep_starting(world, Faults(world, alone).strike, random.choice([1.5, 3, 6]), for_s),
+            _one_after_another(world, for_s)
+            if whom == "each in turn"
+            else _keep_starting(world, Faults(world, whom == "one node").strike, random.choice([1.5, 3, 6]), for_s),
             _keep_starting(world, clients.relay_once, random.choice([0.4, 1, 3]), for_s + 5),
             _keep_starting(world, clients.analyse_once, 1.5, for_s + 5),
         )
         world.tell("healed")
         await converge(world)
-        world.promises.faulty.clear()
-        world.promises.spoiled.clear()

@@ -1,1 +1,61 @@
-VARIANTS = {}
+"""Tempting changes that lose data. Each patches the real code, and the simulator must catch it."""
+
+from functools import partial
+from unittest.mock import patch
+
+from shoal.records.record import encode
+from shoal.windows.crew import CrewMember, decode_batch
+from shoal.windows.objects import Objects
+from shoal.windows.sealed import unpack
+
+_append, _put = CrewMember.append, Objects._put
+
+
+async def _confirm_in_no_epoch(self, call):
+    return None if await _append(self, call) is None else 0
+
+
+def _vouch_once_closed(self, slot):
+    return self._page_at_start.span(slot) is None or slot <= self._page_at_start.closed
+
+
+async def _put_in_place(self, call):
+    await _put(self, call)
+    places = {copy[:3]: copy for copy, _ in call.objects}
+    for held in list(self._disk.copies().values()):
+        if held.kind != "result" and places.get(held[:3], held) != held:
+            await self._disk.remove(held.digest)
+    return True
+
+
+async def _confirm_what_is_held(self, call):
+    """Batches alone would be harmless, since a seal has whatever two members' batches do. A rival's object is not."""
+    if (epoch := await _append(self, call)) is not None:
+        return epoch
+    held = {record for batch in (await self._disk.read(call.window))[0] for record in decode_batch(batch)}
+    for copy, blob in list(self._disk._platter.objects.values()):
+        if (
+            copy.kind != "result"
+            and copy[1:3] == call.window
+            and blob == self._disk._world.promises.history.blobs[copy.digest]
+        ):
+            contents = unpack(blob)
+            held.update(contents.messages, map(encode, contents.aliases + contents.heard))
+    return self._calendar.page.epoch if held.issuperset(decode_batch(call.batch)) else None
+
+
+async def _confirm_before_sync(self, call):
+    page = self._calendar.page
+    if call.window.slot <= page.closed or not page.span(call.window.slot):
+        return await _append(self, call)
+    self._disk.append(call.window, call.batch)
+    return page.epoch
+
+
+VARIANTS = {
+    "catch-up-without-epoch": partial(patch.object, CrewMember, "append", _confirm_in_no_epoch),
+    "vouch-once-closed": partial(patch.object, CrewMember, "was_present_for", _vouch_once_closed),
+    "store-in-place": partial(patch.object, Objects, "_put", _put_in_place),
+    "fenced-member-confirms": partial(patch.object, CrewMember, "append", _confirm_what_is_held),
+    "acknowledge-before-sync": partial(patch.object, CrewMember, "append", _confirm_before_sync),
+}

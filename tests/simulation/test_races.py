@@ -1,0 +1,117 @@
+"""Races that random seeds seldom reach. The checker watches each one, and then demands convergence."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from tests.simulation.faults import LEDGER
+from tests.simulation.history import counted_in
+from tests.simulation.stage import WINDOW, perform
+
+
+async def stays_unsealed_without_b(stage):
+    with stage.cut_off(stage.b):
+        await stage.close(through=stage.c)
+        await asyncio.sleep(20)
+        assert WINDOW not in stage.history.seals
+
+
+def test_a_member_that_catches_up_and_then_loses_its_file_does_not_vouch():
+    async def script(stage):
+        await stage.save_without(stage.c, stage.record())
+        await stage.restart(stage.a)
+        stage.a.platter.batches.clear()
+        await stays_unsealed_without_b(stage)
+
+    perform(script)
+
+
+def test_a_process_whose_name_moved_away_and_back_does_not_vouch():
+    async def script(stage):
+        sleeper, stand_in = stage.a.node, stage.world.new_machine(stage.a.name)
+        sleeper.paused = True
+        stage.blame(stage.a, spoiled=True)
+        with stage.without_ledger(stage.a):
+            await stage.change_roster(lambda roster: roster.joined_by(stand_in.member))
+            await stage.restart(stand_in)
+            await stage.save_without(stage.c, stage.record())
+            await stage.change_roster(lambda roster: roster.joined_by(stage.a.member))
+        sleeper.resume()
+        await stays_unsealed_without_b(stage)
+
+    perform(script)
+
+
+@pytest.mark.parametrize("seat", range(4))
+def test_a_lead_that_is_cut_off_publishes_no_missing_window_when_it_returns(seat):
+    for tenths in range(100, 300, 25):
+
+        async def script(stage, for_s=tenths / 10):
+            assert await stage.save(stage.record())
+            stage.blame(machine := stage.world.listed()[seat])
+            with stage.lost(machine, "Probe", "Settle", "Fence", "Put", "Get"):  # stand-ins still hear that it leads
+                stage.world.analysis_s = 30.0  # so that the cut heals before the result is stored
+                await stage.close()
+                await asyncio.sleep(for_s)
+            stage.world.analysis_s = 0.1
+
+        perform(script)
+
+
+def test_a_ledger_outage_during_a_seal_makes_no_window_missing():
+    async def script(stage, for_s):
+        assert await stage.save(stage.record())
+        stage.world.promises.faulty.add(LEDGER)
+        with stage.delayed(None, "Fence", 1.0):
+            await stage.close()
+            await asyncio.sleep(0.5)
+        with stage.without_ledger():
+            await asyncio.sleep(for_s)
+
+    for for_s in range(5, 25):
+        perform(partial(script, for_s=for_s))
+
+
+def test_aliases_outlive_the_messages_of_a_window_that_expires_unsealed():
+    async def script(stage):
+        assert await stage.save(stage.record(alias=True))
+        stage.blame(stage.b, stage.c)
+        stage.world.stop(stage.b)
+        stage.world.stop(stage.c)
+        for slots in (1, 2, 3):
+            await stage.close(slots)
+            await asyncio.sleep(30)
+        assert stage.history.page.floor > WINDOW.slot
+        assert stage.history.results[3].coverage.alias_gaps
+        await asyncio.gather(stage.restart(stage.b), stage.restart(stage.c), asyncio.sleep(30))
+        assert counted_in(stage.history.results[stage.history.head.latest]) == {"r0"}
+
+    perform(script, retain_s=10, alias_s=100)
+
+
+def test_an_object_that_rots_unread_is_found_and_fetched_again():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        await stage.close()
+        await asyncio.sleep(60)
+        stage.blame(stage.b, spoiled=True)
+        objects = stage.b.platter.objects
+        assert len(objects) == 2
+        objects.update({digest: (copy, b"rot") for digest, (copy, _) in objects.items()})
+
+    perform(script)
+
+
+def test_a_stand_in_that_loses_its_disk_is_struck_off_the_holders():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        await stage.close()
+        with stage.cut_off(stage.c):
+            await asyncio.sleep(30)
+            assert stage.outsider.name in stage.history.seals[WINDOW].holders
+            stage.world.stop(stage.outsider)
+        await asyncio.sleep(30)
+        await stage.restart(stage.outsider, wiped=True)
+
+    perform(script)

@@ -1,0 +1,36 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.scenario import play, world_for
+
+SEEDS_A_TEST = 20
+
+
+@pytest.mark.parametrize("first", range(0, 200, SEEDS_A_TEST))
+def test_the_promises_hold_and_the_cluster_converges(first):
+    """To look into a failure: python -m tests.simulation --seeds SEED --story"""
+    saved = published = 0
+    for seed in range(first, first + SEEDS_A_TEST):
+        print("seed", seed)
+        world = world_for(seed)
+        world.run(play)
+        saved += len(world.promises.history.receipted)
+        published += len(world.promises.history.results)
+    assert saved > 50 * SEEDS_A_TEST
+    assert published > 5 * SEEDS_A_TEST
+
+
+def test_a_seed_replays_exactly_whatever_ran_before_and_whatever_the_hash_order():
+    def story(seeds, hash_seed):
+        command = [sys.executable, "-m", "tests.simulation", "--seeds", seeds, "--jobs", "1", "--story"]
+        environment = os.environ | {"PYTHONHASHSEED": hash_seed}
+        output = subprocess.check_output(command, cwd=Path(__file__).parents[2], env=environment, text=True)
+        return [line for line in output.splitlines() if line.startswith(" ")]
+
+    later = story("2-4", "1")
+    assert len(later) > 200
+    assert story("1-4", "2")[-len(later) :] == later

@@ -1,0 +1,71 @@
+"""Each known bad variant has a race that the real code survives, and that the checker catches once it is put in."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation import promises
+from tests.simulation.stage import WINDOW, perform
+from tests.simulation.variants import VARIANTS
+from tests.simulation.world import Violation
+
+
+async def a_batch_reaches_a_mate_just_after_the_catch_up(stage):
+    with stage.lost(stage.c, "Append"), stage.delayed(stage.b, "Append", 1.5):
+        saving = asyncio.create_task(stage.save(stage.record()))
+        await asyncio.sleep(0.1)
+        await stage.restart(stage.a, wiped=True)
+        assert stage.a.node.keeper.caught_up.is_set()
+        await saving
+    with stage.cut_off(stage.b):
+        await stage.close()
+        assert await stage.seal(stage.a), "a member that has caught up stands in for one that fails next"
+
+
+async def a_disk_is_lost_between_the_close_and_the_seal(stage):
+    await stage.save_without(stage.c, stage.record())
+    with stage.cut_off(stage.b):
+        with stage.lost(None, "Fence"):
+            await stage.close()
+            await stage.restart(stage.a, wiped=True)
+        await asyncio.sleep(20)
+        assert WINDOW not in stage.history.seals
+
+
+async def a_rival_stores_a_larger_union_and_its_record_is_sent_again(stage):
+    assert await stage.save(stage.record())
+    with stage.lost(stage.b, "Append"), stage.lost(stage.c, "Append"):
+        assert not await stage.save(only_on_a := stage.record())
+    with stage.without_ledger(stage.outsider), stage.delayed(stage.a, "Fence", 0.5):
+        await stage.close()
+        rival, winner = await asyncio.gather(stage.seal(stage.a), stage.seal(stage.b))
+        assert (rival.digest, winner.records) == (winner.digest, 1)
+        assert not await stage.save(only_on_a)
+
+
+async def the_power_fails_while_disks_are_syncing(stage):
+    crew = stage.a, stage.b, stage.c
+    for machine in crew:
+        machine.sync_s = 100.0
+    saving = asyncio.create_task(stage.save(stage.record()))
+    await asyncio.sleep(0.1)
+    for machine in crew:
+        machine.sync_s = 0.01
+    await asyncio.gather(saving, *map(stage.restart, crew))
+    await stage.close()
+
+
+RACES = [
+    ("catch-up-without-epoch", a_batch_reaches_a_mate_just_after_the_catch_up, promises.NOT_IN_SEAL),
+    ("vouch-once-closed", a_disk_is_lost_between_the_close_and_the_seal, promises.NOT_IN_SEAL),
+    ("store-in-place", a_rival_stores_a_larger_union_and_its_record_is_sent_again, promises.TOO_FEW_COPIES),
+    ("fenced-member-confirms", a_rival_stores_a_larger_union_and_its_record_is_sent_again, promises.NOT_IN_SEAL),
+    ("acknowledge-before-sync", the_power_fails_while_disks_are_syncing, promises.NOT_SYNCED),
+]
+
+
+@pytest.mark.parametrize(("variant", "race", "broken"), RACES)
+def test_only_the_variant_loses_the_race(variant, race, broken):
+    perform(race)
+    with VARIANTS[variant](), pytest.raises(Violation, match=broken):
+        perform(race)
