@@ -47,7 +47,7 @@ def test_small_inputs_give_the_central_answer(name, nodes):
     assert (result["messages"], member_lists(result)) == (messages, groups)
 
 
-@pytest.mark.parametrize("span_s", [900, 5000, 400 * 86_400])
+@pytest.mark.parametrize("span_s", [900, 5000, 400 * 86_400, 99_999_999_999 - END])
 def test_every_record_is_taken_whatever_its_time(span_s):
     early_alias = {"ts": START - 7200, "user": "guest", "same_as": "alice"}
     lines = json_lines([*bots(1), *TINY, early_alias, sighting("m3", START + 2, "guest"), sighting("m4", END + span_s)])

@@ -37,7 +37,7 @@ def test_every_node_receives_about_its_share():
         everything = [sum(node["bytes_received"].values()) for node in cluster.status()["nodes"]]
         calls = [sum(node["messages_received"].values()) for node in cluster.status()["nodes"]]
         for counts in (everything, calls, received(cluster, "bytes_received", "ingest")):
-            assert min(counts) > 0 and max(counts) < 5 * statistics.mean(counts), counts
+            assert min(counts) > 0 and max(counts) < 3 * statistics.mean(counts), counts
         analysis = received(cluster, "bytes_received", "analysis")
         assert min(analysis) > 0 and max(analysis) < sum(analysis) / 4, analysis
         held = Counter()

@@ -21,7 +21,7 @@ SLICE_BYTES = 1 << 20
 MOST_REJECTED = 100_000
 GIVE_UP_AFTER_S = 60.0
 
-Epoch = Annotated[float, msgspec.Meta(ge=0, le=1e11)]
+Epoch = Annotated[float, msgspec.Meta(ge=0, le=2e11)]  # past the end of the last period that a record can be in
 routes = web.RouteTableDef()
 
 
