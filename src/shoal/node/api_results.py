@@ -67,8 +67,9 @@ async def list_messages(request: web.Request) -> web.StreamResponse:
     parts, asked = parts_of(request), read_parameters(request, Export)
     scope = await parts.refresher.queries.scope(*asked.seconds)
     lanes = await export.survey(parts.keeper, parts.refresher.reader, scope)
-    windows = [] if asked.allow_missing else [window for lane in lanes for window in lane.windows]
-    await parts.refresher.queries.confirm(scope, windows)
+    # A list has no coverage to name them in, so a missing window that may hold an alias or a late record counts too.
+    missing = sum(len(lane.alias_gaps) + sum(each.state == "missing" for each in lane.windows) for lane in lanes)
+    await parts.refresher.queries.confirm(scope, 0 if asked.allow_missing else missing)
     response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
     await response.prepare(request)
     try:

@@ -1,13 +1,13 @@
 """Answers for any retained range whose slots have closed."""
 
 import math
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 
 from shoal.analysis.findings import Question
 from shoal.refresh.archive import Archive
 from shoal.refresh.plan import Job
 from shoal.refresh.reading import Scope
-from shoal.refresh.result import CoveredWindow, Result
+from shoal.refresh.result import Result
 from shoal.windows.keeper import Keeper
 
 MISSING_RETRY_S = 5
@@ -32,7 +32,8 @@ class Queries:
         question = Question(start, end, rooms, self._keeper.calendar.settings.merge)
         result = await self._run_job(Job(question, scope.read_through, is_query=True))
         assert result is not None
-        await self.confirm(scope, () if allow_missing else result.coverage.windows)
+        missing = sum(window.state == "missing" and window.start < end for window in result.coverage.windows)
+        await self.confirm(scope, 0 if allow_missing else missing)
         (await self._archive.memory(await self._archive.fresh_head())).apply_to(result)
         return result
 
@@ -50,12 +51,13 @@ class Queries:
             raise NotRetained(f"messages from before {kept_from * settings.window_s} are no longer retained")
         return Scope(start, end, min(page.closed + 1, slots.stop + settings.late_slots) * settings.window_s)
 
-    async def confirm(self, scope: Scope, windows: Iterable[CoveredWindow]) -> None:
-        """After reading: the range was not forgotten meanwhile, and none of these windows of it is missing."""
+    async def confirm(self, scope: Scope, missing: int) -> None:
+        """After reading: the range was not forgotten meanwhile, and no window that it needs is missing."""
         page = await self._keeper.calendar.refresh()
         if page.settings.slot(scope.start) < page.floor:
             raise NotRetained("the range expired while it was being read")
-        if missing := sum(window.state == "missing" and window.start < scope.end for window in windows):
+        if missing:
             raise NotSealed(
-                f"{missing} windows of the range are missing; allow_missing answers without them", MISSING_RETRY_S
+                f"{missing} windows that the range needs are missing; allow_missing answers without them",
+                MISSING_RETRY_S,
             )
