@@ -1,5 +1,6 @@
 """Holds a history against each promise, and sums up what it exercised."""
 
+import gc
 from collections import Counter
 from typing import NamedTuple
 
@@ -36,14 +37,18 @@ class Violation(NamedTuple):
 
 def violations(history, single_faults=False):
     """With `single_faults`, only one node failed at a time, so no window may ever be missing."""
-    oracle = Oracle(history)
-    return [
-        Violation(promise, check.__name__, evidence)
-        for promise, checks in PROMISES.items()
-        for check in checks
-        if single_faults or check is not counting.no_window_is_missing
-        for evidence in check(history, oracle)
-    ]
+    gc.disable()  # the checks make millions of small objects, and no cycles
+    try:
+        oracle = Oracle(history)
+        return [
+            Violation(promise, check.__name__, evidence)
+            for promise, checks in PROMISES.items()
+            for check in checks
+            if single_faults or check is not counting.no_window_is_missing
+            for evidence in check(history, oracle)
+        ]
+    finally:
+        gc.enable()
 
 
 def figures(history):

@@ -9,7 +9,7 @@ import sys
 from tests.promises.history import has_gaps, now, periods
 
 SHOAL = [sys.executable, "-m", "shoal"]
-MOST_AUDITS = 30
+MOST_AUDITS = 16
 
 
 class Readback:

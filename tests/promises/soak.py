@@ -4,7 +4,7 @@ import argparse
 import shutil
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from tests.promises import trial
@@ -42,8 +42,8 @@ def main():
         for ledger in SCENARIOS[name].ledgers
         if arguments.ledger in (None, ledger)
     ]
-    with ThreadPoolExecutor(arguments.jobs) as pool:
-        passed = list(pool.map(lambda one: _attempt(*one), trials))
+    with ProcessPoolExecutor(arguments.jobs) as pool:
+        passed = list(pool.map(_attempt, *zip(*trials, strict=True)))
     print(f"{passed.count(False)} of {len(passed)} failed")
     return 0 if all(passed) else 1
 
