@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
@@ -91,7 +92,8 @@ class Rig:
             async with Cluster.connect(self.local.urls, self.local.tokens["admin"]) as cluster:
                 return await cluster.request(method, path, patience_s=PATIENCE_S, **content)
 
-        return asyncio.run(ask())
+        with ThreadPoolExecutor(1) as thread:  # a browser's driver may be running a loop in this one
+            return thread.submit(asyncio.run, ask()).result()
 
     def save(self, records):
         return json.loads(self.request("POST", "/v1/records", body=json_lines(records).encode()))

@@ -21,7 +21,7 @@ MOST_QUERIES_KEPT = 4
 
 class Desk:
     def __init__(self, keeper: Keeper, refresher: Refresher, folder: Path, wall: Callable[[], float]) -> None:
-        witness = Witness(keeper, refresher.reader)
+        witness = Witness(keeper, refresher.reader, refresher.tables)
         self.sightings = Sightings(keeper, folder / "sightings")
         self.inquiry = Inquiry(witness, self.sightings, keeper.calendar.settings.lanes)
         self.history = History(refresher.archive)

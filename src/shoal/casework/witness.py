@@ -18,6 +18,7 @@ from shoal.refresh.archive import missing_from
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.reading import Reader, Scope
 from shoal.refresh.result import Result
+from shoal.refresh.tables import Tables
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Call, Handlers
 from shoal.windows.sealed import starting_with, unpack
@@ -46,9 +47,9 @@ class ReadNames(Call[Excerpt]):
 
 
 class Witness:
-    def __init__(self, keeper: Keeper, reader: Reader) -> None:
+    def __init__(self, keeper: Keeper, reader: Reader, tables: Tables) -> None:
         self.handlers: Handlers = {ReadNames: self._read_names}
-        self._keeper, self._reader = keeper, reader
+        self._keeper, self._reader, self._tables = keeper, reader, tables
         self._room = asyncio.Semaphore(WINDOWS_AT_ONCE)
 
     async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Table:
@@ -97,8 +98,7 @@ class Witness:
         seals, names = await self._seals(call), set(call.names)
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
         holding = [seal for seal in seals if seal.records and (seal.slot in own or not set(seal.late).isdisjoint(own))]
-        prefixes = [MESSAGE_PREFIX + encode(name) for name in names]
-        runs = await together(self._runs(seal, prefixes) for seal in holding if call.with_messages)
+        runs = await together(self._messages(seal, names) for seal in holding if call.with_messages)
         return Excerpt(
             [record for run in runs for record in run],
             [alias for some in aliases for alias in some if alias.user in names],
@@ -113,13 +113,21 @@ class Witness:
         await keeper.seals.catch_up(call.lane, slots)
         return [await keeper.sealer.settled(Window(call.lane, slot)) for slot in slots]
 
-    async def _runs(self, seal: Seal, prefixes: list[bytes]) -> list[bytes]:
-        def cut(blob: bytes) -> list[bytes]:
+    async def _messages(self, seal: Seal, names: Set[str]) -> list[bytes]:
+        """A table that a refresh has left in memory is ten times as quick to search as the sealed object."""
+
+        def from_table(table: Table) -> list[bytes]:
+            return list(map(table.record, np.flatnonzero(is_of(table, names)).tolist()))
+
+        def from_object(blob: bytes) -> list[bytes]:
             messages = unpack(blob).messages
-            return [record for prefix in prefixes for record in starting_with(messages, prefix)]
+            return [record for name in names for record in starting_with(messages, MESSAGE_PREFIX + encode(name))]
 
         async with self._room:
-            return await asyncio.to_thread(cut, await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane))
+            if loaded := self._tables.if_ready(seal):
+                return await asyncio.to_thread(from_table, loaded.table)
+            blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+            return await asyncio.to_thread(from_object, blob)
 
 
 def is_of(table: Table, people: Set[str]) -> NDArray[np.bool_]:

@@ -47,10 +47,11 @@ async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | None]
 
 
 def _describe(report: Report, evidence: Evidence | None, most_members: int | None) -> Iterator[str]:
+    if not report.groups:
+        yield from annotations.hidden_lines(report)
+        return
     if evidence is None:
-        yield render.describe(report, full=True)
-        if report.groups:
-            yield "The group's messages are no longer retained."
+        yield from (render.describe(report, full=True), "The group's messages are no longer retained.")
         return
     (group,) = report.groups
     version = f"version {report.version}" if report.version else "a query"

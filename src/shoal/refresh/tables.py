@@ -30,6 +30,9 @@ class Tables:
         self._loading = Once[Window, Loaded]()
         self._one_at_a_time = asyncio.Lock()  # more threads would only take turns with the event loop
 
+    def if_ready(self, seal: Seal) -> Loaded | None:
+        return self._ready.get(seal.window)
+
     async def load(self, seal: Seal) -> Loaded:
         return self._ready.get(seal.window) or await self._loading.run(seal.window, partial(self._make, seal))
 

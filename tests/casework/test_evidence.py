@@ -1,0 +1,169 @@
+"""Every count in a group's evidence, against a recount of what was sent."""
+
+from collections import Counter
+
+import pytest
+
+from shoal.records.keywords import keywords
+from shoal.records.record import stable_hash
+from shoal.traffic.network import Network
+from shoal.traffic.scenario import Scenario
+from tests.support.cluster import rig, wait_for
+from tests.support.scripted import END, START, bot_names, bots, chatter, sighting
+from tests.support.shift import alias, group_of, read, recount
+from tests.support.traffic import made
+
+A, B, C = bot_names(0)[:3]
+
+
+def check(cluster, result, records, node="n0", relays=True, **source):
+    """Checks every group of the result, and returns their evidence by id."""
+    people = recount(records, result["from"], result["to"])
+    if rooms := source.get("room"):
+        people = {name: [m for m in messages if m["room"] in rooms] for name, messages in people.items()}
+    assert result["groups"] and result["messages"] == sum(map(len, people.values()))
+    everyone = Counter(word for messages in people.values() for m in messages for word in set(keywords(m["text"])))
+    sent_by, found = {}, {}
+    for record in records:
+        sent_by.setdefault((record["user"].lower(), record["ts"]), set()).add(record["relay"])
+    for group in result["groups"]:
+        evidence = read(cluster, "/v1/evidence", node, group=group["id"], **source or {"version": result["version"]})
+        check_counts(evidence, group, {name: people[name] for name in group["members"]})
+        for rate, counts in zip(group["rates"], evidence["keywords"], strict=True):
+            others = (everyone[rate["keyword"]] - counts["messages"]) / (result["messages"] - evidence["messages"])
+            expected = counts["messages"] / evidence["messages"], others
+            assert (rate["members"], rate["background"]) == pytest.approx(expected, rel=0.006)
+        assert len(evidence["samples"]) == min(20, evidence["messages"])
+        for sample in evidence["samples"]:
+            (message,) = (m for m in people[sample["user"]] if m["id"] == sample["id"])
+            assert [sample[key] for key in ("ts", "room", "text")] == [message[key] for key in ("ts", "room", "text")]
+            senders = sent_by[sample["name"], sample["ts"]]
+            assert set(sample["relays"]) == senders if relays else set(sample["relays"]) <= senders
+        found[group["id"]] = evidence
+    return found
+
+
+def check_counts(evidence, group, theirs):
+    def used(message):
+        return set(keywords(message["text"])) & set(group["keywords"])
+
+    def bins(messages):
+        return [int(message["ts"] - evidence["from"]) // evidence["bin_s"] for message in messages]
+
+    speakers = Counter(bin for messages in theirs.values() for bin in set(bins(messages)))
+    usual = speakers.total() / ((evidence["to"] - evidence["from"]) / evidence["bin_s"])
+    assert evidence["bursts"] == sorted(bin for bin, count in speakers.items() if count >= max(3, 2 * usual))
+    assert sorted(member["name"] for member in evidence["members"]) == group["members"]
+    for member in evidence["members"]:
+        messages = theirs[member["name"]]
+        marked = [message for message in messages if used(message)]
+        assert (member["messages"], member["with_keywords"]) == (len(messages), len(marked))
+        assert member["in_bursts"] == sum(bin in evidence["bursts"] for bin in bins(messages))
+        assert set(member["keywords"]) == set().union(*map(used, messages))
+        assert member["keyword_bins"] == sorted(set(bins(marked)))
+        assert member["other_bins"] == sorted(set(bins(messages)) - set(bins(marked)))
+    for figure in ("messages", "with_keywords"):
+        assert evidence[figure] == sum(member[figure] for member in evidence["members"])
+    for counts in evidence["keywords"]:
+        writers = [name for name, messages in theirs.items() for m in messages if counts["keyword"] in used(m)]
+        assert (counts["messages"], counts["members"]) == (len(writers), len(set(writers)))
+
+
+def tangled():
+    """Names that belong to a member for only part of the range, a chain of aliases, and copies that disagree."""
+    return [
+        alias("hop1", START - 800, A),
+        alias("hop2", START - 700, "hop1"),
+        alias("Guest", START + 100, "hop2"),
+        alias("guest", START + 500, "user7"),
+        *(sighting(f"g{ts}", START + ts, "guest", "pitch0a indeed") for ts in (50, 150, 450, 550)),
+        sighting("g150", START + 151, A, "the same message, under the person's own name"),
+        alias(B, START + 896, "user8"),
+        sighting("taken", START + 897, B, "pitch0a, but no longer from the member"),
+        sighting("twice", START + 300, C, "pitch0b z"),
+        sighting("twice", START + 300, C, "a smaller text wins", relay="r2"),
+    ]
+
+
+def test_evidence_follows_aliases_copies_and_late_records_and_outlives_a_node():
+    records = [*chatter(400), *bots(2), *tangled()]
+    late = [
+        sighting("late", START + 10, C, "pitch0c"),
+        alias("ghost", START + 5, C),
+        sighting("boo", START + 6, "ghost"),
+    ]
+    with rig(4, clock=float(START - 900)) as cluster:
+        cluster.save(records)
+        cluster.close_through(END)
+        first = cluster.latest(lambda result: result["to"] == END)
+        id = group_of(first, A)["id"]
+        members = {member["name"]: member for member in check(cluster, first, records)[id]["members"]}
+        assert (members[A]["messages"], members[A]["other_names"], members[B]["messages"]) == (8, ["guest"], 6)
+        theirs = read(cluster, "/v1/evidence", group=id, member=A.upper())["samples"]
+        assert Counter((sample["user"], sample["name"]) for sample in theirs) == {(A, A): 6, (A, "guest"): 2}
+
+        assert cluster.save(late + records[-3:])["late"] == 6
+        cluster.close_through(END + 900)
+        newest = wait_for(lambda: (v := read(cluster, "/v1/results")["versions"][0])["version"] > 3 and v, "a reissue")
+        again = read(cluster, f"/v1/results/{newest['version']}")
+        assert (again["to"], group_of(again, A)["id"]) == (END, id)
+        assert check(cluster, again, records + late, "n1")[id]["renamed"] == 2
+        check(cluster, first, records, "n1")
+
+        cluster.kill("n0")
+        check(cluster, first, records, "n2", relays=False)
+        check(cluster, again, records + late, "n3", relays=False)
+
+
+def test_evidence_of_generated_traffic_with_netsplits_and_of_a_query_inside_rooms():
+    records = made(Network(Scenario(users=1500, seed=3, outages="heavy")), START, END)
+    with rig(3, clock=float(START)) as cluster:
+        for first in range(0, len(records), 20_000):
+            cluster.save(records[first : first + 20_000])
+        cluster.close_through(END)
+        result = cluster.latest()
+        found = check(cluster, result, records).values()
+        assert any(evidence["renamed"] for evidence in found)
+        assert any(relay["carries_members"] for evidence in found for relay in evidence["silent"])
+
+        rooms = sorted({record["room"] for record in records if "room" in record})[::2]
+        source = {"from": START, "to": END, "room": rooms}
+        check(cluster, read(cluster, "/v1/report", **source), records, **source)
+
+
+def test_a_version_that_missed_windows_still_leaves_them_out_after_they_return():
+    records = [*chatter(400), *bots(2)]
+    with rig(6, clock=float(START)) as cluster:
+        cluster.save(records)
+        for name in ("n1", "n2"):
+            cluster.kill(name)
+        cluster.close_through(END)
+        gapped = cluster.latest()
+        missing = {(w["lane"], w["start"]) for w in gapped["coverage"]["windows"] if w["state"] == "missing"}
+        status = cluster.status()
+        assert status["missing_windows"] == len(missing) > 0
+        assert status["summary"].startswith("2 of 6 nodes are down (n1, n2), ")
+        assert f"shoal_missing_windows {len(missing)}.0" in cluster.call("GET", "/metrics").body.decode()
+
+        cluster.local.start("n1", "n2")
+        cluster.latest(lambda result: result["messages"] == len(records))
+        lane = {record["user"]: stable_hash(record["user"]) % 12 for record in records}
+        counted = [record for record in records if (lane[record["user"]], record["ts"] // 150 * 150) not in missing]
+        for evidence in check(cluster, gapped, counted, relays=False).values():
+            lanes = Counter(lane[member["name"]] for member in evidence["members"])
+            assert {(w["lane"], w["start"], w["members"]) for w in evidence["missing"]} == {
+                (*window, lanes[window[0]]) for window in missing
+            }
+
+
+def test_a_result_outlives_its_messages():
+    with rig(1, clock=float(START), retain_s=900) as cluster:
+        cluster.save([*chatter(400), *bots(2)])
+        cluster.close_through(END)
+        id = cluster.latest()["groups"][0]["id"]
+        path, folder = f"/v1/evidence?version=1&group={id}", cluster.directory / "n0" / "sightings"
+        assert cluster.call("GET", path).status == 200 and list(folder.iterdir())
+        cluster.close_through(END + 900)
+        wait_for(lambda: cluster.call("GET", path).status == 410, "the messages to expire")
+        wait_for(lambda: not list(folder.iterdir()), "the sightings to expire")
+        assert read(cluster, "/v1/report", version=1, group=id)["groups"][0]["id"] == id

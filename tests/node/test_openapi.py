@@ -1,0 +1,97 @@
+"""The OpenAPI description, against the routes and what they really answer."""
+
+import json
+from pathlib import Path
+
+import jsonschema
+import openapi_spec_validator
+import pytest
+
+from shoal.node import openapi, process
+from shoal.node.links import PATH
+from tests.support.cluster import json_lines, rig
+from tests.support.scripted import END, START, sighting
+from tests.support.shift import run_two_periods
+
+DOCUMENT = json.loads(json.dumps(openapi.document()))
+OPERATIONS = {(method.upper(), path): each for path, item in DOCUMENT["paths"].items() for method, each in item.items()}
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with rig(4, clock=float(START)) as cluster:
+        run_two_periods(cluster)
+        yield cluster
+
+
+def examples(cluster):
+    """For each call, the end of its address and its body. The order lets later answers hold earlier changes."""
+    result, span = cluster.latest(), f"?from={START}&to={END}"
+    group, window = result["groups"][0], result["coverage"]["windows"][0]
+    places = {"version": 1, "group": group["id"], "digest": window["digest"], "name": "n3", "file": "main.js"}
+    return places, {
+        "saveRecords": ("", json_lines([sighting("new", END + 901), {}]).encode()),
+        "giveVerdict": ("", {"verdict": "watch", "reason": "odd"}),
+        "changeAllowlist": ("", {"add": group["members"][:1], "reason": "ours"}),
+        "runQuery": ("", {"from": START, "to": END, "rooms": ["#room1"]}),
+        "readEvidence": (f"?group={group['id']}", None),
+        "lookUp": (f"?group={group['id']}", None),
+        "listMessages": (span, None),
+        "listSeals": (span, None),
+        "readObject": (f"?holders={','.join(window['holders'])}", None),
+        "moveClock": ("", {"now": END + 903}),
+        "addNode": ("", {"name": "n3", "url": cluster.url("n3")}),
+    }
+
+
+def check(operation, answer):
+    response = operation["responses"][str(answer.status)]
+    if "$ref" in response:
+        response = DOCUMENT["components"]["responses"][str(answer.status)]
+    if schema := response["content"][answer.headers.get_content_type()].get("schema"):
+        shapes = DOCUMENT["components"]["schemas"]
+        closed = {name: shape | {"additionalProperties": False} for name, shape in shapes.items()}
+        jsonschema.validate(answer.json(), schema | {"components": {"schemas": closed}})
+
+
+def test_the_description_is_valid_and_has_every_route():
+    openapi_spec_validator.validate(DOCUMENT)
+    tables = [module.routes for name, module in vars(process).items() if name.startswith("api_")]
+    app = process.web.Application()
+    for routes in tables:
+        app.add_routes(routes)
+    served = {(route.method, route.resource.canonical) for route in app.router.routes() if route.method != "HEAD"}
+    assert served - {("GET", PATH)} == set(OPERATIONS)
+
+
+def test_the_file_in_the_docs_is_current():
+    def bare(text):
+        return json.loads(text, object_hook=lambda fields: fields | {"description": None})
+
+    saved = (Path(__file__).parents[2] / "docs" / "openapi.json").read_text()
+    assert bare(saved) == bare(json.dumps(DOCUMENT)), "run: python -m shoal.node.openapi > docs/openapi.json"
+
+
+def test_every_call_answers_as_described_and_only_to_its_roles(cluster):
+    assert cluster.call("GET", "/openapi.json", role=None).json() == DOCUMENT
+    places, given = examples(cluster)
+    order = [*given, *(each["operationId"] for each in OPERATIONS.values()), "undoVerdict", "drainNode"]
+    last_place = {id: place for place, id in enumerate(order) if id not in given or place < len(given)}
+    for (method, path), operation in sorted(OPERATIONS.items(), key=lambda item: last_place[item[1]["operationId"]]):
+        query, body = given.get(operation["operationId"], ("", None))
+        roles = [role for each in operation["security"] for role in each["token"]]
+        for role in (None, "relay", "analyst", "admin"):
+            answer = cluster.call(method, path.format(**places) + query, body, role=role)
+            expected = 200 if role in roles or not roles else 403 if role else 401
+            assert answer.status == expected, (method, path, role, answer.body)
+            check(operation, answer)
+
+
+def test_no_data_without_a_token_and_no_reading_for_relays():
+    def open_to(role):
+        return {call for call, each in OPERATIONS.items() if {"token": [role]} in each["security"]}
+
+    public = {path for (_, path), each in OPERATIONS.items() if not each["security"]}
+    assert public == {"/", "/console/{file}", "/healthz", "/openapi.json"}
+    assert open_to("relay") == {("POST", "/v1/records")}
+    assert not {path for _, path in open_to("analyst")} & {"/v1/messages", "/v1/objects/{digest}"}

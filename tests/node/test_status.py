@@ -1,0 +1,74 @@
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from shoal.node.gauges import MOST_REASONS, Gauges
+from shoal.node.status import NodeStatus, summary, troubles
+from shoal.records.parse import Rejected
+from shoal.windows.intake import Receipt
+from tests.support.cluster import rig, shoal, wait_for
+from tests.support.scripted import END, START, sighting
+
+CREWS = [("n0", "n1", "n2"), ("n1", "n2", "n3")]
+
+
+@pytest.mark.parametrize(
+    ("changes", "missing", "late_s", "sentence"),
+    [
+        ({}, 0, 5, "All 4 nodes are up, and nothing is missing."),
+        ({2: {"state": "draining"}}, 0, 0, "All 4 nodes are up (n2 is draining), and nothing is missing."),
+        ({}, 0, 95, "The refresh is 95 s overdue."),
+        ({1: {"backlog": 900_000}}, 0, 0, "n1 is falling behind on saving."),
+        (
+            {3: {"state": "down"}, 0: {"copies_short": 1}},
+            0,
+            0,
+            "1 of 4 nodes is down (n3), and 1 copy is waiting for repair.",
+        ),
+        (
+            {0: {"state": "down"}, 1: {"state": "down"}},
+            12,
+            0,
+            "2 of 4 nodes are down (n0, n1), 1 lane is short of the two nodes that saving needs, "
+            "and 12 windows are missing from published results.",
+        ),
+    ],
+)
+def test_the_summary_is_one_sentence(changes, missing, late_s, sentence):
+    nodes = [NodeStatus(name=f"n{n}", url="", **{"state": "up"} | changes.get(n, {})) for n in range(4)]
+    assert summary(nodes, troubles(nodes, CREWS, missing, late_s)) == sentence
+
+
+def test_reasons_are_counted_by_kind_in_bounded_space():
+    gauges = Gauges()
+    old = [f"ts is {age} s old, and the limit is 3600 s" for age in (4000, 5000)]
+    gauges.note_receipt(Receipt(0, 0, [Rejected(1, reason) for reason in [*old, *map(str, range(100))]]), 0.1)
+    assert gauges.rejections["ts is N s old, and the limit is 3600 s"] == 2
+    assert (len(gauges.rejections), gauges.rejections.total()) == (MOST_REASONS + 1, 102)
+
+
+def test_status_and_metrics_follow_what_happens():
+    def figures():
+        families = text_string_to_metric_families(cluster.call("GET", "/metrics").body.decode())
+        return {sample.name: sample.value for family in families for sample in family.samples}
+
+    with rig(1, clock=float(START)) as cluster:
+        cluster.save([sighting("a", START + 1), {}])
+        cluster.close_through(START + 150)
+        cluster.save([sighting("late", START + 2)])
+        slots = [{"start": START, "open": False, "unsealed": []}, {"start": START + 150, "open": True, "unsealed": []}]
+        wait_for(lambda: cluster.status()["slots"] == slots, "the first slot to be sealed")
+        assert "2 saved, 1 of them late; 1 rejected" in shoal("status", "--cluster", cluster.directory).stdout
+        assert "shoal_refresh_lag_seconds" not in figures()
+
+        cluster.close_through(END)
+        cluster.latest()
+        expected = {
+            "shoal_refresh_lag_seconds": cluster.settings.grace_s,
+            "shoal_acknowledgement_seconds_count": 2,
+            "shoal_backlog_records": 0,
+            "shoal_missing_windows": 0,
+            "shoal_copies_short": 0,
+            "shoal_records_late_total": 1,
+            "shoal_records_rejected_total": 1,
+        }
+        wait_for(lambda: figures().items() >= expected.items(), "the metrics")

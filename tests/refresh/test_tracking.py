@@ -1,0 +1,128 @@
+import msgspec
+import pytest
+
+from shoal.analysis.findings import Group
+from shoal.refresh import tracking
+from shoal.refresh.memory import Memory
+from shoal.refresh.result import Coverage, Result, Track
+from shoal.windows.settings import Settings
+
+
+def people(first, stop):
+    return [f"u{number:05}" for number in range(first, stop)]
+
+
+class Shift:
+    """Publishes results as successive leads would: each knows only what the last one stored."""
+
+    def __init__(self, **settings):
+        self.settings, self.stored, self.version = Settings(lanes=1, **settings), b"{}", 0
+
+    def publish(self, period, *rosters, words="a b"):
+        """The id and track of each roster. Every group's own id is the same for the same members."""
+        self.version += 1
+        end = period * self.settings.every_s
+        groups = [Group(id=f"g-{r[0]}{len(r)}", members=r, keywords=words.split(), rooms=[], score=1) for r in rosters]
+        result = Result(
+            version=self.version,
+            start=end - self.settings.horizon_s,
+            end=end,
+            read_through=end,
+            messages=1,
+            users=1,
+            fit=0,
+            groups=groups,
+            coverage=Coverage([], []),
+        )
+        self.stored = msgspec.json.encode(self.memory.after(result, self.settings))
+        assert len({group.id for group in groups}) == len(groups)
+        return [(group.id, result.tracking[group.id]) for group in groups]
+
+    @property
+    def memory(self):
+        return msgspec.json.decode(self.stored, type=Memory)
+
+
+def test_a_group_is_new_then_continues_then_returns():
+    shift = Shift()
+    [(id, track)] = shift.publish(1, people(0, 10))
+    assert track == Track("new", 900, None, [], [])
+    assert shift.publish(2, people(2, 11), words="c d") == [(id, Track("continuing", 900, 1, ["u00010"], people(0, 2)))]
+    shift.publish(3)
+    assert shift.publish(4, people(2, 11)) == [(id, Track("returning", 900, 2, [], []))]
+
+
+def test_a_group_that_slowly_replaces_every_member_keeps_its_id_in_bounded_space():
+    shift = Shift()
+    assert len({shift.publish(period, people(period, period + 10))[0][0] for period in range(1, 200)}) == 1
+    assert len(shift.memory.groups[0].members) == 9 + tracking.MOST_APPEARANCES
+
+
+def test_a_reissue_is_compared_with_the_range_before_it_and_does_not_disturb_the_next():
+    shift = Shift()
+    [(id, _)] = shift.publish(1, people(0, 10))
+    shift.publish(2, people(0, 11))
+    shift.publish(3, people(0, 12))
+    assert shift.publish(2, people(1, 11)) == [(id, Track("continuing", 900, 1, ["u00010"], ["u00000"]))]
+    assert shift.publish(1, people(0, 9)) == [(id, Track("new", 900, None, [], []))]
+    assert shift.publish(4, people(0, 12)) == [(id, Track("continuing", 900, 3, [], []))]
+
+
+def test_a_reissue_that_finds_a_group_earlier_gives_it_the_same_id():
+    shift = Shift()
+    shift.publish(1)
+    [(id, _)] = shift.publish(2, people(0, 10))
+    assert shift.publish(1, people(1, 10)) == [(id, Track("new", 900, None, [], []))]
+    assert shift.publish(3, people(0, 10))[0][1].first_seen == 900
+
+
+def test_the_larger_part_of_a_split_keeps_the_id_and_merged_groups_get_theirs_back():
+    shift = Shift()
+    [(whole, _)] = shift.publish(1, people(0, 100))
+    (small, track), (large, _) = shift.publish(2, people(60, 100), people(0, 60))
+    assert (large, track.status) == (whole, "new")
+    assert shift.publish(3, people(0, 100))[0][0] == whole
+    assert [id for id, _ in shift.publish(4, people(0, 60), people(60, 100))] == [whole, small]
+
+
+@pytest.mark.parametrize(
+    ("roster", "words", "same"),
+    [
+        (people(100, 112), "a b", False),  # strangers with the same words
+        (people(8, 20), "a b", False),  # a third in common
+        (people(0, 200), "x y", False),  # swallowed by another campaign
+        (people(0, 200), "a b", True),  # the campaign has grown
+        (people(0, 3), "a b", True),  # only a few were found
+    ],
+)
+def test_what_counts_as_the_same_group(roster, words, same):
+    shift = Shift()
+    [(id, _)] = shift.publish(1, people(0, 12))
+    assert (shift.publish(2, roster, words=words)[0][0] == id) is same
+
+
+def test_a_new_group_never_takes_the_id_of_one_that_has_drifted_from_the_same_members():
+    shift = Shift()
+    [(id, _)] = shift.publish(1, people(0, 10))
+    for period in (2, 3, 4):
+        shift.publish(period, people(4 * period - 4, 4 * period + 6))
+    (other, track), (same, _) = shift.publish(5, people(0, 10), people(12, 22))
+    assert (same, track.status) == (id, "new") and other != id
+
+
+def test_overlapping_ranges_continue_a_group():
+    shift = Shift(every_s=150)
+    shift.publish(10, people(0, 10))
+    assert shift.publish(14, people(0, 10))[0][1].status == "continuing"
+    assert shift.publish(21, people(0, 10))[0][1].status == "returning"
+
+
+def test_memory_is_bounded_but_never_forgets_the_newest_range(monkeypatch):
+    monkeypatch.setattr(tracking, "MOST_NAMES", 25)
+    shift = Shift(retain_s=900)
+    for period in range(1, 6):
+        shift.publish(period, people(10 * period, 10 * period + 10))
+    shift.publish(6, people(1000, 1100))
+    assert [known.last_seen // 900 for known in shift.memory.groups] == [6, 5, 4]
+    shift.publish(13)
+    assert [known.last_seen // 900 for known in shift.memory.groups] == [6]
