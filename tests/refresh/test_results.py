@@ -1,0 +1,109 @@
+"""Publishing, reissuing, expiry and queries, on the simulator's cluster."""
+
+import asyncio
+
+import pytest
+
+from shoal.refresh.archive import Replaced
+from shoal.refresh.memory import Memory
+from shoal.refresh.queries import NotRetained, NotSealed
+from tests.simulation.history import counted_in
+from tests.simulation.stage import perform
+from tests.simulation.world import EPOCH
+
+
+async def refreshed(stage, slots):
+    await stage.close(slots)
+    await asyncio.sleep(20)
+
+
+async def refusal(stage, error, allow_missing=False):
+    async def ask(node):
+        with pytest.raises(error) as refused:
+            await node.queries.answer(EPOCH, EPOCH + 10, None, allow_missing)
+        return str(refused.value)
+
+    return await stage.on(stage.a, ask)
+
+
+def test_a_late_record_reissues_its_range_and_leaves_latest_alone():
+    async def script(stage):
+        line = stage.clients.line(EPOCH + 1.0)
+        assert await stage.clients.send(stage.a.node, [line])
+        await refreshed(stage, 1)
+        assert await stage.clients.send(stage.b.node, [line, stage.clients.line(EPOCH + 2.0)])
+        await refreshed(stage, 2)
+        published = [(r.end - EPOCH, r.read_through - EPOCH, r.messages) for r in stage.history.results.values()]
+        assert published == [(10, 10, 1), (20, 20, 0), (10, 20, 2)]
+        assert stage.history.head.latest == 2
+
+    perform(script)
+
+
+def test_a_late_copy_of_a_counted_record_reissues_nothing():
+    async def script(stage):
+        line = stage.clients.line(EPOCH + 1.0)
+        for slots in (1, 2):
+            assert await stage.clients.send(stage.a.node, [line])
+            await refreshed(stage, slots)
+        assert len(stage.history.results) == 2
+
+    perform(script)
+
+
+def test_with_two_of_a_crew_down_the_result_lists_the_gap_and_a_later_version_fills_it():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        stage.blame(stage.b, stage.c)
+        stage.world.stop(stage.b)
+        stage.world.stop(stage.c)
+        await refreshed(stage, 1)
+        assert [window.state for window in stage.history.results[1].coverage.windows] == ["missing"]
+        assert "missing" in await refusal(stage, NotSealed)
+        assert (await stage.clients.query(stage.a.node, EPOCH, EPOCH + 10, allow_missing=True)).messages == 0
+        await asyncio.gather(stage.restart(stage.b), stage.restart(stage.c), asyncio.sleep(10))
+        assert (stage.history.head.latest, counted_in(stage.history.results[2])) == (2, {"r0"})
+
+    perform(script, nodes=5)
+
+
+def test_a_query_is_refused_before_its_range_closes_and_after_it_expires():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        assert "not sealed" in await refusal(stage, NotSealed, allow_missing=True)
+        await refreshed(stage, 1)
+        assert (await stage.clients.query(stage.b.node, EPOCH, EPOCH + 10, allow_missing=False)).messages == 1
+        await refreshed(stage, 4)
+        assert "no longer retained" in await refusal(stage, NotRetained)
+
+    perform(script, retain_s=20)
+
+
+def test_retention_bounds_the_ledger_and_the_disks():
+    async def script(stage):
+        sizes = []
+        for slots in range(1, 31):
+            assert await stage.clients.send(stage.a.node, [stage.clients.line(stage.clients.now())])
+            await refreshed(stage, slots)
+            sizes.append((len(stage.world.book.entries), len(stage.a.platter.objects)))
+        assert sizes[-1] == sizes[14]
+        assert await stage.on(stage.a, lambda node: node.archive.read(1)) is None
+
+    perform(script, retain_s=10)
+
+
+def test_a_lead_that_has_been_replaced_publishes_nothing():
+    async def script(stage):
+        await refreshed(stage, 1)
+        head, result = stage.history.head, stage.history.result_in(stage.history.pointers[1].digest)
+        await refreshed(stage, 2)
+
+        async def publish(node):
+            with pytest.raises(Replaced):
+                await node.archive.publish(head, result, Memory())
+            return True
+
+        assert await stage.on(stage.a, publish)
+        assert stage.history.head.version == 2
+
+    perform(script)

@@ -1,0 +1,187 @@
+"""The real disk: restarts, damage, and running out of room."""
+
+import asyncio
+import errno
+import os
+import shutil
+import sqlite3
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from shoal.windows.appends import FILE_NAME
+from shoal.windows.ports import Copy, Unavailable
+from shoal.windows.settings import Window
+from shoal.windows.store import Store
+
+WINDOW, OTHER = Window(3, 100), Window(4, 100)
+COPY = Copy("messages", 3, 100, "0abc")
+
+
+@pytest.fixture
+async def restart(tmp_path):
+    """Each call closes the last store, runs `meanwhile` on the appends' file, and opens a new one."""
+    stores = []
+
+    def start(meanwhile=lambda path: None):
+        if stores:
+            stores.pop().close()
+        meanwhile(tmp_path / FILE_NAME)
+        stores.append(Store(tmp_path))
+        return stores[0]
+
+    yield start
+    stores[0].close()
+
+
+def run_sql(statement):
+    def change(path):
+        with (database := sqlite3.connect(path)):
+            database.execute(statement)
+        database.close()
+
+    return change
+
+
+async def test_a_read_sees_a_batch_that_is_only_queued(restart):
+    store = restart()
+    syncing = store.append(WINDOW, b"one")
+    assert await store.read(WINDOW) == ([b"one"], True)
+    await syncing
+
+
+async def test_a_restart_keeps_what_was_synced_and_forgets_what_was_dropped(restart):
+    store = restart()
+    await asyncio.gather(store.append(WINDOW, b"one"), store.append(WINDOW, b"two"), store.append(OTHER, b"three"))
+    await store.discard(OTHER)
+    await store.put(COPY, b"kept")
+    await store.put(COPY._replace(digest="0def"), b"dropped")
+    await store.remove("0def")
+    store = restart()
+    assert (store.windows(), await store.read(WINDOW)) == ([WINDOW], ([b"one", b"two"], True))
+    assert (store.copies(), await store.get(COPY.digest), await store.get("0def")) == ({"0abc": COPY}, b"kept", None)
+
+
+async def test_what_was_confirmed_survives_a_kill(tmp_path, restart):
+    program = """
+        import asyncio, os, pathlib, signal, sys
+        from shoal.windows.settings import Window
+        from shoal.windows.store import Store
+
+        async def main():
+            store = Store(pathlib.Path(sys.argv[1]))
+            await asyncio.gather(*(store.append(Window(3, 100), b"%d" % number) for number in range(200)))
+            os.kill(os.getpid(), signal.SIGKILL)
+
+        asyncio.run(main())
+    """
+    assert subprocess.run([sys.executable, "-c", textwrap.dedent(program), tmp_path]).returncode == -9
+    assert await restart().read(WINDOW) == ([b"%d" % number for number in range(200)], True)
+
+
+@pytest.mark.parametrize("damage", ["batch = x'00'", "batch = NULL", "batch = 7", "checksum = 'text'"])
+async def test_a_damaged_batch_is_left_out_and_the_window_is_not_whole(restart, damage):
+    store = restart()
+    await asyncio.gather(store.append(WINDOW, b"one"), store.append(WINDOW, b"two"))
+    store = restart(run_sql(f"UPDATE batches SET {damage} WHERE rowid = 1"))
+    assert await store.read(WINDOW) == ([b"two"], False)
+
+
+async def test_a_batch_filed_under_the_wrong_window_is_not_believed(restart):
+    await restart().append(WINDOW, b"one")
+    assert await restart(run_sql("UPDATE batches SET lane = 4")).read(OTHER) == ([], False)
+
+
+@pytest.mark.parametrize("keep", [0, 100, 16384])
+async def test_a_file_damaged_past_reading_is_set_aside(tmp_path, restart, keep):
+    await restart().append(WINDOW, b"one" * 50_000)
+    store = restart(lambda path: path.write_bytes(path.read_bytes()[:keep].ljust(path.stat().st_size, b"\xa5")))
+    await store.append(WINDOW, b"two")
+    assert (await store.read(WINDOW))[0] == [b"two"]
+    assert (tmp_path / FILE_NAME).with_suffix(".damaged").exists()
+
+
+async def test_a_file_damaged_while_in_use_never_passes_for_whole(tmp_path, restart):
+    store, batches = restart(), [bytes([number]) * (1 << 20) for number in range(24)]  # more than SQLite caches
+    for batch in batches:
+        await store.append(WINDOW, batch)
+    for path in tmp_path.glob(FILE_NAME + "*"):
+        with path.open("r+b") as file:
+            file.write(b"\xa5" * path.stat().st_size)
+    with pytest.raises(Unavailable):
+        await store.read(WINDOW)
+    await store.append(WINDOW, b"later")
+    assert await store.read(WINDOW) == ([b"later"], False)
+
+
+async def test_a_nearly_full_disk_refuses_batches_but_still_takes_seals(tmp_path, restart, monkeypatch):
+    store = restart()
+    await store.append(WINDOW, b"one")
+    with monkeypatch.context() as full:
+        usage = shutil.disk_usage(tmp_path)._replace(total=1 << 40, free=1 << 20)
+        full.setattr(shutil, "disk_usage", lambda _: usage)
+        with pytest.raises(Unavailable, match="full"):
+            await store.append(WINDOW, b"two")
+        await store.put(COPY, b"sealed")
+    await store.append(WINDOW, b"three")
+    assert await store.read(WINDOW) == ([b"one", b"three"], True)
+
+
+async def test_writes_that_fail_part_way_lose_nothing_that_was_confirmed(tmp_path, restart):
+    """A limit on file sizes makes real writes fail, as a disk that fills between the check and the write does."""
+    program = """
+        import asyncio, pathlib, resource, sys
+        from shoal.windows.ports import Unavailable
+        from shoal.windows.settings import Window
+        from shoal.windows.store import Store
+
+        async def main():
+            store, confirmed = Store(pathlib.Path(sys.argv[1])), []
+            resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, resource.RLIM_INFINITY))
+            for number in range(40):
+                if number == 30:
+                    resource.setrlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+                try:
+                    await store.append(Window(3, 100), bytes([number]) * 100_000)
+                    confirmed.append(number)
+                except Unavailable:
+                    pass
+            assert (await store.read(Window(3, 100)))[1]
+            print(*confirmed)
+
+        asyncio.run(main())
+    """
+    output = subprocess.check_output([sys.executable, "-c", textwrap.dedent(program), tmp_path])
+    confirmed = list(map(int, output.split()))
+    assert {0, 39} <= set(confirmed) < set(range(40))
+    batches, whole = await restart().read(WINDOW)
+    assert whole
+    assert set(confirmed) <= {batch[0] for batch in batches}
+
+
+async def test_an_object_that_cannot_be_synced_is_not_held(tmp_path, restart, monkeypatch):
+    def no_space(_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    store = restart()
+    with monkeypatch.context() as full, pytest.raises(Unavailable, match="No space"):
+        full.setattr(os, "fsync", no_space)
+        await store.put(COPY, b"sealed")
+    assert not store.copies()
+    assert not [*(tmp_path / "objects").iterdir(), *(tmp_path / "unfinished").iterdir()]
+
+
+async def test_an_object_whose_file_is_gone_is_unknown_and_then_not_held(tmp_path, restart):
+    store = restart()
+    await store.put(COPY, b"sealed")
+    next((tmp_path / "objects").iterdir()).unlink()
+    with pytest.raises(Unavailable):
+        await store.get(COPY.digest)
+    assert not store.copies()
+
+
+async def test_an_object_is_named_only_by_its_kind_place_and_digest(restart):
+    with pytest.raises(Unavailable, match="not an object's name"):
+        await restart().put(COPY._replace(digest="../elsewhere"), b"")
