@@ -11,6 +11,7 @@ from shoal.analysis.profile import Profile
 from shoal.analysis.propose import propose
 from shoal.analysis.screen import screen
 from shoal.analysis.signature import Match, Signature, match
+from shoal.analysis.split import parts_of
 from shoal.analysis.tally import Tally
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
@@ -29,8 +30,8 @@ class _Campaign:
     def profile(self, counts: Tally) -> Profile | None:
         return Profile.of(counts, self.index, FEWEST_SAYERS, least_sigmas=4)
 
-    def signature(self, profile: Profile) -> Signature:
-        return signature_of(profile)
+    def signatures(self, profile: Profile) -> list[tuple[Any, ...]]:
+        return [signature_of(part) for part in parts_of(profile)]
 
     def match(self, signature: tuple[Any, ...]) -> Match:
         return match(self.index, self.talk, Signature(*signature))
@@ -47,14 +48,15 @@ def campaigns(index: Index, merge: Merge, team: Team) -> tuple[list[Found], floa
     """
     with team.phase("screen", "counts"):
         entries, talk = screen(index, team)
+    left = entries
     found: list[Found] = []
     fits: list[float] = []
     while True:
-        seeds, fit = propose(index, entries.for_bursts() if len(fits) % 2 else entries, RANKS, merge, team)
+        seeds, fit = propose(index, left.for_bursts() if len(fits) % 2 else left, RANKS, merge, team)
         fits.append(fit)
         with team.phase("confirm", "evidence"):
             new, examined = confirm(_Campaign(index, talk), entries, seeds, found, team)
         found += new
         if len(seeds) < RANKS[0] or (len(fits) > 1 and len(new) < WORTH_ANOTHER_PASS):
             return found, fits[0]
-        entries = entries.without(examined)
+        left = left.without(examined)

@@ -26,7 +26,7 @@ class Model(Protocol):
     index: Index
 
     def profile(self, counts: tally.Tally) -> Profile | None: ...
-    def signature(self, profile: Profile) -> tuple[Any, ...]: ...
+    def signatures(self, profile: Profile) -> list[tuple[Any, ...]]: ...
     def match(self, signature: tuple[Any, ...]) -> Match: ...
     def pattern(self, profile: Profile) -> str | None: ...
 
@@ -54,17 +54,17 @@ def confirm(
 ) -> tuple[list[Found], list[Array]]:
     """The new groups, and this seat's acts of every candidate, whether or not it was a group."""
     counter = tally.Counter(model.index, entries, [one.acts for one in known])
-    matches, sizes = [Match(seed.messages) for seed in seeds], [seed.size for seed in seeds]
+    matches, sizes = [Match(seed.messages, entries.word[:0]) for seed in seeds], [seed.size for seed in seeds]
 
     def profiles(tallies: tally.Tallies) -> list[Profile | None]:
-        return _different([model.profile(one) for one in tally.split(tallies, len(model.index.bins))])
+        return _different([model.profile(one) for one in tally.each(tallies, matches, len(model.index.bins))])
 
     def learn(tallies: tally.Tallies) -> list[tuple[int, tuple[Any, ...]]]:
-        return [(profile.size, model.signature(profile)) for profile in profiles(tallies) if profile]
+        return [(one.size, signature) for one in profiles(tallies) if one for signature in model.signatures(one)]
 
     def judge(tallies: tally.Tallies) -> list[Verdict | None]:
         each = profiles(tallies)
-        return _new([profile and _verdict(model, profile) for profile in each], each, known)
+        return _new([_verdict(model, profile) if profile else None for profile in each], each, known)
 
     def count() -> tally.Tallies:
         return counter.count(matches, [_sample_of(size) for size in sizes])

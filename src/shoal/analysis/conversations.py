@@ -18,7 +18,6 @@ from shoal.analysis.screen import FULL_WEIGHT, Entries
 from shoal.analysis.signature import Match, exact
 from shoal.analysis.tally import Tally
 from shoal.analysis.team import Team
-from shoal.analysis.tensor import Array
 
 FEWEST_MEMBERS = 3
 LEAST_SCORE = 6.0
@@ -36,11 +35,11 @@ class _Conversation:
     def profile(self, counts: Tally) -> Profile | None:
         return Profile.of(counts, self.index, fewest_sayers=2, least_sigmas=2)
 
-    def signature(self, profile: Profile) -> tuple[Array, Array, float, float]:
+    def signatures(self, profile: Profile) -> list[tuple[Any, ...]]:
         """Words, their log odds, how many more of them a member says in a message, and the least evidence."""
         outside = profile.outside + RAREST
-        prior = max(2.0, float(np.log(self.index.totals.users / profile.size)))
-        return profile.words, exact(np.log(profile.inside / outside)), float((profile.inside - outside).sum()), prior
+        weights, extra = exact(np.log(profile.inside / outside)), float((profile.inside - outside).sum())
+        return [(profile.words, weights, extra, max(2.0, float(np.log(self.index.totals.users / profile.size))))]
 
     def match(self, signature: tuple[Any, ...]) -> Match:
         words, weights, extra, least = signature
@@ -49,7 +48,7 @@ class _Conversation:
         user = index.user[message_of(index.tokens[at])]
         evidence = np.bincount(user, np.repeat(weights, lengths), users) - extra * index.activity
         member = (evidence > least) & (np.bincount(user, minlength=users) >= 2)
-        return Match(np.flatnonzero(member[index.user]), exact(evidence[member]).sum())
+        return Match(np.flatnonzero(member[index.user]), words, exact(evidence[member]).sum())
 
     def pattern(self, profile: Profile) -> str | None:
         own = profile.inside.sum() >= OWN_RATIO * profile.outside.sum()

@@ -106,9 +106,14 @@ class Profile:
         return self.synchrony >= 1.4 and self.timing > 8
 
     @property
+    def busy(self) -> Array:
+        """The bins with more than their share of the members."""
+        return np.asarray(self.tally.by_bin > self._expected_by_bin)
+
+    @property
     def waves(self) -> int:
         """Separate stretches of time in which much of the group acts."""
-        high = self.tally.by_bin > self._expected_by_bin
+        high = self.busy
         return int((np.add.reduceat(self.tally.by_bin * high, runs(high)[0]) >= 0.3 * self.size).sum())
 
     @property

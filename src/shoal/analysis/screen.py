@@ -7,10 +7,10 @@ import numpy as np
 
 from shoal.analysis.bins import BIN_BITS
 from shoal.analysis.chance import repeats_beyond
-from shoal.analysis.index import MESSAGE_BITS, WORD_BITS, Index, message_of, sliced, word_of
+from shoal.analysis.index import MESSAGE_BITS, Index, message_of, sliced, word_of
 from shoal.analysis.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, marks, places, room_codes, without_room
 from shoal.analysis.phrases import copied, in_shared_phrases
-from shoal.analysis.runs import firsts, ranges, runs
+from shoal.analysis.runs import distinct, firsts, ranges, runs
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
 
@@ -21,6 +21,7 @@ TALKATIVE = 4.0
 REPEAT_CHANCE = 0.25
 FULL_WEIGHT = 16
 
+_ROOM_BITS = MESSAGE_BITS - BIN_BITS - 1
 _HABIT, _REPEAT = np.uint8(64), np.uint8(128)
 
 
@@ -40,11 +41,10 @@ class Entries:
         return self.take(~np.isin(self.message, np.concatenate([self.message[:0], *messages])))
 
     def for_bursts(self) -> "Entries":
-        """With less weight on the weaker entries that are in no burst."""
-        return replace(
-            self,
-            weight=np.where(self.timed, self.weight, (self.weight.astype(np.int32) ** 3 - 1) // FULL_WEIGHT**2 + 1),
-        )
+        """With more weight on entries in bursts, and less on the rest, above all the weak ones."""
+        weight = self.weight / FULL_WEIGHT
+        weight = np.where(self.timed, np.sqrt(weight), 0.8 * np.square(weight))
+        return replace(self, weight=np.ceil(FULL_WEIGHT * weight).astype(np.uint8))
 
 
 def screen(index: Index, team: Team) -> tuple[Entries, Array]:
@@ -66,27 +66,32 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     company = np.bincount(message[burst], minlength=len(place))[message] >= 2
     clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST)
     kept = np.flatnonzero(habit | clear | copy[message] | phrase | scripted | (burst & company))
-    word, message = word[kept], message[kept]
-    return Entries(word, message, _weights(index, word, message, clear[kept], team), (burst | scripted)[kept]), talk
+    word, message, timed = word[kept], message[kept], (burst | scripted)[kept]
+    weight = _prominence(index, message, clear[kept]) * _beyond_room(index, word, message, timed, team)
+    return Entries(word, message, np.ceil(FULL_WEIGHT * weight).astype(np.uint8), timed), talk
 
 
-def _weights(index: Index, word: Array, message: Array, clear: Array, team: Team) -> Array:
-    """Entries weigh more in a message that holds little else, and less among a room's regulars."""
-    together = np.bincount(message, minlength=len(index.row))
-    weight = np.maximum(np.minimum(2 * together[message] / np.maximum(index.length[message], 4), 1), 0.8 * clear)
+def _prominence(index: Index, message: Array, clear: Array) -> Array:
+    """From 0 to 1: how much of the entry's message, or of all that its user says, the screen kept."""
     user = index.user[message]
-    weight = np.maximum(weight, np.minimum(1, np.bincount(user)[user] / (index.volume[user] * index.totals.length)))
-    visit = np.cumsum(firsts(index.user) | firsts(index.room))
-    regular = np.bincount(visit, together > 0)[visit[message]] < 0.5 * index.in_room[message]
+    in_message = 2 * np.bincount(message)[message] / np.maximum(index.length[message], 4)
+    in_user = np.bincount(user)[user] / (index.volume[user] * index.totals.length)
+    return np.asarray(np.maximum(in_message, in_user).clip(0.8 * clear, 1))
+
+
+def _beyond_room(index: Index, word: Array, message: Array, timed: Array, team: Team) -> Array:
+    """From 0.4 to 1: lower for a room's regular, when the word's entries, or its burst's, are mostly in that room."""
 
     def elsewhere(keys: Array, entries: Array) -> Array:
-        starts, lengths = runs(word_of(keys))
-        return (FULL_WEIGHT * (1 - entries / np.repeat(np.add.reduceat(entries, starts), lengths))).astype(np.uint8)
+        starts, lengths = runs(keys >> np.uint64(_ROOM_BITS))
+        return np.asarray(100 - 100 * entries // np.repeat(np.add.reduceat(entries, starts), lengths), np.uint8)
 
-    keys = word << np.uint64(MESSAGE_BITS) | index.room[message] >> np.uint64(WORD_BITS)
-    spread = team.keyed(keys, np.ones(len(keys), np.uint8), elsewhere, MESSAGE_BITS) / FULL_WEIGHT
-    weight *= np.where(regular, np.clip(1.5 * spread + index.room_size[message] / index.totals.messages, 0.4, 1), 1)
-    return np.asarray(np.ceil(FULL_WEIGHT * weight).astype(np.uint8))
+    when = (index.bin[message] + np.uint64(1)) * timed << np.uint64(_ROOM_BITS)
+    keys = word << np.uint64(MESSAGE_BITS) | when | index.room[message] >> np.uint64(64 - _ROOM_BITS)
+    spread = team.keyed(keys, np.ones(len(keys), np.uint8), elsewhere, _ROOM_BITS) / 100
+    visit = np.cumsum(firsts(index.user) | firsts(index.room), dtype=np.int32)
+    regular = np.bincount(visit[distinct(message)])[visit[message]] < 0.5 * index.in_room[message]
+    return np.where(regular, np.clip(1.5 * spread + index.room_size[message] / index.totals.messages, 0.4, 1), 1)
 
 
 def _has(mark: Array, flags: int | np.uint8) -> Array:

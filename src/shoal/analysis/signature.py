@@ -30,9 +30,13 @@ class Signature(NamedTuple):
 
 
 class Match(NamedTuple):
-    """The members' acts in order, and their evidence in nats. Others acted too: the `fringe` of them nearly enough."""
+    """The members' acts in order, the words that they matched, and their evidence in nats.
+
+    `others` acted but are not members, and the `fringe` of those nearly are.
+    """
 
     acts: Array
+    words: Array
     evidence: float = 0.0
     others: int = 0
     fringe: int = 0
@@ -59,7 +63,11 @@ def match(index: Index, talk: Array, signature: Signature) -> Match:
     others = ~member & (acts > 0)
     fringe = others & (2 * acts >= signature.fewest_acts) & (evidence > 0)
     return Match(
-        message[is_act & np.repeat(member, lengths)], exact(evidence[member]).sum(), others.sum(), fringe.sum()
+        message[is_act & np.repeat(member, lengths)],
+        signature.words,
+        exact(evidence[member]).sum(),
+        others.sum(),
+        fringe.sum(),
     )
 
 

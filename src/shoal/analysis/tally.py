@@ -15,11 +15,12 @@ from shoal.analysis.team import add
 from shoal.analysis.tensor import Array
 
 MOST_ACTS = 64
+TRAIT_WORDS = 64
 _ID_BITS = 48
 _FIXED_POINT = 1024
 
 Rows = tuple[Array, Array, Array]
-Tallies = tuple[Array, Rows, Rows, Rows]
+Tallies = tuple[Array, Rows, Rows, Rows, Array]
 
 
 class Sums(NamedTuple):
@@ -59,7 +60,8 @@ class Tally:
     """One candidate, over the whole team. `by_acts[k]` members acted k times, and `by_bin[t]` acted in bin t.
 
     `words` counts the acts, and `leads` whatever the screen kept of the members. `common` is the members that it
-    shares with each candidate, and then with each group found earlier.
+    shares with each candidate, and then with each group found earlier. `traits` has two bit masks for each
+    sampled member, in order of value: which of `trait_words` they said, and in which bins they acted.
     """
 
     sums: Sums
@@ -70,6 +72,8 @@ class Tally:
     words: Words
     leads: Words
     rooms: Rooms
+    traits: Array
+    trait_words: Array
 
     @property
     def evidence(self) -> float:
@@ -126,11 +130,13 @@ class Counter:
             table(candidate, bin_, len(index.bins)),
             self._common(of_member, member, candidates),
         ]
+        tokens = index.tokens_in(message[sampled])
         return (
             np.column_stack(columns).astype(np.int64),
-            self._words(candidate[sampled], message[sampled]),
+            self._words(candidate[sampled], message[sampled], tokens),
             self._leads(of_member[sampled[starts]], member[sampled[starts]]),
             self._rooms(candidate[sampled], message[sampled]),
+            self._traits(candidate[sampled], message[sampled], tokens, matches),
         )
 
     def _common(self, candidate: Array, member: Array, candidates: int) -> Array:
@@ -140,8 +146,7 @@ class Counter:
         belongs = scipy.sparse.csr_array(entries, shape=(candidates + len(sizes), len(self._index.activity)))
         return np.asarray((belongs[:candidates] @ belongs.T).toarray())
 
-    def _words(self, candidate: Array, message: Array) -> Rows:
-        tokens = self._index.tokens_in(message)
+    def _words(self, candidate: Array, message: Array, tokens: Array) -> Rows:
         word, act = word_of(tokens), message_of(tokens)
         new_member = firsts(word) | firsts(candidate[act]) | firsts(self._index.user[message[act]])
         return _rows(candidate[act], word, [np.ones(len(act), bool), new_member], self._index.uses_of(word))
@@ -160,14 +165,28 @@ class Counter:
         counts = [np.ones(len(room), bool), new_visit, index.in_room[message] * new_visit - 1]
         return _rows(candidate, room, counts, index.room_size[message])
 
+    def _traits(self, candidate: Array, message: Array, tokens: Array, matches: list[Match]) -> Array:
+        """A row for each member: the candidate and the two masks."""
+        lists = [np.sort(found.words[:TRAIT_WORDS]) for found in matches]
+        known = _keys(np.repeat(np.arange(len(lists)), [len(words) for words in lists]), np.concatenate(lists))
+        bits = np.uint64(1) << np.concatenate([np.arange(len(words), dtype=np.uint64) for words in lists])
+        keys = _keys(candidate[message_of(tokens)], word_of(tokens))
+        hit = np.isin(keys, known)
+        masks = np.zeros((len(message), 2), np.uint64)
+        np.bitwise_or.at(masks[:, 0], message_of(tokens[hit]), bits[np.searchsorted(known, keys[hit])])
+        masks[:, 1] = np.uint64(1) << self._index.bin[message]
+        starts = runs(candidate << 32 | self._index.user[message])[0]
+        return np.column_stack([candidate[starts].astype(np.uint64), np.bitwise_or.reduceat(masks, starts)])
+
 
 def merge(parts: list[Tallies]) -> Tallies:
-    sums, words, leads, rooms = zip(*parts, strict=True)
-    return add(list(sums)), merge_rows(words), merge_rows(leads), merge_rows(rooms)
+    sums, words, leads, rooms, traits = zip(*parts, strict=True)
+    return add(list(sums)), merge_rows(words), merge_rows(leads), merge_rows(rooms), np.concatenate(traits)
 
 
-def split(tallies: Tallies, bins: int) -> list[Tally]:
-    numbers, words, leads, rooms = tallies
+def each(tallies: Tallies, matches: list[Match], bins: int) -> list[Tally]:
+    numbers, words, leads, rooms, traits = tallies
+    traits = traits[np.lexsort(traits.T)]
     columns = np.split(numbers, np.cumsum([len(Sums._fields), MOST_ACTS, bins, bins]), axis=1)
     return [
         Tally(
@@ -179,6 +198,8 @@ def split(tallies: Tallies, bins: int) -> list[Tally]:
             Words(*_of(at, words)),
             Words(*_of(at, leads)),
             Rooms(*_of(at, rooms)),
+            traits[traits[:, 0] == at, 1:],
+            np.sort(matches[at].words[:TRAIT_WORDS]),
         )
         for at, (sums, by_acts, by_bin, acts_by_bin, common) in enumerate(zip(*columns, strict=True))
     ]
@@ -188,9 +209,12 @@ def room_of(hashes: Array) -> Array:
     return hashes >> np.uint64(64 - _ID_BITS)
 
 
+def _keys(candidate: Array, ids: Array) -> Array:
+    return np.asarray(candidate.astype(np.uint64) << np.uint64(_ID_BITS) | ids)
+
+
 def _rows(candidate: Array, ids: Array, counts: list[Array], facts: Array) -> Rows:
-    keys = candidate.astype(np.uint64) << np.uint64(_ID_BITS) | ids
-    return merge_rows([(keys, np.stack(counts, 1).astype(np.int32), facts)])
+    return merge_rows([(_keys(candidate, ids), np.stack(counts, 1).astype(np.int32), facts)])
 
 
 def _of(candidate: int, rows: Rows) -> tuple[Array, ...]:

@@ -85,7 +85,7 @@ def _stands_out(profile: Profile, setting: Setting) -> bool:
 
 def _in_lockstep(profile: Profile) -> bool:
     in_waves = profile.timed and profile.waves >= 2 and profile.occasions >= 1.8
-    return in_waves and (_scripted(profile) or profile.timing > 25)
+    return in_waves and (_scripted(profile) or (profile.timing > 25 and profile.synchrony >= 2))
 
 
 def _drilled(profile: Profile) -> bool:
@@ -102,8 +102,10 @@ def _marginal(profile: Profile) -> int:
 
 
 def _exclusive(profile: Profile) -> bool:
-    """Of all who ever act, clearly more than two in five act often, which no subject of real chat achieves."""
-    return bool(sigmas(profile.size - _marginal(profile), profile.size + profile.tally.sums.others, 0.4) > 3.5)
+    """Nearly all who act do so again, and most do so often. On a subject of real chat, about half go on each time."""
+    size, others, marginal = profile.size, profile.tally.sums.others, _marginal(profile)
+    surprise = np.hypot(sigmas(size, size + others, 0.6), sigmas(size - marginal, size, 0.55))
+    return bool(surprise > 4 and others <= 0.3 * size and marginal <= 0.4 * size)
 
 
 def _is_language(profile: Profile) -> bool:
