@@ -20,11 +20,13 @@ async def recover(world):
 
 
 async def _until_whole(world, complaints, pause_s):
-    """Nodes that are listed but stopped are started, as a supervisor would; nothing else is done for them."""
+    """Stopped nodes are started, as a supervisor would, unless the cluster should manage without them."""
     give_up_at = world.loop.now + PATIENCE_S
     while True:
         for machine in world.listed():
-            world.start(machine)
+            draining = machine.name in world.promises.history.roster.draining
+            if not (draining and machine in world.abandoned and world.promises.faulty == {machine.name}):
+                world.start(machine)
         await asyncio.sleep(pause_s)
         if (complaint := next(complaints(world), None)) is None:
             break

@@ -32,8 +32,12 @@ class Faults:
         self._backups = [Platter()]
         kinds = [self.crash, self.pause, self.partition, self.storm, self.starve, self.cut_ledger, self.lag_watch]
         kinds += [self.skew, self.fill_disk, self.slow_disk, self.spoil_disk, self.rot, self.replace]
-        kinds += [self.add, self.drain] + ([] if alone else [self.blackout, self.ledger_outage, self.starve])
+        kinds += [self.add, self.drain] + (
+            [self.abandon] if alone else [self.blackout, self.ledger_outage, self.starve]
+        )
         self._kinds = self._random.sample(kinds, self._random.randint(2, 8))
+        if not alone and self._random.random() < 0.25:
+            self._kinds += [self.lopsided, self.spoil_disk] * 3
         if alone and self._random.random() < 0.1:
             self._kinds = [self.ledger_outage]
         if only_restarts:
@@ -119,6 +123,16 @@ class Faults:
         ):
             await asyncio.sleep(self._random.uniform(5, 25))
 
+    async def lopsided(self, machine):
+        """One node misses batches and another is slow with them, so that a crew's members hold different sets."""
+        slow = self._random.choice([other for other in self._world.listed() if other.name != machine.name])
+        self._promises.faulty.add(slow.name)
+        with (
+            in_force(self._weather.requests, Storm(slow, ("Append", "Fence"), longest_s=2.0)),
+            in_force(self._weather.requests, Storm(machine, ("Append",), loss=0.9)),
+        ):
+            await asyncio.sleep(self._random.uniform(5, 25))
+
     async def cut_ledger(self, machine):
         with in_force(self._weather.ledger, self._storm(machine)):
             await self._while()
@@ -190,6 +204,12 @@ class Faults:
                 roster if machine.name in _names(roster) - {*roster.draining} else roster.joined_by(machine.member)
             )
         )
+
+    async def abandon(self, machine):
+        """It is drained because it has died. It is not started again unless another fault makes that necessary."""
+        self._world.stop(machine)
+        self._world.abandoned.add(machine)
+        await self.drain(machine)
 
     async def drain(self, machine):
         if len(self._world.listed()) > CREW_SIZE:

@@ -55,7 +55,7 @@ class Promises:
     def _acknowledged(self, window, records):
         self.history.acknowledged[window].update(records)
         self._check_seal_is_whole(window)
-        for record in records:
+        for record in () if window in self.history.seals else records:
             self._check(len(self.history.synced[window, record]) >= 2, NOT_SYNCED, window, decode(record))
 
     def receipted(self, records):

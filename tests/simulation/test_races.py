@@ -115,3 +115,21 @@ def test_a_stand_in_that_loses_its_disk_is_struck_off_the_holders():
         await stage.restart(stage.outsider, wiped=True)
 
     perform(script)
+
+
+def test_a_dead_node_that_is_drained_leaves_once_its_data_has_three_other_copies():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        await stage.close()
+        await asyncio.sleep(5)
+        stage.blame(stage.a, stage.outsider)
+        stage.world.stop(stage.a)
+        stage.outsider.full = 1
+        await stage.change_roster(lambda roster: roster.drained_of(stage.a.name))
+        await asyncio.sleep(60)
+        assert stage.a in stage.world.listed()
+        stage.outsider.full = 0
+        await asyncio.sleep(30)
+        assert stage.a not in stage.world.listed()
+
+    perform(script)

@@ -98,7 +98,7 @@ def handlers(parts: Parts) -> Handlers:
     async def answer(call: AskStatus) -> list[_Answer]:
         keeper, slots = parts.keeper, (call.first_slot, call.stop_slot)
         others = await ask_the_rest(keeper, call.route, lambda route: AskStatus(route, *slots))
-        sealed = [window for window in keeper.sealer.crewed(*slots) if window in keeper.seals.known]
+        sealed = [window for window in keeper.calendar.crewed_by(keeper.name, *slots) if window in keeper.seals.known]
         return [_Answer(own_status(parts), sealed), *others]
 
     return {AskStatus: answer}

@@ -157,9 +157,12 @@ class Archive:
         """On the lane's crew if it can be, and otherwise on the next nodes along the ring."""
         layout, away = self._keeper.calendar.layout(), self._keeper.calendar.page.away
         crew = layout.crews[pointer.lane]
-        avoided = {*away, *layout.roster.draining}
-        ring = sorted(dict.fromkeys((*crew, *layout.ring_from(crew[0]))), key=avoided.__contains__)
-        nearby = list(layout.ring_from(self._keeper.name))
+
+        def staying_from(name: str) -> list[str]:
+            return [other for other in layout.ring_from(name) if other not in layout.roster.draining]
+
+        ring = sorted(dict.fromkeys((*crew, *staying_from(crew[0]))), key=away.__contains__)
+        nearby = staying_from(self._keeper.name)
         for nodes in (ring, ring[1:] + ring[:1], nearby, nearby[:1] + nearby[:0:-1]):
             if holders := await or_none(self._keeper.objects.store([(pointer.copies[0], blob)], nodes[:CREW_SIZE])):
                 return holders
@@ -249,6 +252,11 @@ class ResultCatalog:
             if (afresh or version not in self._known) and (pointer := await self._archive.pointer(version)):
                 self.learn(pointer)
         return [self._known[version] for version in versions if version in self._known]
+
+    async def scan(self, lane: int) -> Sequence[Stored]:
+        head = await self._archive.fresh_head()
+        versions = [version for version in range(head.oldest, head.version + 1) if version % self._lanes == lane]
+        return [pointer for version in versions if (pointer := await self._archive.pointer(version))]
 
     def has_expired(self, copy: Copy) -> bool:
         return copy.serial < self._archive.head.oldest

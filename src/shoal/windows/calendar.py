@@ -10,6 +10,7 @@ may have held data for, whatever any clock says.
 
 import asyncio
 import bisect
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Literal
 
@@ -19,7 +20,7 @@ from msgspec.structs import replace
 from shoal.ledger.interface import Entry, Ledger
 from shoal.windows.layout import Layout, Roster
 from shoal.windows.ports import Unavailable
-from shoal.windows.settings import Member, Settings
+from shoal.windows.settings import Member, Settings, Window
 from shoal.windows.tasks import Once, Signal, keep_trying
 
 KEY = "calendar"
@@ -132,6 +133,10 @@ class Calendar:
         if key not in self._layouts:
             self._layouts[key] = Layout(self._rosters[source.roster], source.away)
         return self._layouts[key]
+
+    def crewed_by(self, name: str, start: int, stop: int = sys.maxsize) -> list[Window]:
+        slots = self.page.opened_in(start, stop)
+        return [Window(lane, slot) for slot in slots for lane in self.layout(slot).lanes_of(name)]
 
     async def follow(self) -> None:
         while True:

@@ -93,8 +93,9 @@ class CrewMember:
         the copy, and be acknowledged. So a new epoch begins first, and confirmations count together only within one.
         """
         start = self._page_at_start
-        slots = start.opened_in(start.closed + 1, start.opened[-1].last + 1) if start.opened else ()
-        windows = [Window(lane, slot) for slot in slots for lane in self._calendar.layout(slot).lanes_of(self._name)]
+        windows = [
+            window for window in self._calendar.crewed_by(self._name, start.closed + 1) if start.span(window.slot)
+        ]
         if not windows:
             return
         epoch, room = start.epoch + 1, asyncio.Semaphore(4)

@@ -10,6 +10,7 @@ from shoal.ledger.interface import Ledger
 from shoal.windows.calendar import Calendar
 from shoal.windows.crew import CrewMember
 from shoal.windows.intake import Intake
+from shoal.windows.leaving import Leaving
 from shoal.windows.objects import Objects
 from shoal.windows.owner import Owner
 from shoal.windows.ports import Disk, Handlers, Network, Unavailable
@@ -19,7 +20,6 @@ from shoal.windows.sealer import Sealer
 from shoal.windows.seals import Seals
 from shoal.windows.settings import Member
 from shoal.windows.steward import Steward
-from shoal.windows.tasks import keep_trying
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
@@ -35,7 +35,7 @@ class Keeper:
     ) -> None:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
-        self._arrivals, self._leaving = calendar.roster.arrivals.count(me.name), False
+        self._arrivals = calendar.roster.arrivals.count(me.name)
         self.member = CrewMember(me.name, calendar, network, disk)
         self.caught_up = asyncio.Event()
         self.seals = Seals(ledger, calendar)
@@ -46,6 +46,7 @@ class Keeper:
         self.intake = Intake(calendar, self.router, self.steward.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
         self.repair = Repair(me.name, calendar, ledger, network, disk, self.objects, self.seals)
+        self._leaving = Leaving(me.name, calendar, disk, self.seals, self.repair.catalogs)
         roles = (self.member, self.objects, self.steward, self.owner, self.router, self.sealer)
         self.handlers: Handlers = {
             call: partial(self._while_listed, handler) for role in roles for call, handler in role.handlers.items()
@@ -68,7 +69,7 @@ class Keeper:
     async def _while_listed(self, handler: Callable[[Any], Any], call: object) -> object:
         """A replaced node must not answer for its successor. It learns of the move with any later slot's fate."""
         reply = await handler(call)
-        if self._leaving or not self.is_listed:
+        if self._leaving.has_begun or not self.is_listed:
             raise Unavailable(f"{self.name} has left the cluster")
         return reply
 
@@ -83,6 +84,7 @@ class Keeper:
             steward.close_slots(),
             self.sealer.run(),
             self.repair.run(),
+            self._leaving.see_off_the_dead(),
         ]
 
     async def _catch_up(self) -> None:
@@ -93,19 +95,6 @@ class Keeper:
     async def until_retired(self) -> None:
         """Ends when this node has been replaced, or has been drained and holds nothing that the cluster needs."""
         while self.is_listed:
+            await self._leaving.go_if_drained()
             await asyncio.sleep(1)
-            if self._may_leave():
-                self._leaving = True  # from here on it confirms no copy, which would leave with it
-                await keep_trying(self._leave, "leave the cluster")
-                self._leaving = False
         log.info("The roster no longer lists %s at %s, so it stops.", self.name, self.me.url)
-
-    async def _leave(self) -> None:
-        await self.calendar.update_roster(lambda now: now.left_by(self.name) if self._may_leave() else now)
-
-    def _may_leave(self) -> bool:
-        page = self.calendar.page
-        if not self.is_listed or self.name not in self.calendar.roster.draining:
-            return False
-        crewed = self.sealer.crewed(page.alias_floor, page.opened[-1].last + 1) if page.opened else []
-        return not self.disk.copies() and all(window in self.seals.known for window in crewed)

@@ -72,7 +72,8 @@ class Layout:
         self.crews = [by_home[home] for home in roster.homes]
 
     def ring_from(self, name: str) -> Iterator[str]:
-        seat = self.seats[name]
+        """From the first seat, for a node that has just left."""
+        seat = self.seats.get(name, 0)
         return (self.names[(seat + step) % len(self.names)] for step in range(len(self.names)))
 
     def _crew_from(self, home: str, passed_over: set[str]) -> tuple[str, ...]:

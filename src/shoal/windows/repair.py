@@ -30,6 +30,9 @@ class Catalog(Protocol):
     async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
         """The retained entries of these lanes, newest first. Unless read afresh, their holders may be out of date."""
 
+    async def scan(self, lane: int) -> Sequence[Stored]:
+        """Any lane's entries, as the ledger has them now. They are not remembered."""
+
     def has_expired(self, copy: Copy) -> bool: ...
 
     def learn(self, item: Stored) -> object:
@@ -54,6 +57,10 @@ class SealCatalog:
                 await self._seals.delete_below(lane, page.alias_floor)
                 self._deleted_below[lane] = page.alias_floor
         return [seal for slot in reversed(slots) for lane in lanes if (seal := known.get(Window(lane, slot)))]
+
+    async def scan(self, lane: int) -> Sequence[Stored]:
+        page = await self._calendar.refresh()
+        return await self._seals.scan(lane, range(page.alias_floor, page.closed + 1))
 
     def has_expired(self, copy: Copy) -> bool:
         page = self._calendar.page

@@ -48,17 +48,12 @@ class Sealer:
             await keep_trying(self._tend_closed_slots, "read the seals")
             await self._calendar.changed.after(seen)
 
-    def crewed(self, start: int, stop: int) -> list[Window]:
-        slots = self._calendar.page.opened_in(start, stop)
-        return [Window(lane, slot) for slot in slots for lane in self._calendar.layout(slot).lanes_of(self._name)]
-
     async def _tend_closed_slots(self) -> None:
         page = self._calendar.page
         first = page.alias_floor if self._tended_through is None else self._tended_through + 1
-        windows = self.crewed(first, page.closed + 1)
+        windows = self._calendar.crewed_by(self._name, first, page.closed + 1)
         if self._tended_through is None:
-            for lane, some in itertools.groupby(sorted(windows), lambda window: window.lane):
-                await self._seals.catch_up(lane, [window.slot for window in some])
+            await self._seals.catch_up_on(windows)
         for window in windows:
             if window not in self._seals.known:
                 self._tending.start(window, partial(self._tend, window))

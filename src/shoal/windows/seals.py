@@ -1,6 +1,7 @@
 """The ledger's entries for stored objects. The first seal of a window wins; only its holders ever change."""
 
-from collections.abc import Callable, Sequence
+import itertools
+from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -109,6 +110,10 @@ class Seals:
         if unknown := [slot for slot in slots if afresh or (lane, slot) not in self.known]:
             for seal in await self.scan(lane, range(unknown[0], unknown[-1] + 1)):
                 self.learn(seal)
+
+    async def catch_up_on(self, windows: Iterable[Window]) -> None:
+        for lane, some in itertools.groupby(sorted(windows), lambda window: window.lane):
+            await self.catch_up(lane, [window.slot for window in some])
 
     async def propose(self, seal: Seal) -> Seal | None:
         """The window's seal, which is a rival's if that came first."""

@@ -1,0 +1,82 @@
+"""Taking a draining node off the roster. It does that itself; if it is dead, the next node in the ring does."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from functools import partial
+
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.ports import Disk
+from shoal.windows.repair import Catalog
+from shoal.windows.seals import Seals
+from shoal.windows.tasks import keep_trying
+
+LOOK_EVERY_S = 2.0
+
+log = logging.getLogger(__name__)
+
+
+class Leaving:
+    """While `has_begun`, this node must confirm no copy, since the copy would leave with it."""
+
+    def __init__(self, name: str, calendar: Calendar, disk: Disk, seals: Seals, catalogs: Sequence[Catalog]) -> None:
+        self.has_begun = False
+        self._name, self._calendar, self._disk, self._seals, self._catalogs = name, calendar, disk, seals, catalogs
+
+    async def go_if_drained(self) -> None:
+        page = self._calendar.page
+        if self._name in self._calendar.roster.draining and not self._disk.copies() and self._all_sealed(self._name):
+            self.has_begun = True
+            await self._strike_off(self._name, page)
+            self.has_begun = False
+
+    async def see_off_the_dead(self) -> None:
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            page = self._calendar.page
+            for name in self._calendar.roster.draining:
+                if await keep_trying(partial(self._wait_until_needless, name, page), f"see {name} off"):
+                    log.info("%s is away, and the cluster no longer needs it, so it is taken off the roster.", name)
+                    await self._strike_off(name, page)
+
+    async def _wait_until_needless(self, name: str, page: Page) -> bool:
+        """Whether all that the node had is elsewhere. Any lane may list it, so each is read, until it is safe."""
+        if not self._sees_off(name, page):
+            return False
+        await self._seals.catch_up_on(self._calendar.crewed_by(name, page.alias_floor))
+        if not self._all_sealed(name):
+            return False
+        for lane in range(page.settings.lanes):
+            while await self._relies_on(name, lane):
+                await asyncio.sleep(LOOK_EVERY_S)
+                if not self._sees_off(name, page):
+                    return False
+        return True
+
+    def _sees_off(self, name: str, since: Page) -> bool:
+        page, layout = self._calendar.page, self._calendar.layout()
+        if page.roster != since.roster or name not in page.away:
+            return False
+        passed_over = {*page.away, *layout.roster.draining}
+        return next((other for other in layout.ring_from(name) if other not in passed_over), None) == self._name
+
+    def _all_sealed(self, name: str) -> bool:
+        crewed = self._calendar.crewed_by(name, self._calendar.page.alias_floor)
+        return all(window in self._seals.known for window in crewed)
+
+    async def _relies_on(self, name: str, lane: int) -> bool:
+        crew = set(self._calendar.layout().crews[lane])
+        for catalog in self._catalogs:
+            for item in await catalog.scan(lane):
+                retained = not all(map(catalog.has_expired, item.copies))
+                if retained and name in item.holders and not crew <= set(item.holders):
+                    return True
+        return False
+
+    async def _strike_off(self, name: str, since: Page) -> None:
+        """Only under the roster that was judged: under a later one, the node may have been given new work."""
+        calendar = self._calendar
+        leave = partial(
+            calendar.update_roster, lambda now: now.left_by(name) if calendar.page.roster == since.roster else now
+        )
+        await keep_trying(leave, f"take {name} off the roster")
