@@ -27,7 +27,7 @@ def rotate(model: Model, team: Team) -> Model:
         signs = _signs(skews[0] + EVEN)
         return signs, np.tensordot((turn * signs).T, model.core, 1)
 
-    signs, core = team.sum_large([np.sum(users * users * users, 0, np.float64)], signed)
+    signs, core = team.sum_large([(users * users * users).sum(0, np.float64)], signed)
     return dataclasses.replace(model, users=users * signs, core=core)
 
 

@@ -88,7 +88,7 @@ def in_rounds(shard: Shard, start: Start, team: Team, sweeps: int = SWEEPS) -> M
 
 
 def _add_rows(used: Array, rows: Array, team: Team) -> _KeywordFactor:
-    owned = []
+    owned: list[Array] = []
 
     def keep(own: Array, own_rows: Array) -> Array:
         owned.extend((own, own_rows))
