@@ -99,7 +99,7 @@ def _verdict(model: Model, profile: Profile) -> Verdict | None:
         return None
     rooms = profile.tally.rooms
     busiest = rooms.room[np.argsort(-rooms.acts, kind="stable")[:SHOWN_ROOMS]]
-    return Verdict(pattern, round(profile.score, 1), profile.size, profile.words[:SHOWN_WORDS], busiest)
+    return Verdict(pattern, round(profile.score, 1), profile.size, profile.words, busiest)
 
 
 def _new(verdicts: list[Verdict | None], profiles: list[Profile | None], known: list[Found]) -> list[Verdict | None]:
@@ -107,13 +107,19 @@ def _new(verdicts: list[Verdict | None], profiles: list[Profile | None], known: 
     kept = {len(verdicts) + at: one.verdict for at, one in enumerate(known)}
     groups = [(at, one, of) for at, (one, of) in enumerate(zip(verdicts, profiles, strict=True)) if one and of]
     for at, verdict, profile in sorted(groups, key=lambda group: (-group[1].score, group[1].words[0])):
-        if not any(_repeats(verdict, other, profile.tally.common[place]) for place, other in kept.items()):
+        if not _repeats(verdict, [(other, profile.tally.common[place]) for place, other in kept.items()]):
             kept[at] = verdict
     return [kept.get(at) for at in range(len(verdicts))]
 
 
-def _repeats(verdict: Verdict, other: Verdict, common: int) -> bool:
-    """Much the same people, or some of them with the same keywords."""
-    if 2 * common > SAME_GROUP * (verdict.size + other.size):
+def _repeats(verdict: Verdict, others: list[tuple[Verdict, int]]) -> bool:
+    """Whether it has much the same people as one other group, or mostly people who are in groups with its keywords.
+
+    Each other group comes with the number of members in common.
+    """
+    overlapping = [(other, common) for other, common in others if common]
+    if any(2 * common > SAME_GROUP * (verdict.size + other.size) for other, common in overlapping):
         return True
-    return 2 * common > min(verdict.size, other.size) and bool(np.isin(verdict.words, other.words).any())
+    words = verdict.words[:SHOWN_WORDS]
+    alike = [(other, common) for other, common in overlapping if np.isin(words, other.words[:SHOWN_WORDS]).any()]
+    return sum(common / min(verdict.size, other.size) for other, common in alike) > 0.5

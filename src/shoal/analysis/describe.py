@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.analysis.bins import MAX_BINS
-from shoal.analysis.confirm import Found
+from shoal.analysis.confirm import SHOWN_WORDS, Found
 from shoal.analysis.findings import Group, KeywordRate, Timeline
 from shoal.analysis.index import Index, message_of, word_of
 from shoal.analysis.runs import distinct
@@ -38,7 +38,7 @@ def describe(index: Index, found: list[Found], team: Team) -> list[Group] | None
 
 
 def _part(index: Index, found: Found) -> _Part:
-    table, verdict, acts = index.table, found.verdict, found.acts
+    table, verdict, acts = index.table, found.verdict._replace(words=found.verdict.words[:SHOWN_WORDS]), found.acts
     users = distinct(index.user[acts])
     at, lengths = index.find(verdict.words)
     message = message_of(index.tokens[at])

@@ -5,6 +5,7 @@ from shoal.analysis.conversations import conversations
 from shoal.analysis.describe import describe
 from shoal.analysis.findings import Findings, Question
 from shoal.analysis.index import Index
+from shoal.analysis.rhythm import rhythms
 from shoal.analysis.team import Team
 from shoal.records.table import Table
 
@@ -16,6 +17,8 @@ def detect(table: Table, question: Question, team: Team) -> Findings | None:
     if not len(index.bins):
         return Findings([], 0.0) if team.is_root else None
     found, fit = campaigns(index, question.merge, team)
+    with team.phase("rhythm", "factors"):
+        found += rhythms(index, found, team)
     if question.rooms is not None:
         subgroups, fit = conversations(index, found, question.merge, team)
         found += subgroups

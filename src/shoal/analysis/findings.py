@@ -35,8 +35,9 @@ class Timeline(msgspec.Struct):
 class Group(msgspec.Struct, kw_only=True):
     """Members are sorted; keywords and rooms are strongest first. `id` is given when a result is made.
 
-    `score` is the evidence against chance, in powers of ten. `pattern` is "lockstep", "steady", "flood" or
-    "conversation". `messages` counts the members' messages that carry the group's keywords.
+    `score` is the evidence against chance, in powers of ten. `pattern` is "lockstep", "steady", "flood",
+    "timing" (shared moments, and no keywords) or "conversation".
+    `messages` counts the members' messages that carry the group's keywords.
     """
 
     id: str = ""

@@ -10,6 +10,8 @@ FEWEST_SAYERS = 3
 IN_ROOM_TALK = 0.03
 """A word counts as this common in a room that is talking about it."""
 LIKELIEST = 0.9
+SURE_OF_TIMES = 20.0
+"""In nats. Any few users coincide a little, and a signature that believed it would shut out the other members."""
 MOST_EXPECTED = 8
 """A busy group's quiet members are not held to more acts than this."""
 
@@ -17,7 +19,10 @@ MOST_EXPECTED = 8
 def signature_of(profile: Profile) -> Signature:
     """With new leads, which may come at other times, the signature asks nothing of time."""
     leads, lead_rates = _leads(profile)
-    timed, copied = profile.timed and not len(leads), profile.copied and not len(leads)
+    timed, copied = (
+        profile.timed and profile.timing > SURE_OF_TIMES and not len(leads),
+        profile.copied and not len(leads),
+    )
     own_words = profile.own_words
     inside = np.concatenate([profile.inside, lead_rates]) * own_words / (own_words + lead_rates.sum())
     inside = np.minimum(inside, LIKELIEST)[:, None]

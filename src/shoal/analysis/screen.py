@@ -34,6 +34,10 @@ class Entries:
     weight: Array
     timed: Array
 
+    @classmethod
+    def none(cls) -> "Entries":
+        return cls(np.zeros(0, np.uint64), np.zeros(0, np.int64), np.zeros(0, np.uint8), np.zeros(0, bool))
+
     def take(self, which: Array) -> "Entries":
         return Entries(self.word[which], self.message[which], self.weight[which], self.timed[which])
 
