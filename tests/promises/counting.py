@@ -24,12 +24,13 @@ def receipts_add_up(history, oracle):
 
 
 def _listings(history, oracle):
-    """Each answer from /v1/messages, with what is expected of it. Late records are owed only once all has settled."""
-    settled_at = history.settled_at()
+    """Each answer from /v1/messages, with what is expected of it: it reads as far as any earlier answer did."""
+    settled_at, results = history.settled_at(), history.results()
     for call in history.answered("messages"):
         start, end = call["request"]["from"], call["request"]["to"]
         if start >= history.header["alone_since"]:
-            read_through = math.inf if call["began"] >= settled_at else end
+            earlier = [result["answer"]["read_through"] for result in results if result["ended"] < call["began"]]
+            read_through = math.inf if call["began"] >= settled_at else max([end, *earlier])
             listed = defaultdict(list)
             for message in call["answer"]:
                 listed[message["id"]].append((message["user"], (message["ts"], message["room"], message["text"])))

@@ -60,7 +60,26 @@ async def two_of_a_crew_down(stage):
 
 async def _carries_on_with_gaps(stage):
     result = await stage.carries_on()
-    assert missing_windows(result), f"version {result['version']} sealed a window with one of its crew"
+    assert missing_windows(result), f"version {result['version']} sealed a window that too few could vouch for"
+
+
+async def only_copy_away(stage):
+    """One of a crew misses some records, one loses them, and the third is down. The first two must not seal without."""
+    first = stage.random.randrange(len(stage.nodes))
+    missed, lost, away = stage.random.sample((stage.nodes * 2)[first : first + 3], 3)
+    lost.back_up()
+    await stage.at(stage.window_s, stage.grace_s)
+    missed.kill()
+    await asyncio.sleep(stage.window_s / 2)
+    lost.kill()
+    away.kill()
+    stage.random.choice([lost.wipe, lost.restore])()
+    missed.start()
+    lost.start()
+    stage.note(f"{missed.name} missed records, {lost.name} lost them, and {away.name} is down")
+    await _carries_on_with_gaps(stage)
+    away.start()
+    stage.note(f"started {away.name}")
 
 
 async def netsplit(stage):

@@ -75,10 +75,10 @@ class Readback:
         await asyncio.gather(*map(self.client.latest, self.client.nodes))
 
     async def _audit(self):
-        """Every version of this run, or else those with missing windows and a sample of the rest."""
+        """Every version of this run, or else those that a fault touched and a sample of the rest."""
         ours = [result for result in self.versions if result["to"] > self.origin and result["messages"]]
         self.random.shuffle(ours)
-        ours.sort(key=lambda result: not has_gaps(result))
+        ours.sort(key=lambda result: (not has_gaps(result), -result["cost"]["attempts"]))
         two_at_a_time = asyncio.Semaphore(2)
         await asyncio.gather(*(self._verify(result["version"], two_at_a_time) for result in ours[:MOST_AUDITS]))
 

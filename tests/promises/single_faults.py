@@ -5,7 +5,6 @@ import itertools
 from functools import partial
 
 from tests.promises import network
-from tests.promises.history import now
 from tests.promises.machines import PATIENCE_S
 from tests.promises.readback import SHOAL
 
@@ -51,10 +50,9 @@ async def owner_killed_at_the_periods_end(stage):
 
 
 async def lead_killed(stage, third):
-    """Aims at a third of the phases, by when they came in the last refresh. The lead rotates through the nodes."""
-    names = [node.name for node in stage.nodes]
+    """Aims at a third of the phases, by when they came in the last refresh."""
+    calm = last = await stage.result()
     for turn in itertools.count(third, 3):
-        last = await stage.result()
         spent = last["cost"]["seconds"]
         ends = list(itertools.accumulate(spent.values()))
         middles = [(phase, end - spent[phase] / 2) for phase, end in zip(spent, ends, strict=True)]
@@ -63,13 +61,19 @@ async def lead_killed(stage, third):
             return
         phase, offset_s = moments[turn]
         end = await stage.at(stage.every_s, stage.grace_s + offset_s)
-        lead = stage.nodes[(names.index(last["cost"]["lead"]) + int(end - last["to"]) // stage.every_s) % len(names)]
+        lead = _lead(stage, calm, end)
         lead.kill()
         stage.note(f"killed the lead {lead.name}, aiming at {phase}")
-        cost = (await stage.result(covering=end - 1))["cost"]
-        stage.note(f"{cost['lead']} published, in attempt {cost['attempts']}")
+        last = await stage.result(covering=end - 1)
+        stage.note(f"{last['cost']['lead']} published, in attempt {last['cost']['attempts']}")
         lead.start()
         await stage.healthy()
+
+
+def _lead(stage, calm, end):
+    """The lead rotates through the nodes, so one result made without faults tells who leads every other."""
+    first = [node.name for node in stage.nodes].index(calm["cost"]["lead"])
+    return stage.nodes[(first + int(end - calm["to"]) // stage.every_s) % len(stage.nodes)]
 
 
 async def long_pause(stage):
@@ -79,11 +83,9 @@ async def long_pause(stage):
 
 async def lead_paused(stage):
     """The old lead wakes after another has published."""
-    last = await stage.result()
-    await stage.at(stage.every_s, stage.grace_s + sum(last["cost"]["seconds"].values()) / 2)
-    names = [node.name for node in stage.nodes]
-    turns = int(now() - last["to"]) // stage.every_s
-    await _paused(stage, stage.nodes[(names.index(last["cost"]["lead"]) + turns) % len(names)], 0)
+    calm = await stage.result()
+    end = await stage.at(stage.every_s, stage.grace_s + sum(calm["cost"]["seconds"].values()) / 2)
+    await _paused(stage, _lead(stage, calm, end), 0)
 
 
 async def _paused(stage, machine, at_least_s):

@@ -116,6 +116,7 @@ DOCTORINGS = {
     "acknowledged_messages_are_kept": [
         lambda e: answer(e, "messages").pop(0),
         lambda e: answer(e, "messages").pop(),
+        lambda e: e.update(unsettled=call("messages", 145, PERIOD, answer(e, "messages")[:-1])),
         lambda e: e["unknown"].update(status=200, answer={"saved": 1, "late": 0, "rejected": []}),
     ],
     "everything_is_read_back": [

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from tests.promises.checker import figures, report, violations
 from tests.promises.history import History
-from tests.promises.recorder import recording
+from tests.promises.recorder import RATE, recording
 from tests.promises.scenarios import SCENARIOS
 from tests.promises.stage import Stage
 
@@ -37,12 +37,12 @@ class Outcome:
     figures: dict
 
 
-def run(name, ledger, seed, folder):
+def run(name, ledger, seed, folder, rate=RATE):
     """Leaves the history, the nodes' logs and their disks in `folder`."""
     scenario = SCENARIOS[name]
-    argv = [*ISOLATED * scenario.needs_root, sys.executable, "-m", __spec__.name, name, ledger, str(seed), str(folder)]
+    argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate))]
     with (folder / "trial.log").open("w+") as log:
-        status = subprocess.run(argv, cwd=ROOT, stdout=log, stderr=log).returncode
+        status = subprocess.run(ISOLATED * scenario.needs_root + argv, cwd=ROOT, stdout=log, stderr=log).returncode
         log.seek(0)
         trouble = log.read()[-2000:] if status else ""
     path = folder / "history.jsonl"
@@ -53,8 +53,8 @@ def run(name, ledger, seed, folder):
     return Outcome(not found and not status, f"{report(history, found)}\n{trouble}", figures(history))
 
 
-async def _play(scenario, site, seed, folder):
-    async with recording(site.directory, folder / "history.jsonl", seed) as recorder:
+async def _play(scenario, site, seed, folder, rate):
+    async with recording(site.directory, folder / "history.jsonl", seed, rate) as recorder:
         stage = Stage(site, recorder, seed)
         await stage.healthy()
         await stage.result()
@@ -63,14 +63,14 @@ async def _play(scenario, site, seed, folder):
         await asyncio.sleep(stage.window_s)  # those who came back serve a whole window of traffic
 
 
-def _main(name, ledger, seed, folder):
+def _main(name, ledger, seed, folder, rate):
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     scenario = SCENARIOS[name]
     if scenario.needs_root:
         assert os.getpid() == 1, "this scenario mounts and wires things, and runs only in namespaces of its own"
         subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
     with scenario.site(Path(folder), ledger == "etcd") as site:
-        asyncio.run(_play(scenario, site, int(seed), Path(folder)))
+        asyncio.run(_play(scenario, site, int(seed), Path(folder), float(rate)))
 
 
 if __name__ == "__main__":
