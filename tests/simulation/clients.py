@@ -8,6 +8,8 @@ import msgspec
 from shoal.records.parse import parse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result
+from shoal.windows.owner import Save
+from shoal.windows.settings import Window
 
 
 class Clients:
@@ -65,6 +67,18 @@ class Clients:
             if random.random() > (0.2 if saved else 0.7):
                 return
             await asyncio.sleep(random.uniform(0, 3))
+
+    async def own_once(self):
+        """The protocol lets any node act as owner, though routing seldom picks one from outside the crew."""
+        if nodes := self._world.ready():
+            node, settings, parsed = self._random.choice(nodes), self._world.settings, parse(self.line(self.now()))
+            window = Window(int(parsed.name_hash[0]) % settings.lanes, settings.slot(parsed.ts[0]))
+
+            async def save():
+                await node.calendar.open([window.slot])
+                await node.answer(Save({window: parsed.records}))
+
+            await self._world.ask(node, save)
 
     async def analyse_once(self):
         random, window_s = self._random, self._world.settings.window_s

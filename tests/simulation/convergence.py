@@ -41,6 +41,8 @@ def _weaknesses(world):
     for machine in world.listed():
         if machine.node not in world.ready() or not machine.node.keeper.caught_up.is_set():
             yield f"{machine} has not caught up"
+        if machine.node.calendar.roster != history.roster or not machine.node.keeper.is_listed:
+            yield f"{machine} is about to stop, since its name has been elsewhere"
         if down := [name for name in machine.node.calendar.urls if machine.node.keeper.network.is_down(name)]:
             yield f"{machine} has no link to {down}"
     yield from _unsealed(history, history.page.closed + 1)
@@ -62,6 +64,7 @@ def _complaints(world):
         yield f"away: {history.page.away}; draining: {history.roster.draining}"
     if strays := [node.machine for node in world.ready() if node.machine not in world.listed()]:
         yield f"{strays} still run"
+    yield from _weaknesses(world)
     yield from _unsealed(history, max(history.opened, default=0) + 1)
     yield from _about_results(history, world.settings)
     yield from _about_disks(world, history)

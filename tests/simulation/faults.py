@@ -165,7 +165,8 @@ class Faults:
         """It comes back with an empty disk, or one from any earlier moment."""
         self._world.stop(machine)
         machine.platter = self._random.choice([Platter(), *self._backups[-3:]]).snapshot()
-        await self._while()
+        if self._random.random() < 0.5:
+            await self._while()
         self._world.start(machine)
 
     async def rot(self, machine):

@@ -64,6 +64,7 @@ async def play(world):
             if whom == "each in turn"
             else _keep_starting(world, Faults(world, whom == "one node").strike, random.choice([1.5, 3, 6]), for_s),
             _keep_starting(world, clients.relay_once, random.choice([0.4, 1, 3]), for_s + 5),
+            _keep_starting(world, clients.own_once, random.choice([0.3, 3]), for_s + 5),
             _keep_starting(world, clients.analyse_once, 1.5, for_s + 5),
         )
         world.tell("healed")
