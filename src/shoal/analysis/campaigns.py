@@ -6,7 +6,7 @@ from typing import Any
 from shoal.analysis.confirm import Found, confirm
 from shoal.analysis.findings import Merge
 from shoal.analysis.index import Index
-from shoal.analysis.learn import FEWEST_SAYERS, signature_of
+from shoal.analysis.learn import FEWEST_SAYERS, is_worth_following, signature_of
 from shoal.analysis.profile import Profile
 from shoal.analysis.propose import propose
 from shoal.analysis.screen import screen
@@ -18,7 +18,7 @@ from shoal.analysis.tensor import Array
 from shoal.analysis.verdict import pattern_of
 
 RANKS = (48, 48, 20)
-WORTH_ANOTHER_PASS = 3
+WORTH_ANOTHER_PASS = 5
 """A later pass that finds fewer groups spent most of its components on noise, so nothing was crowded out."""
 
 
@@ -31,7 +31,7 @@ class _Campaign:
         return Profile.of(counts, self.index, FEWEST_SAYERS, least_sigmas=4)
 
     def signatures(self, profile: Profile) -> list[tuple[Any, ...]]:
-        return [signature_of(part) for part in parts_of(profile)]
+        return [signature_of(part) for part in parts_of(profile) if is_worth_following(part)]
 
     def match(self, signature: tuple[Any, ...]) -> Match:
         return match(self.index, self.talk, Signature(*signature))

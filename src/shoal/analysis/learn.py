@@ -1,5 +1,7 @@
 """From a campaign's profile to its next signature. Only the root runs this."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from shoal.analysis.profile import MOST_WORDS, RAREST, Profile
@@ -10,10 +12,32 @@ FEWEST_SAYERS = 3
 IN_ROOM_TALK = 0.03
 """A word counts as this common in a room that is talking about it."""
 LIKELIEST = 0.9
+LEAST_INFORMATION = 3.0
+STOP_WORD = 0.03
+"""Words in this share of all messages are matched only when a signature has too little else."""
 SURE_OF_TIMES = 20.0
 """In nats. Any few users coincide a little, and a signature that believed it would shut out the other members."""
 MOST_EXPECTED = 8
 """A busy group's quiet members are not held to more acts than this."""
+
+
+def is_worth_following(profile: Profile) -> bool:
+    """A candidate can drift to words that everyone says, which are costly to match and prove nothing."""
+    tally = profile.tally
+    lost = tally.sums.evidence > 0 and tally.sums.fringe > 3 * profile.size and profile.size >= 30 and profile.waves < 2
+    return not lost and _information(profile).sum() >= LEAST_INFORMATION
+
+
+def _information(profile: Profile) -> Array:
+    """The nats that each own word adds to an act, on average."""
+    return np.asarray(profile.inside * np.log(profile.inside / (profile.outside + RAREST)))
+
+
+def _without_stop_words(profile: Profile) -> Profile:
+    kept = profile.outside < STOP_WORD
+    if _information(profile)[kept].sum() < 2 * LEAST_INFORMATION:
+        return profile
+    return replace(profile, words=profile.words[kept], inside=profile.inside[kept], outside=profile.outside[kept])
 
 
 def signature_of(profile: Profile) -> Signature:
@@ -23,6 +47,7 @@ def signature_of(profile: Profile) -> Signature:
         profile.timed and profile.timing > SURE_OF_TIMES and not len(leads),
         profile.copied and not len(leads),
     )
+    profile = _without_stop_words(profile)
     own_words = profile.own_words
     inside = np.concatenate([profile.inside, lead_rates]) * own_words / (own_words + lead_rates.sum())
     inside = np.minimum(inside, LIKELIEST)[:, None]

@@ -54,13 +54,13 @@ class Entries:
 def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     """The entries, and for each of the index's tokens, whether it is its room's own talk."""
     place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
-    mark = np.concatenate([_marked(index, part, place, team) for part in sliced(index.tokens, index.totals.slices)])
-    talk = _has(mark, Mark.TALK)
     copy = copied(index, team)
-    at = np.flatnonzero(
-        copy[message_of(index.tokens)] | _has(mark, Mark.BURST | Mark.ANY_BURST) | (_has(mark, _REPEAT) & ~talk)
-    )
-    mark, word, message = mark[at], word_of(index.tokens[at]), message_of(index.tokens[at])
+    parts = [_marked(index, tokens, place, copy, team) for tokens in sliced(index.tokens, index.totals.slices)]
+    talk = np.concatenate([_has(mark, Mark.TALK) for mark, _ in parts])
+    at = np.flatnonzero(np.concatenate([wanted for _, wanted in parts]))
+    mark = np.concatenate([mark[wanted] for mark, wanted in parts])
+    del parts
+    word, message = word_of(index.tokens[at]), message_of(index.tokens[at])
 
     habit = _has(mark, _HABIT) & _has(mark, Mark.SHARED_HABIT)
     burst = _has(mark, Mark.BURST)
@@ -102,8 +102,8 @@ def _has(mark: Array, flags: int | np.uint8) -> Array:
     return np.asarray(mark & np.uint8(flags) > 0)
 
 
-def _marked(index: Index, all_tokens: Array, places_of_messages: Array, team: Team) -> Array:
-    """Each token's marks."""
+def _marked(index: Index, all_tokens: Array, places_of_messages: Array, copy: Array, team: Team) -> tuple[Array, Array]:
+    """Each token's marks, and whether it might be kept."""
     word = word_of(all_tokens)
     starts, lengths = runs(word)
     uses = index.uses_of(word[starts])
@@ -129,9 +129,11 @@ def _marked(index: Index, all_tokens: Array, places_of_messages: Array, team: Te
     mark = team.keyed(word_part | (place | role), counted.view(np.uint8), answer, MESSAGE_BITS).copy()
     mark[repeated] |= _REPEAT
     mark[habit] |= _HABIT
-    all_marks = np.zeros(len(all_tokens), np.uint8)
+    all_marks, wanted = np.zeros(len(all_tokens), np.uint8), np.zeros(len(all_tokens), bool)
     all_marks[enough] = mark
-    return all_marks
+    own_repeat = _has(mark, _REPEAT) & ~_has(mark, Mark.TALK)
+    wanted[enough] = own_repeat | _has(mark, Mark.BURST | Mark.ANY_BURST) | copy.take(message)
+    return all_marks, wanted
 
 
 def _repeats(index: Index, new_user: Array, message: Array, user: Array, uses: Array) -> tuple[Array, Array, Array]:
