@@ -24,6 +24,10 @@ class Refusal(Exception):
         self.status, self.headers = status, headers
 
 
+def runner_of(app: web.Application) -> web.AppRunner:
+    return web.AppRunner(app, access_log=None, shutdown_timeout=0.2, handler_cancellation=True)
+
+
 def allow(*roles: str) -> Callable[[Handler], Handler]:
     """Demands the token of one of these roles."""
 
