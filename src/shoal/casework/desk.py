@@ -1,13 +1,15 @@
 """One node's part in casework, wired together."""
 
 from collections import OrderedDict
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Coroutine, Hashable
 from pathlib import Path
+from typing import Any
 
 from shoal.casework.decisions import Decisions
 from shoal.casework.history import History
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.report import Report, report_of
+from shoal.casework.search import Search
 from shoal.casework.sightings import Sightings
 from shoal.casework.witness import Witness
 from shoal.refresh.archive import missing_from
@@ -22,13 +24,17 @@ MOST_QUERIES_KEPT = 4
 class Desk:
     def __init__(self, keeper: Keeper, refresher: Refresher, folder: Path, wall: Callable[[], float]) -> None:
         witness = Witness(keeper, refresher.reader, refresher.tables)
+        self._search = Search(keeper, refresher.archive)
         self.sightings = Sightings(keeper, folder / "sightings")
         self.inquiry = Inquiry(witness, self.sightings, keeper.calendar.settings.lanes)
-        self.history = History(refresher.archive)
+        self.history = History(refresher.archive, self._search)
         self.decisions = Decisions(keeper.ledger, wall)
-        self.handlers: Handlers = witness.handlers | self.sightings.handlers
+        self.handlers: Handlers = witness.handlers | self._search.handlers | self.sightings.handlers
         self._keeper, self._refresher = keeper, refresher
         self._answers = OrderedDict[Hashable, Result]()
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        return [self.sightings.keep_writing(), self._search.keep_ready()]
 
     async def report(self, result: Result, only: str | None) -> Report:
         allowed = (await self.decisions.allowlist()).users

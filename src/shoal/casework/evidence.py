@@ -1,6 +1,7 @@
 """What a group's own messages show: who spoke when, with which keywords, and a few of the messages themselves."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -121,16 +122,17 @@ class Tally:
         spoke[table.user, bins] = True
         return cls(table, group, bin_s, bins, holds, spoke)
 
-    @property
+    @cached_property
     def marked(self) -> NDArray[np.bool_]:
         """The messages that hold any of the keywords."""
         return np.asarray(self.holds.any(axis=1))
 
-    @property
+    @cached_property
     def is_burst(self) -> NDArray[np.bool_]:
         speakers = self.spoke.sum(axis=0)
         return np.asarray((speakers >= FEWEST_IN_BURST) & (speakers * len(speakers) >= 2 * speakers.sum()))
 
+    @cached_property
     def _used(self) -> NDArray[np.bool_]:
         """Names x keywords."""
         used, (rows, columns) = np.zeros((len(self.table.names), self.holds.shape[1]), np.bool_), self.holds.nonzero()
@@ -138,12 +140,12 @@ class Tally:
         return used
 
     def keywords(self) -> list[KeywordEvidence]:
-        counts = self.holds.sum(axis=0).tolist(), self._used().sum(axis=0).tolist()
+        counts = self.holds.sum(axis=0).tolist(), self._used.sum(axis=0).tolist()
         return list(map(KeywordEvidence, self.group.keywords, *counts))
 
     def members(self, result: Result) -> list[MemberEvidence]:
         """Those with the most evidence first."""
-        names, user, marked, used = self.table.names, self.table.user, self.marked, self._used()
+        names, user, marked, used = self.table.names, self.table.user, self.marked, self._used
         with_keywords = np.zeros_like(self.spoke)
         with_keywords[user[marked], self.bin[marked]] = True
         without = self.spoke & ~with_keywords
@@ -166,19 +168,20 @@ class Tally:
         ]
         return sorted(members, key=lambda member: (-member.with_keywords, -member.in_bursts, member.name))
 
-    def telling(self) -> Rows:
+    @cached_property
+    def _telling(self) -> Rows:
         """Every row: first those with several keywords, then those in bursts, and otherwise shuffled repeatably."""
         shuffle = mixed(self.table.id + stable_hashes(self.table.names)[self.table.user])
         return np.lexsort((shuffle, ~self.is_burst[self.bin], -np.minimum(self.holds.sum(axis=1), 3)))
 
     def one_each(self) -> Rows:
         """Each member's most telling row, the most telling first."""
-        rows = self.telling()
+        rows = self._telling
         return rows[np.sort(np.unique(self.table.user[rows], return_index=True)[1])]
 
     def sampled(self, member: str | None) -> Rows:
         """One member's most telling rows, or else those of as many members as possible."""
-        rows = self.telling()
+        rows = self._telling
         if member is None:
             firsts = self.one_each()
             rows = np.concatenate([firsts, rows[~np.isin(rows, firsts)]])

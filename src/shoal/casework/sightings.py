@@ -91,12 +91,15 @@ class Sightings:
 
     async def keep_writing(self) -> None:
         forgotten_below = 0
-        while True:
-            await asyncio.sleep(FLUSH_EVERY_S)
-            await self._flush()
-            page = self._keeper.calendar.page
-            if (first := page.floor * page.settings.window_s // self._span_s) > forgotten_below:
-                await asyncio.to_thread(self._forget, forgotten_below := first)
+        try:
+            while True:
+                await asyncio.sleep(FLUSH_EVERY_S)
+                await self._flush()
+                page = self._keeper.calendar.page
+                if (first := page.floor * page.settings.window_s // self._span_s) > forgotten_below:
+                    await asyncio.to_thread(self._forget, forgotten_below := first)
+        finally:
+            self._append(self._unwritten)
 
     def _spans(self, ts: NDArray[np.float64]) -> NDArray[np.int64]:
         return ts.astype(np.int64) // self._span_s

@@ -58,7 +58,7 @@ def _describe(report: Report, evidence: Evidence | None, most_members: int | Non
     lines = [
         f"{group.id} in {version}, {moment(report.start)} to {moment(report.end)}",
         f"{counted(len(group.members), 'member')}, score {group.score:,.1f}, {group.pattern}",
-        harmless(f"Rooms: {some(group.rooms, 10)}"),
+        harmless(f"Busiest rooms: {some(group.rooms, 10)}"),
     ]
     yield "\n".join(
         [*lines, *annotations.about(group.id, report), *annotations.hidden_lines(report), *_notes(evidence)]
@@ -80,11 +80,13 @@ def _notes(evidence: Evidence) -> Iterator[str]:
 
 
 def _keywords(group: Group, evidence: Evidence) -> str:
-    rates = {rate.keyword: [f"{rate.members:.1%}", f"{rate.background:.3%}"] for rate in group.rates}
-    return table(
-        ["KEYWORD", "MESSAGES", "MEMBERS", "MEMBERS' RATE", "EVERYONE ELSE'S"],
-        [[k.keyword, k.messages, k.members, *rates.get(k.keyword, ("-", "-"))] for k in evidence.keywords],
-    )
+    others = {rate.keyword: f"{rate.background:.3%}" for rate in group.rates}
+    rows: list[list[str | int]] = [
+        [k.keyword, k.messages, k.members, f"{k.messages / max(evidence.messages, 1):.1%}", others.get(k.keyword, "-")]
+        for k in evidence.keywords
+    ]
+    header = ["KEYWORD", "MESSAGES", "MEMBERS", "MEMBERS' RATE", "EVERYONE ELSE'S"]
+    return table(header, rows) if rows else "The group has no keywords of its own."
 
 
 def _samples(evidence: Evidence) -> str:

@@ -7,9 +7,11 @@ from typing import Annotated, Literal
 import msgspec
 from aiohttp import web
 
-from shoal.casework import exports, history
+from shoal.casework import exports
 from shoal.casework.decisions import AllowlistChange, BadDecision, NewVerdict
+from shoal.casework.history import PAGE_VERSIONS
 from shoal.casework.report import Report
+from shoal.casework.search import Term
 from shoal.node.api_records import Epoch
 from shoal.node.api_results import Range, published
 from shoal.node.parts import parts_of
@@ -20,7 +22,7 @@ from shoal.refresh.result import Result
 GROUP_ID = "g-[0-9a-f]{1,32}"
 GroupId = Annotated[str, msgspec.Meta(pattern=f"^{GROUP_ID}$")]
 Number = Annotated[int, msgspec.Meta(ge=1, lt=10**12)]
-Term = Annotated[str, msgspec.Meta(min_length=1)]
+Text = Annotated[str, msgspec.Meta(min_length=1)]
 
 FORMATS: dict[str, tuple[str, Callable[[Report], bytes]]] = {
     "json": ("application/json", msgspec.json.encode),
@@ -58,21 +60,28 @@ class ReportAsked(Source, kw_only=True):
 
 class EvidenceAsked(Source, kw_only=True):
     group: GroupId
-    member: Term | None = None
+    member: Text | None = None
 
 
 class Page(msgspec.Struct, forbid_unknown_fields=True):
     before: Number | None = None
+    limit: Annotated[int, msgspec.Meta(ge=1, le=PAGE_VERSIONS)] = PAGE_VERSIONS
 
 
 class LookUp(Page):
-    user: Term | None = None
-    keyword: Term | None = None
-    group: Term | None = None
+    user: Text | None = None
+    keyword: Text | None = None
+    group: Text | None = None
 
     def __post_init__(self) -> None:
         if sum(term is not None for term in (self.user, self.keyword, self.group)) != 1:
             raise ValueError("give exactly one of `user`, `keyword` and `group`")
+
+    @property
+    def term(self) -> Term:
+        if self.user:
+            return Term("user", self.user)
+        return Term("keyword", self.keyword) if self.keyword else Term("group", self.group or "")
 
 
 async def _report(request: web.Request, source: Source, group: str | None) -> Report:
@@ -111,18 +120,15 @@ async def read_evidence(request: web.Request) -> web.Response:
 @routes.get("/v1/results")
 @allow("analyst", "admin")
 async def list_versions(request: web.Request) -> web.Response:
-    return json(await parts_of(request).desk.history.versions(read_parameters(request, Page).before))
+    asked = read_parameters(request, Page)
+    return json(await parts_of(request).desk.history.versions(asked.before, asked.limit))
 
 
 @routes.get("/v1/lookup")
 @allow("analyst", "admin")
 async def look_up(request: web.Request) -> web.Response:
     asked = read_parameters(request, LookUp)
-    if asked.user:
-        search = history.for_user(asked.user)
-    else:
-        search = history.for_keyword(asked.keyword) if asked.keyword else history.for_group(asked.group or "")
-    return json(await parts_of(request).desk.history.search(search, asked.before))
+    return json(await parts_of(request).desk.history.look_up(asked.term, asked.before, asked.limit))
 
 
 @routes.get("/v1/verdicts")

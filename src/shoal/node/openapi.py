@@ -4,7 +4,6 @@ import functools
 import re
 import sys
 from collections.abc import Callable, Iterator
-from importlib.metadata import version
 from typing import Any
 
 import msgspec
@@ -55,7 +54,7 @@ def document() -> Json:
         "openapi": "3.1.0",
         "info": {
             "title": "Shoal",
-            "version": version("collective-chat-tensor-subgroup-analyzer"),
+            "version": "1",
             "description": "Every node answers every call. Times are epoch seconds. Any call is safe to repeat.",
         },
         "paths": paths,

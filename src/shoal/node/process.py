@@ -94,5 +94,5 @@ async def _live(config: NodeConfig, me: Member, ledger: Ledger, store: Store, re
     switchboard.open(keeper.handlers | refresher.handlers | parts.desk.handlers | status.handlers(parts))
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
-    own_duties = links.watch(), parts.desk.sightings.keep_writing(), metrics.time_refreshes(parts)
+    own_duties = links.watch(), metrics.time_refreshes(parts), *parts.desk.duties()
     await first_done(keeper.until_retired(), *own_duties, *keeper.duties(), *refresher.duties())

@@ -124,6 +124,7 @@ async def cluster_status(parts: Parts) -> Status:
     keeper = parts.keeper
     page, head = await keeper.calendar.refresh(), await parts.refresher.archive.fresh_head()
     settings, now = page.settings, keeper.steward.now()
+    closed_through = (page.closed + 1) * settings.window_s
     stop = max(settings.slot(now), page.closed + 1) + 1
     slots = range(max(settings.slot(head.done), page.first, stop - MOST_SLOTS), stop)
     answers = await keeper.network.call(keeper.name, AskStatus(Route.everywhere(keeper), slots.start, slots.stop))
@@ -141,10 +142,9 @@ async def cluster_status(parts: Parts) -> Status:
         healthy=not wrong,
         summary=summary(nodes, wrong),
         now=now,
-        closed_through=(page.closed + 1) * settings.window_s,
+        closed_through=closed_through,
         latest_version=head.latest or None,
-        next_refresh=schedule.due(head.done, page)
-        or (int(now - settings.grace_s) // settings.every_s + 1) * settings.every_s,
+        next_refresh=schedule.due(head.done, page) or (closed_through // settings.every_s + 1) * settings.every_s,
         missing_windows=missing,
         slots=list(map(described, slots)),
         settings=settings,

@@ -198,13 +198,13 @@ class Archive:
             raise Unavailable(f"version {version} expired while it was being read")
         return published
 
-    async def load(self, pointer: Pointer) -> Published:
+    async def load(self, copy: Copy, holders: Sequence[str]) -> Published:
         """Leaves the cache alone, for a reader that goes through many versions."""
-        blob = await self._keeper.objects.fetch(pointer.digest, pointer.holders, pointer.lane)
+        blob = await self._keeper.objects.fetch(copy.digest, holders, copy.lane)
         return msgspec.json.decode(await asyncio.to_thread(zstandard.decompress, blob), type=Published)
 
     async def _fetch(self, pointer: Pointer) -> Published:
-        published = await self.load(pointer)
+        published = await self.load(pointer.copies[0], pointer.holders)
         self._cache[pointer.version] = published
         if len(self._cache) > MOST_CACHED:
             self._cache.popitem(last=False)

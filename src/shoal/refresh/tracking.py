@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -84,12 +85,12 @@ def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Itera
 
     Keywords alone never match: a verdict follows the id, and must not pass to strangers who use the same words.
     """
-    places: dict[str, list[int]] = {}
+    places: dict[str, tuple[int, ...]] = {}
     for place, group in enumerate(groups):
-        for name in group.members:
-            places.setdefault(name, []).append(place)
+        in_others = {name: (*places[name], place) for name in places.keys() & group.members}
+        places |= dict.fromkeys(group.members, (place,)) | in_others
     for old in known:
-        shared = Counter(place for name in old.members.keys() & places.keys() for place in places[name])
+        shared = Counter(chain.from_iterable(filter(None, map(places.get, old.members))))
         if not shared:
             continue
         roster = old.roster(nearest := old.nearest(end))

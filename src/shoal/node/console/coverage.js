@@ -25,9 +25,9 @@ function resultGrid({ coverage }) {
   const relaysAt = new Map(coverage.relays.map((slot) => [slot.start, slot]));
   const columns = [
     ["Slot (UTC)", moment, "tight"],
-    ["Windows, by lane", (start) => windowCells(slots.get(start))],
     ["Records", (start) => count(sum(slots.get(start).map((window) => window.records))), "number"],
-    ["Relays", (start) => relayCells(relaysAt.get(start))],
+    ["Windows, by lane", (start) => windowCells(slots.get(start)), "wide"],
+    ["Relays", (start) => relayCells(relaysAt.get(start)), "wide"],
   ];
   return table(columns, [...slots.keys()], 30);
 }
@@ -70,8 +70,11 @@ function intake(status) {
     ["Lines", ([, lines]) => count(lines), "number"],
     ["Reason", ([, , reason]) => said(reason), "wide"],
   ];
-  const totals = `${counted(total("saved"), "line")} saved, ${count(total("late"))} of them late, and ${count(total("rejected"))} rejected`;
-  return [el("p.note", `${totals}, by the nodes that are up, since each started.`), rows.length > 0 && table(columns, rows)];
+  const saved = `${counted(total("saved"), "line")} saved, ${count(total("late"))} of them late`;
+  return [
+    el("p.note", `${saved}, and ${count(total("rejected"))} rejected, by the nodes that are up, since each started.`),
+    rows.length > 0 && table(columns, rows),
+  ];
 }
 
 function nodes(status, failure) {

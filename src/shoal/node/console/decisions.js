@@ -28,7 +28,9 @@ export function verdictPanel(group) {
     const fields = [field("Verdict", choice), signature(), reason()];
     return fill(
       holder,
-      standing ? el("div.standing", el("p", line(standing)), undo) : el("p.note", "No verdict. Shoal never bans anyone."),
+      standing
+        ? el("div.standing", el("p", line(standing)), undo)
+        : el("p.note", "No verdict. Shoal never bans anyone."),
       form("Save the verdict", fields, async (values) => draw(await send("PUT", path, values))),
       earlier.length > 0 && el("details", el("summary", "Earlier"), earlier.map((each) => el("p", line(each)))),
     );
@@ -49,19 +51,20 @@ export function allowForm(reload, users) {
 export async function decisionsPage(_, reload) {
   const [verdicts, allowlist] = await Promise.all([get("verdicts"), get("allowlist")]);
   const undoing = (label, ...call) => action(label, () => send(...call).then(reload), "button.plain");
+  const removing = (label, remove) => undoing(label, "PATCH", "allowlist", { remove });
   const standing = verdicts.map(({ group, rulings }) => ({ group, ...rulings.at(-1) })).filter((each) => each.verdict);
   const verdictColumns = [
     ["Group", ({ group }) => link("lookup", { group }, group), "id"],
-    ["Verdict", (each) => badge(each.verdict)],
+    ["Verdict", (each) => badge(each.verdict), "tight"],
     ["Reason", (each) => [said(each.reason), signed(each)], "wide"],
-    ["", (each) => undoing("Undo", "DELETE", `verdicts/${each.group}`)],
+    ["", (each) => undoing("Undo", "DELETE", `verdicts/${each.group}`), "tight"],
   ];
   const allowed = allowlist.entries.toReversed().flatMap((entry) => entry.users.map((user) => ({ ...entry, user })));
   const allowColumns = [
     ["User", (each) => userLink(each.user)],
     ["Reason", (each) => [said(each.reason), signed(each)], "wide"],
-    ["", (each) => undoing("Remove", "PATCH", "allowlist", { remove: [each.user] })],
-    ["", ({ users }) => users.length > 1 && undoing(`Remove all ${users.length}`, "PATCH", "allowlist", { remove: users }), "tight"],
+    ["", (each) => removing("Remove", [each.user]), "tight"],
+    ["", ({ users }) => users.length > 1 && removing(`Remove all ${users.length}`, users), "tight"],
   ];
   const words = (each) => [each.user, each.reason];
   return [

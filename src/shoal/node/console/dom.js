@@ -58,8 +58,9 @@ export function some(items, most, show = said, separator = ", ") {
   return holder;
 }
 
-/** A column is [heading, cell(row), class]. Rows are drawn a page at a time. */
-export function table(columns, rows, page = 50) {
+/** A column is [heading, cell(row), class], or false to leave it out. Rows are drawn a page at a time. */
+export function table(offered, rows, page = 50) {
+  const columns = offered.filter(Boolean);
   const cell = (tag, kind, content) => el(kind ? `${tag}.${kind}` : tag, [content]);
   const [body, more] = [el("tbody"), el("button.more", { onclick: extend })];
   function extend() {

@@ -25,18 +25,16 @@ export function keywordRates(group, evidence) {
   if (!group.keywords.length) return el("p.note", "This group has no keywords of its own.");
   const rates = new Map(group.rates.map((rate) => [rate.keyword, rate]));
   const counts = new Map(evidence?.keywords.map((each) => [each.keyword, each]));
-  const share = (keyword, whose, kind) => {
-    const rate = rates.get(keyword)?.[whose];
-    return rate !== undefined && [bar(rate, kind), percent(rate)];
-  };
+  const theirs = (word) => (evidence ? counts.get(word).messages / evidence.messages : rates.get(word)?.members);
+  const share = (rate, kind) => rate >= 0 && [bar(rate, kind), percent(rate)];
   const columns = [
     ["Keyword", keywordLink],
-    ["Members' messages", (keyword) => share(keyword, "members", "strong"), "tight"],
-    ["Everyone else's", (keyword) => share(keyword, "background", "faint"), "tight"],
+    ["Members' messages", (keyword) => share(theirs(keyword), "strong"), "tight"],
+    ["Everyone else's", (keyword) => share(rates.get(keyword)?.background, "faint"), "tight"],
     evidence && ["Messages", (keyword) => count(counts.get(keyword).messages), "number"],
     evidence && ["Members", (keyword) => count(counts.get(keyword).members), "number"],
   ];
-  return table(columns.filter(Boolean), group.keywords, 8);
+  return table(columns, group.keywords, 8);
 }
 
 export function membersAndSamples(evidence, source) {
@@ -47,14 +45,15 @@ export function membersAndSamples(evidence, source) {
     fill(holder, el("p", "From ", said(name), " only. ", everyone), samples(theirs));
     holder.parentElement.scrollIntoView({ block: "start" });
   }
+  const hasKeywords = evidence.keywords.length > 0;
   const columns = [
     ["Member", (member) => userLink(member.name)],
     ["Other names", (member) => some(member.other_names, 3)],
     ["Messages", (member) => count(member.messages), "number"],
-    ["With keywords", (member) => count(member.with_keywords), "number"],
+    hasKeywords && ["With keywords", (member) => count(member.with_keywords), "number"],
     ["In bursts", (member) => count(member.in_bursts), "number"],
-    ["Keywords used", (member) => some(member.keywords, 5), "wide"],
-    ["", (member) => action("Samples", () => showSamplesOf(member), "button.plain")],
+    hasKeywords && ["Keywords used", (member) => some(member.keywords, 5), "wide"],
+    ["", (member) => action("Samples", () => showSamplesOf(member), "button.plain"), "tight"],
   ];
   const names = (member) => [member.name, ...member.other_names];
   const burst = `A burst is ${count(evidence.bin_s)} s in which at least 3 members spoke, and twice as many as usual.`;

@@ -26,9 +26,9 @@ export async function groupPage(parameters, reload) {
   return [
     back,
     el("div.title", el("h1", id), track && badge(track.status), exports(source)),
-    el("p", joined([...facts, el("span", "in ", some(group.rooms, 6))], " · ")),
+    el("p", joined([...facts, el("span", "busiest in ", some(group.rooms, 6))], " · ")),
     changes(track),
-    later(evidence.then((found) => [touches(found), section("Members against time", totals(found), membersPlot(found))])),
+    later(evidence.then(overview)),
     el(
       "div.columns",
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
@@ -40,16 +40,20 @@ export async function groupPage(parameters, reload) {
   ];
 }
 
-function totals({ messages, with_keywords: marked }) {
-  return el("p.note", `The members wrote ${counted(messages, "message")}, ${count(marked)} with the group's keywords.`);
+const overview = (found) => [touches(found), section("Members against time", totals(found), membersPlot(found))];
+
+function totals({ messages, keywords, with_keywords: marked }) {
+  const share = keywords.length ? `, ${count(marked)} with the group's keywords` : "";
+  return el("p.note", `The members wrote ${counted(messages, "message")}${share}.`);
 }
 
 function changes(track) {
   if (!track || track.status === "new") return null;
   const { compared_with: version, joined: came, left } = track;
-  const names = (users, verb) => users.length > 0 && [` ${count(users.length)} ${verb}: `, some(users, 8, userLink), "."];
+  const names = (who, verb) => who.length > 0 && [` ${count(who.length)} ${verb}: `, some(who, 8, userLink), "."];
   const since = version && [" Since ", link("groups", { version }, `version ${version}`)];
-  const change = came.length || left.length ? [":", names(came, "joined"), names(left, "left")] : " nobody joined or left.";
+  const isSame = !came.length && !left.length;
+  const change = isSame ? " nobody joined or left." : [":", names(came, "joined"), names(left, "left")];
   return el("p", `First seen in the range ending ${moment(track.first_seen)}.`, since && [since, change]);
 }
 

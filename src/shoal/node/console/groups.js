@@ -19,7 +19,7 @@ export async function groupsPage(parameters, reload) {
 
 function noResult(reload) {
   const waiting = live("p", (status) => {
-    if (!status.latest_version) return `Nothing has been published: ${nextRefresh(status)}.`;
+    if (!status.latest_version) return `Nothing has been published; ${nextRefresh(status)}.`;
     return el("button.primary", { onclick: reload }, `Show version ${status.latest_version}`);
   });
   return el("div.empty.warn", el("h1", "No result yet"), waiting, link("coverage", {}, "See what has been saved"));
@@ -41,10 +41,10 @@ function ranking(report) {
     ["Members", (group) => count(group.members.length), "number"],
     report.version && ["History", (group) => history(report.tracking[group.id]), "tight"],
     ["Timeline", (group) => sparkline(group.timeline, report), "tight"],
-    ["Keywords", (group) => some(group.keywords, 4, keywordLink, " ")],
-    ["Rooms", (group) => some(group.rooms, 2)],
+    ["Keywords", (group) => some(group.keywords, 4, keywordLink, " "), "wide"],
+    ["Busiest rooms", (group) => some(group.rooms, 2), "half"],
     ["Verdict", (group) => group.id in report.verdicts && badge(report.verdicts[group.id].verdict), "tight"],
-  ].filter(Boolean);
+  ];
   const words = ({ id, pattern, keywords, rooms, members }) =>
     [id, pattern, report.tracking[id]?.status, report.verdicts[id]?.verdict].concat(keywords, rooms, members);
   const label = "Filter by keyword, room, member, history or verdict";

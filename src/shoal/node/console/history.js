@@ -50,12 +50,12 @@ export function matchesTable({ matches, unreadable }, page) {
   ];
   return [
     unreadable.length > 0 && el("p.callout.bad", "Could not search versions ", some(unreadable.map(String), 10), "."),
-    matches.length ? table(columns.filter(Boolean), matches, page) : el("div.empty", el("p", "In no group.")),
+    matches.length ? table(columns, matches, page) : el("div.empty", el("p", "In no group.")),
   ];
 }
 
 export async function versionsPage(parameters) {
-  const { versions, next } = await get("results", { before: parameters.get("before") });
+  const { versions, next } = await get("results", { before: parameters.get("before"), limit: 200 });
   const columns = [
     ["Result", ({ version }) => link("groups", { version }, `Version ${version}`), "tight"],
     ["Range (UTC)", span, "tight"],

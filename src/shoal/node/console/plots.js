@@ -22,13 +22,14 @@ export function sparkline(timeline, { from, to }) {
 export function membersPlot(evidence) {
   const { members, from, to, bin_s: binS } = evidence;
   const [width, height] = [Math.ceil((to - from) / binS), Math.min(members.length, MOST_ROWS)];
+  const hasKeywords = evidence.keywords.length > 0;
   const rows = Array.from({ length: height }, () => []);
   members.forEach((member, place) => rows[Math.floor((place * height) / members.length)].push(member));
 
   const canvas = el("canvas", { width, height, role: "img", ariaLabel: "When each member spoke" });
   canvas.style.height = `${height <= MOST_LABELLED ? 16 * height : Math.floor(336 / height) * height}px`;
-  paint(canvas, rows, "other_bins", FAINT);
-  paint(canvas, rows, "keyword_bins", STRONG);
+  canvas.getContext("2d").drawImage(layer(width, rows, "other_bins", hasKeywords ? FAINT : STRONG), 0, 0);
+  canvas.getContext("2d").drawImage(layer(width, rows, "keyword_bins", STRONG), 0, 0);
   canvas.onmousemove = ({ offsetX, offsetY }) => {
     const row = rows[Math.floor((offsetY / canvas.clientHeight) * height)] ?? [];
     const time = clock(from + Math.floor((offsetX / canvas.clientWidth) * width) * binS);
@@ -46,24 +47,27 @@ export function membersPlot(evidence) {
     el("div.ticks", ticks),
     el(
       "figcaption.legend",
-      el("span", el("i.cell.strong"), "with the group's keywords"),
-      el("span", el("i.cell.faint"), "other messages"),
+      el("span", el("i.cell.strong"), hasKeywords ? "with the group's keywords" : "messages"),
+      hasKeywords && el("span", el("i.cell.faint"), "other messages"),
       el("span", `A row is ${sharing}, and a column ${count(binS)} s.`),
     ),
   );
 }
 
-function paint(canvas, rows, kind, colour) {
-  const pen = canvas.getContext("2d");
-  pen.fillStyle = colour;
+/** A pixel for each row and bin, as opaque as the square root of the share of the row that spoke. */
+function layer(width, rows, kind, colour) {
+  const pen = el("canvas", { width, height: rows.length }).getContext("2d");
+  const pixels = pen.createImageData(width, rows.length);
   rows.forEach((members, y) => {
-    const speakers = new Uint32Array(canvas.width);
+    const speakers = new Uint32Array(width);
     for (const member of members) for (const bin of member[kind]) speakers[bin] += 1;
-    speakers.forEach((number, x) => {
-      pen.globalAlpha = Math.sqrt(number / members.length);
-      if (number) pen.fillRect(x, y, 1, 1);
-    });
+    speakers.forEach((number, x) => (pixels.data[4 * (y * width + x) + 3] = 255 * Math.sqrt(number / members.length)));
   });
+  pen.putImageData(pixels, 0, 0);
+  pen.globalCompositeOperation = "source-in";
+  pen.fillStyle = colour;
+  pen.fillRect(0, 0, width, rows.length);
+  return pen.canvas;
 }
 
 export function bar(share, kind) {

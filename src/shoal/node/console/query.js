@@ -6,14 +6,15 @@ import { duration, iso, moment } from "./format.js";
 
 export async function queryPage() {
   const { closed_through: closed, settings } = await get("status");
-  const time = (name, epoch) => el("input", { name, type: "datetime-local", step: 1, required: true, value: iso(epoch) });
+  const time = (name, at) => el("input", { name, type: "datetime-local", step: 1, required: true, value: iso(at) });
   const fields = [
     field("From (UTC)", time("from", Math.max(closed - settings.horizon_s, 0))),
     field("To (UTC)", time("to", closed)),
     field("Rooms, one on each line; none means all", el("textarea", { name: "rooms", rows: 3 })),
     el("label.check", el("input", { name: "missing", type: "checkbox" }), "Answer even if windows are missing"),
   ];
-  const limits = `Windows are closed through ${moment(closed)}, and messages are kept for ${duration(settings.retain_s)}.`;
+  const kept = duration(settings.retain_s);
+  const limits = `Windows are closed through ${moment(closed)}, and messages are kept for ${kept}.`;
   return [el("h1", "Query"), el("p.note", limits), el("section.narrow", form("Run the query", fields, run))];
 }
 

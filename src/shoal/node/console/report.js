@@ -1,7 +1,7 @@
 // What the pages of one result share: where it comes from, how fresh and whole it is, and its exports.
 
 import { download, get } from "./api.js";
-import { action, el, joined, link, said, some } from "./dom.js";
+import { action, address, el, joined, link, said, some } from "./dom.js";
 import { clock, count, counted, duration, span } from "./format.js";
 import { live } from "./status.js";
 
@@ -66,6 +66,6 @@ export function wholeness(report, ...more) {
   );
 }
 
-export const keywordLink = (keyword) => Object.assign(link("lookup", { keyword }, said(keyword)), { className: "chip" });
+export const keywordLink = (keyword) => el("a.chip", { href: address("lookup", { keyword }) }, said(keyword));
 
 export const userLink = (user) => link("lookup", { user }, said(user));

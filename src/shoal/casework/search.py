@@ -1,0 +1,180 @@
+"""Searches stored results where they are held, so that each node indexes only its share of them."""
+
+import asyncio
+import sys
+from collections import OrderedDict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property, partial
+from itertools import starmap
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.casework.everyone import Route, ask_the_rest
+from shoal.records.keywords import keywords
+from shoal.records.record import fold, stable_hash, stable_hashes
+from shoal.refresh.archive import Archive, Pointer
+from shoal.windows.keeper import Keeper
+from shoal.windows.ports import Call, Copy, Handlers
+from shoal.windows.tasks import Once, or_none, together
+
+INDEX_EVERY_S = 7.0
+MOST_READY = 2000
+LOADS_AT_ONCE = 8
+MOST_CACHED_BYTES = 96 << 20
+_GROUP_BYTES, _NAME_BYTES = 400, 200
+
+
+class Term(msgspec.Struct, array_like=True, dict=True):
+    """A user matches under any name that they spoke under. A keyword is read as a message's text would be."""
+
+    kind: Literal["user", "keyword", "group"]
+    text: str
+
+    @cached_property
+    def name(self) -> str:
+        return fold(self.text)
+
+    @cached_property
+    def words(self) -> set[str]:
+        return set(keywords(self.text)) or {self.text}
+
+
+class Row(msgspec.Struct, array_like=True, gc=False):
+    id: str
+    score: float
+    size: int
+    status: str
+    keywords: tuple[str, ...]
+
+
+Hits = list[tuple[Row, str | None]]
+"""Each matching group, and for a user, the member that they are."""
+
+
+class SearchResults(Call[list[tuple[str, Hits]]]):
+    """The hits in each result that the route's nodes look after among these versions, by the result's digest."""
+
+    traffic = "casework"
+    route: Route
+    term: Term
+    first: int
+    last: int
+
+
+class _Group(msgspec.Struct, gc=False):
+    id: str
+    score: float
+    members: list[str]
+    keywords: list[str]
+
+
+class _Track(msgspec.Struct, gc=False):
+    status: str
+
+
+class _Stored(msgspec.Struct):
+    groups: list[_Group]
+    other_names: dict[str, list[str]] = {}
+    tracking: dict[str, _Track] = {}
+
+
+@dataclass(frozen=True)
+class _Index:
+    """One result, in little memory. `members` has the hashes of each row's members in turn, up to its `ends`."""
+
+    rows: list[Row]
+    members: NDArray[np.uint64]
+    ends: NDArray[np.int64]
+    people: dict[str, list[str]]
+
+    @classmethod
+    def of(cls, encoded: msgspec.Raw) -> "_Index":
+        stored, people = msgspec.json.decode(encoded, type=_Stored), dict[str, list[str]]()
+        for person, names in stored.other_names.items():
+            for name in names:
+                people.setdefault(name, []).append(person)
+        statuses = {group: track.status for group, track in stored.tracking.items()}
+        rows = [
+            Row(g.id, g.score, len(g.members), statuses.get(g.id, ""), tuple(map(sys.intern, g.keywords)))
+            for g in stored.groups
+        ]
+        members = stable_hashes([name for group in stored.groups for name in group.members])
+        return cls(rows, members, np.cumsum([row.size for row in rows], dtype=np.int64), people)
+
+    @property
+    def nbytes(self) -> int:
+        return self.members.nbytes + _GROUP_BYTES * (len(self.rows) + 2) + _NAME_BYTES * len(self.people)
+
+    def hits(self, term: Term) -> Hits:
+        if term.kind == "group":
+            return [(row, None) for row in self.rows if row.id == term.text]
+        if term.kind == "keyword":
+            return [(row, None) for row in self.rows if term.text in row.keywords or term.words.issubset(row.keywords)]
+        return [(row, who) for who in (term.name, *self.people.get(term.name, ())) for row in self._rows_of(who)]
+
+    def _rows_of(self, person: str) -> list[Row]:
+        places = np.flatnonzero(self.members == np.uint64(stable_hash(person)))
+        return [self.rows[row] for row in np.searchsorted(self.ends, places, side="right").tolist()]
+
+
+class Search:
+    """The first of a lane's crew looks after its results. Whatever nobody has searched, the asker fetches itself."""
+
+    def __init__(self, keeper: Keeper, archive: Archive) -> None:
+        self.handlers: Handlers = {SearchResults: self._search_share}
+        self._keeper, self._archive = keeper, archive
+        self._cache, self._cached_bytes = OrderedDict[str, _Index](), 0
+        self._loading, self._room = Once[str, _Index](), asyncio.Semaphore(LOADS_AT_ONCE)
+
+    async def hits(self, term: Term, pointers: Sequence[Pointer]) -> list[Hits | None]:
+        """For each pointer; None where the result cannot be read."""
+        versions = [pointer.version for pointer in pointers]
+        call = SearchResults(Route.everywhere(self._keeper), term, min(versions, default=1), max(versions, default=0))
+        found = dict(await self._search_share(call))
+        found |= await self._search(term, [(p.copies[0], p.holders) for p in pointers if p.digest not in found])
+        return [found.get(pointer.digest) for pointer in pointers]
+
+    async def keep_ready(self) -> None:
+        """Indexes this node's share of the newest results, one at a time, so that a first look-up is quick too."""
+        tried: list[Copy] = []
+        while True:
+            await asyncio.sleep(INDEX_EVERY_S)
+            newest = self._archive.head.version
+            share = self._share(newest - MOST_READY, newest)
+            for copy in set(share).difference(tried):
+                await self._index(copy, ())
+            tried = share
+
+    def _share(self, first: int, last: int) -> list[Copy]:
+        keeper = self._keeper
+        lanes = {lane for lane, crew in enumerate(keeper.calendar.layout().crews) if crew[0] == keeper.name}
+        results = (copy for copy in keeper.disk.copies().values() if copy.kind == "result")
+        return [copy for copy in results if copy.lane in lanes and first <= copy.serial <= last]
+
+    async def _search_share(self, call: SearchResults) -> list[tuple[str, Hits]]:
+        def onward(route: Route) -> SearchResults:
+            return SearchResults(route, call.term, call.first, call.last)
+
+        own = self._search(call.term, [(copy, ()) for copy in self._share(call.first, call.last)])
+        mine, theirs = await asyncio.gather(own, ask_the_rest(self._keeper, call.route, onward))
+        return [*mine.items(), *theirs]
+
+    async def _search(self, term: Term, results: Sequence[tuple[Copy, Sequence[str]]]) -> dict[str, Hits]:
+        indexes = zip(results, await together(starmap(self._index, results)), strict=True)
+        return {copy.digest: index.hits(term) for (copy, _), index in indexes if index}
+
+    async def _index(self, copy: Copy, holders: Sequence[str]) -> _Index | None:
+        load = partial(self._load, copy, holders)
+        return self._cache.get(copy.digest) or await or_none(self._loading.run(copy.digest, load))
+
+    async def _load(self, copy: Copy, holders: Sequence[str]) -> _Index:
+        async with self._room:
+            index = self._cache[copy.digest] = _Index.of((await self._archive.load(copy, holders)).result)
+        self._cached_bytes += index.nbytes
+        while self._cached_bytes > MOST_CACHED_BYTES:
+            self._cached_bytes -= self._cache.popitem(last=False)[1].nbytes
+        return index
