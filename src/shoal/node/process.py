@@ -21,7 +21,7 @@ from shoal.node.links import Links
 from shoal.node.parts import READINESS, Parts, Readiness
 from shoal.node.switchboard import Switchboard
 from shoal.node.tls import client_context, server_context
-from shoal.node.web import TOKENS, errors_as_json
+from shoal.node.web import TOKENS, errors_as_json, runner_of
 from shoal.refresh.service import Refresher
 from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
@@ -47,9 +47,7 @@ async def run(config: NodeConfig, me: Member) -> None:
         )
         stack.push_async_callback(ledger.close)
         readiness = Readiness()
-        runner = web.AppRunner(
-            _application(config, readiness), access_log=None, shutdown_timeout=0.2, handler_cancellation=True
-        )
+        runner = runner_of(_application(config, readiness))
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         tls = server_context(config.tls) if config.tls else None
