@@ -167,3 +167,19 @@ def test_a_large_file_with_only_returns_is_read_whole(read):
 def test_quotes_that_never_pair_up_stop_the_reading(read):
     with pytest.raises(BadFile, match="unpaired quotes"):
         read(HEADER + 'a","b\n' * 100_000)
+
+
+@pytest.mark.timeout(60)
+def test_a_gzipped_pipe_yields_what_has_arrived_in_each_member():
+    reading, writing = os.pipe()
+    arriving = chunks(f"/dev/fd/{reading}", 1 << 20)
+    with open(writing, "wb") as pipe:
+        for member in range(2):
+            with gzip.GzipFile(fileobj=pipe, mode="wb") as zipped:
+                for number in range(2):
+                    zipped.write(line := f"{json_line(10 * member + number)}\n".encode())
+                    zipped.flush()
+                    assert next(arriving).body == line
+        pipe.write(bytes(100))
+    assert list(arriving) == []
+    os.close(reading)

@@ -130,7 +130,7 @@ class Cluster:
             try:
                 return await self._while_alive(node, probe_s, self._ask(node, method, path, params, data))
             except Refused as refusal:
-                if refusal.status not in (429, 502, 503, 504):
+                if refusal.status not in (408, 429, 502, 503, 504):
                     raise
                 trouble = refusal.reason
                 await asyncio.sleep(refusal.retry_after_s * random.uniform(1, 1.25))

@@ -1,15 +1,18 @@
 """The calls that relays make: sending records, and moving a replay clock."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
+from shoal.node.gauges import Gauges
 from shoal.node.parts import Parts, parts_of
 from shoal.node.web import Refusal, allow, json, read_body, read_json
+from shoal.records.files import GZIP_MARK
 from shoal.records.parse import Parsed, parse
 from shoal.windows.intake import Receipt
 from shoal.windows.ports import Unavailable
@@ -18,7 +21,8 @@ from shoal.windows.tasks import spawn
 MOST_BODY_BYTES = 16 << 20
 MOST_BYTES_IN_FLIGHT = 64 << 20
 SLICE_BYTES = 1 << 20
-MOST_REJECTED = 100_000
+SLICE_LINES = 20_000
+MOST_REJECTED = 1 << 19  # as many as fit in a batch from `shoal send`
 GIVE_UP_AFTER_S = 60.0
 
 Epoch = Annotated[float, msgspec.Meta(ge=0, le=2e11)]  # past the end of the last period that a record can be in
@@ -29,35 +33,55 @@ routes = web.RouteTableDef()
 @allow("relay", "admin")
 async def save_records(request: web.Request) -> web.Response:
     parts, started = parts_of(request), time.perf_counter()
-    gauges, size = parts.gauges, min(request.content_length or SLICE_BYTES, MOST_BODY_BYTES)
-    if gauges.bytes_in_flight + size > MOST_BYTES_IN_FLIGHT:
-        raise Unavailable("this node is full; send the records again shortly, or to another node")
-    gauges.bytes_in_flight += size
-    saving: list[asyncio.Task[Receipt]] = []
+    with _room(parts.gauges) as hold:
+        body = await read_body(request, MOST_BODY_BYTES, hold)
+        if body.startswith(GZIP_MARK):
+            raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
+        receipt = await _save_body(parts, body)
+    parts.switchboard.count("clients", len(body))
+    parts.gauges.note_receipt(receipt, time.perf_counter() - started)
+    return json(receipt)
+
+
+@contextlib.contextmanager
+def _room(gauges: Gauges) -> Iterator[Callable[[int], None]]:
+    """Counts bytes as they arrive and not as they are announced, so a client that stalls keeps nobody else out."""
+    held = 0
+
+    def hold(size: int) -> None:
+        nonlocal held
+        if gauges.bytes_in_flight + size > MOST_BYTES_IN_FLIGHT:
+            raise Unavailable("this node is full; send the records again shortly, or to another node")
+        gauges.bytes_in_flight += size
+        held += size
+
+    try:
+        yield hold
+    finally:
+        gauges.bytes_in_flight -= held
+
+
+async def _save_body(parts: Parts, body: bytes) -> Receipt:
+    saving, rejected = list[asyncio.Task[Receipt]](), 0
     try:
         async with asyncio.timeout(GIVE_UP_AFTER_S):
-            body, rejected = await read_body(request, MOST_BODY_BYTES), 0
             for first_line, lines in _slices(body):
                 parsed = parse(lines, first_line)
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
-                    raise Refusal(400, f"over {MOST_REJECTED} lines are not records; send JSON Lines")
+                    raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
                 saving.append(spawn(_save(parts, parsed)))
                 await asyncio.sleep(0)  # a large body must not make this node look dead
             receipts = await asyncio.gather(*saving)
     except TimeoutError:
         raise Unavailable("saving took too long; send the records again") from None
     finally:
-        gauges.bytes_in_flight -= size
         for task in saving:
             task.cancel()
-    receipt = Receipt(
+    return Receipt(
         sum(each.saved for each in receipts),
         sum(each.late for each in receipts),
         [rejection for each in receipts for rejection in each.rejected],
     )
-    parts.switchboard.count("clients", len(body))
-    gauges.note_receipt(receipt, time.perf_counter() - started)
-    return json(receipt)
 
 
 async def _save(parts: Parts, parsed: Parsed) -> Receipt:
@@ -71,8 +95,11 @@ def _slices(body: bytes) -> Iterator[tuple[int, bytes]]:
     start, line = 0, 1
     while start < len(body):
         stop = body.find(b"\n", start + SLICE_BYTES) + 1 or len(body)
+        if (count := body.count(b"\n", start, stop)) > SLICE_LINES:  # lines too short to be records
+            stop = body.find(b"\n", start + SLICE_LINES) + 1 or len(body)
+            count = body.count(b"\n", start, stop)
         yield line, body[start:stop]
-        start, line = stop, line + body.count(b"\n", start, stop)
+        start, line = stop, line + count
 
 
 class Clock(msgspec.Struct):

@@ -1,11 +1,17 @@
 """What every HTTP handler shares: tokens and roles, JSON in and out, and the status for each kind of failure."""
 
+import asyncio
+import gzip
 import hmac
+import io
+import logging
+import zlib
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from shoal.ledger.interface import LedgerWentBack
 from shoal.refresh.queries import NotRetained, NotSealed
@@ -15,7 +21,10 @@ T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 MOST_JSON_BYTES = 1 << 20
+STALL_S = 20.0
 TOKENS = web.AppKey("tokens", Mapping[str, str])
+
+log = logging.getLogger(__name__)
 
 
 class Refusal(Exception):
@@ -25,7 +34,17 @@ class Refusal(Exception):
 
 
 def runner_of(app: web.Application) -> web.AppRunner:
-    return web.AppRunner(app, access_log=None, shutdown_timeout=0.2, handler_cancellation=True)
+    """aiohttp's own unzipping takes a body that is cut short for a whole one, and goes on with one that was refused."""
+    log.addFilter(_is_own_fault)
+    return web.AppRunner(
+        app, logger=log, access_log=None, shutdown_timeout=0.2, handler_cancellation=True, auto_decompress=False
+    )
+
+
+def _is_own_fault(record: logging.LogRecord) -> bool:
+    """A client that hangs up, or does not speak HTTP, is not worth a traceback."""
+    theirs = ConnectionError | HttpProcessingError | web.RequestPayloadError
+    return not (record.exc_info and isinstance(record.exc_info[1], theirs))
 
 
 def allow(*roles: str) -> Callable[[Handler], Handler]:
@@ -58,18 +77,44 @@ def json(value: object, status: int = 200, headers: Mapping[str, str] | None = N
     )
 
 
-async def read_body(request: web.Request, most_bytes: int) -> bytes:
-    """A body that says it is too long is refused before it is read."""
-    body, too_long = bytearray(), Refusal(413, f"the body is over {most_bytes >> 20} MiB; send it in smaller parts")
-    if (request.content_length or 0) > most_bytes:
-        raise too_long
+async def read_body(request: web.Request, most_bytes: int, hold: Callable[[int], None] = lambda _: None) -> bytes:
+    """Plain or gzipped. `hold` is told of every further byte that the body takes up, and may refuse it by raising."""
+    encoding = request.headers.get("Content-Encoding", "identity").lower()
+    if encoding not in ("identity", "gzip"):
+        raise Refusal(415, "send the body as it is, or with Content-Encoding: gzip", {"Accept-Encoding": "gzip"})
+    _limit(request.content_length or 0, most_bytes)
+    body = bytearray()
+    while piece := await _next_piece(request):
+        _limit(len(body) + len(piece), most_bytes)
+        hold(len(piece))
+        body += piece
+    return await _unzipped(body, most_bytes, hold) if encoding == "gzip" else bytes(body)
+
+
+def _limit(size: int, most_bytes: int) -> None:
+    if size > most_bytes:
+        raise Refusal(413, f"the body is over {most_bytes >> 20} MiB; send it in smaller parts")
+
+
+async def _next_piece(request: web.Request) -> bytes:
     try:
-        async for piece in request.content.iter_any():
+        async with asyncio.timeout(STALL_S):
+            return await request.content.readany()
+    except TimeoutError:
+        raise Refusal(408, f"no more of the body came for {STALL_S:.0f} s; send it again") from None
+    except (web.RequestPayloadError, HttpProcessingError, ConnectionError) as error:
+        raise Refusal(400, "the body is cut short; send it again") from error
+
+
+async def _unzipped(zipped: bytearray, most_bytes: int, hold: Callable[[int], None]) -> bytes:
+    file, body = gzip.GzipFile(fileobj=io.BytesIO(zipped)), bytearray()
+    try:
+        while piece := await asyncio.to_thread(file.read, 1 << 20):
+            _limit(len(body) + len(piece), most_bytes)
+            hold(len(piece))
             body += piece
-            if len(body) > most_bytes:
-                raise too_long
-    except (web.RequestPayloadError, ConnectionError) as error:
-        raise Refusal(400, "the body is cut short, or is not in the encoding that its headers name") from error
+    except (EOFError, zlib.error, gzip.BadGzipFile) as error:
+        raise Refusal(400, f"the body is not a whole gzip file: {error}") from error
     return bytes(body)
 
 

@@ -1,7 +1,6 @@
 """Files, pipes and standard input as chunks of JSON Lines: plain or gzipped, JSON Lines or CSV."""
 
 import codecs
-import gzip
 import io
 import os
 import select
@@ -13,8 +12,10 @@ from shoal.records import spreadsheet
 from shoal.records.chunk import BadFile, Chunk
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, Rejected
 
-__all__ = ["BadFile", "Chunk", "chunks"]
+__all__ = ["GZIP_MARK", "BadFile", "Chunk", "chunks"]
 
+GZIP_MARK = b"\x1f\x8b"
+_GZIP_FORMAT = 16 + zlib.MAX_WBITS
 _LEAST_READ = 4096
 _OTHER_FORMATS = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "is UTF-16; save it as UTF-8",
@@ -29,12 +30,11 @@ def chunks(path: str, size_bytes: int) -> Iterator[Chunk]:
     try:
         with open(0 if path == "-" else path, "rb", closefd=path != "-") as stream:
             os.set_blocking(stream.fileno(), True)  # or a quiet pipe would read as one that has ended
-            zipped = stream.peek(2).startswith(b"\x1f\x8b")
-            read = gzip.GzipFile(fileobj=stream).read if zipped else partial(_arrived, stream)
+            read = _Unzipped(stream).read if stream.peek(2).startswith(GZIP_MARK) else partial(_arrived, stream)
             yield from _as_json_lines(source, read, size_bytes)
     except BadFile:
         raise
-    except (EOFError, zlib.error, gzip.BadGzipFile) as error:
+    except (EOFError, zlib.error) as error:
         raise BadFile(f"{source} is a damaged or unfinished gzip file: {error}") from error
     except OSError as error:
         raise BadFile(f"cannot read {source}: {error.strerror or error}") from error
@@ -43,9 +43,45 @@ def chunks(path: str, size_bytes: int) -> Iterator[Chunk]:
 def _arrived(stream: io.BufferedReader, most: int) -> bytes:
     """Waits for some bytes, then takes more only while they are ready."""
     parts = [stream.read1(most)]
-    while parts[-1] and (most := most - len(parts[-1])) and select.select([stream], [], [], 0)[0]:
+    while parts[-1] and (most := most - len(parts[-1])) and _is_ready(stream):
         parts.append(stream.read1(most))
     return b"".join(parts)
+
+
+def _is_ready(stream: io.BufferedReader) -> bool:
+    return bool(select.select([stream], [], [], 0)[0])
+
+
+class _Unzipped:
+    """Reads as `_arrived` does. The gzip module would wait for a full buffer."""
+
+    def __init__(self, stream: io.BufferedReader) -> None:
+        self._stream, self._zipped, self._member = stream, b"", zlib.decompressobj(_GZIP_FORMAT)
+
+    def read(self, most: int) -> bytes:
+        text = bytearray()
+        while len(text) < most:
+            text += (piece := self._unzip(most - len(text)))
+            if piece or self._zipped:
+                continue
+            if text and not _is_ready(self._stream):
+                break
+            self._zipped = self._stream.read1(1 << 16)
+            if not self._zipped:
+                if text or self._member.eof:
+                    break
+                raise EOFError("its end is missing")
+        return bytes(text)
+
+    def _unzip(self, most: int) -> bytes:
+        if self._member.eof:
+            self._zipped = self._zipped.lstrip(b"\0")  # padding may follow a member
+            if not self._zipped:
+                return b""
+            self._member = zlib.decompressobj(_GZIP_FORMAT)
+        piece = self._member.decompress(self._zipped, most)
+        self._zipped = self._member.unused_data if self._member.eof else self._member.unconsumed_tail
+        return piece
 
 
 def _as_json_lines(source: str, read: Callable[[int], bytes], size_bytes: int) -> Iterator[Chunk]:
