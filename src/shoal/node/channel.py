@@ -1,6 +1,7 @@
 """Messages over one websocket. Small ones share a frame, and a large one is cut up so that it delays no other."""
 
 import asyncio
+import logging
 from collections import deque
 from collections.abc import Callable
 from enum import IntEnum
@@ -11,8 +12,10 @@ from aiohttp import web
 
 PIECE_BYTES = 256 << 10
 MOST_FRAME_BYTES = 4 * PIECE_BYTES
+UNREADABLE = (msgspec.DecodeError, RecursionError, UnicodeDecodeError)
 
 Socket = aiohttp.ClientWebSocketResponse | web.WebSocketResponse
+log = logging.getLogger(__name__)
 
 
 class Kind(IntEnum):
@@ -63,8 +66,8 @@ class Channel:
                         self._receive(kind, number, bytes(piece))
                     else:
                         self._receive(kind, number, b"".join([*unfinished.pop(number), piece]))
-        except msgspec.DecodeError:
-            return
+        except UNREADABLE as error:
+            log.warning("Closing a link, because a frame could not be read: %s", error)
         finally:
             writer.cancel()
 

@@ -15,7 +15,7 @@ from typing import Any, cast, get_args
 import aiohttp
 import msgspec
 
-from shoal.node.channel import MOST_FRAME_BYTES, Channel, Kind
+from shoal.node.channel import MOST_FRAME_BYTES, UNREADABLE, Channel, Kind
 from shoal.node.switchboard import Switchboard
 from shoal.windows.ports import Call, Reply, Unavailable
 from shoal.windows.tasks import spawn
@@ -47,7 +47,7 @@ class _Link:
         self._session, self._numbers = session, itertools.count(1)
         self._waiting: dict[int, asyncio.Future[bytes]] = {}
         self._tellers: set[asyncio.Future[str]] = set()
-        self._told = False
+        self._told = self._pinged = False
         self._channel, self._connected = Channel(self._receive), False
         self._task = spawn(self._connect())
 
@@ -81,13 +81,14 @@ class _Link:
     def tick(self) -> None:
         """Suspicion outlasts a cancelled call, so that impatient callers still find out a silent peer."""
         self.unused_ticks = 0 if self._waiting else self.unused_ticks + 1
-        expecting = self._waiting or self._told or self._quiet_ticks
+        expecting = self._waiting or self._told or self._pinged or self._quiet_ticks
         if self.down or self._frames != self._channel.frames or not expecting:
             self._frames, self._quiet_ticks = self._channel.frames, 0
             return
         self._quiet_ticks += 1
         if self._quiet_ticks == PING_AFTER_TICKS:
             self._told = not self._channel.is_drained  # the answer vouches for every note that went before the ping
+            self._pinged = True
             self._channel.send(Kind.PING, 0)
         elif self._quiet_ticks >= DOWN_AFTER_TICKS:
             self._fail("is silent")
@@ -100,7 +101,9 @@ class _Link:
         self._fail("is no longer linked", quietly=True)
 
     def _receive(self, kind: Kind, number: int, payload: bytes) -> None:
-        if (reply := self._waiting.pop(number, None)) and not reply.done():
+        if kind is Kind.PING:
+            self._pinged = False
+        elif (reply := self._waiting.pop(number, None)) and not reply.done():
             if kind is Kind.REPLY:
                 reply.set_result(payload)
             else:
@@ -110,7 +113,7 @@ class _Link:
         if not self.down and not quietly:
             log.warning("%s %s.", self.name, why)
         waiting, self._waiting, self.down = self._waiting, {}, why
-        self._channel, self._told = Channel(self._receive), False
+        self._channel, self._told, self._pinged = Channel(self._receive), False, False
         self._warn_tellers()
         for reply in waiting.values():
             if not reply.done():
@@ -153,7 +156,10 @@ class Links:
             return cast(Reply, await self._switchboard.answer(request))
         payload = await (self._links.get(node) or self._link(node)).call(msgspec.msgpack.encode(request))
         self._switchboard.count(request.traffic, len(payload))
-        return cast(Reply, _reply_reader(type(request))(payload))
+        try:
+            return cast(Reply, _reply_reader(type(request))(payload))
+        except UNREADABLE as error:
+            raise Unavailable(f"{node}'s reply could not be read: {error}") from error
 
     def tell(self, node: str, note: bytes, lost: asyncio.Future[str]) -> None:
         if node == self._name:

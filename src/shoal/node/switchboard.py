@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from shoal.ledger.interface import LedgerWentBack
-from shoal.node.channel import Channel, Kind, Socket
+from shoal.node.channel import UNREADABLE, Channel, Kind, Socket
 from shoal.windows.ports import Call, Handlers, Unavailable
 from shoal.windows.tasks import PASSING
 
@@ -47,7 +47,11 @@ class Switchboard:
             except Exception as error:
                 if not isinstance(error, (*PASSING, LedgerWentBack)):
                     log.exception("A call from another node failed.")
-                channel.send(Kind.REFUSAL, number, str(error).encode())
+                channel.send(Kind.REFUSAL, number, str(error).encode(errors="replace"))
+            except asyncio.CancelledError:
+                if number in running:  # not by the caller, who would wait for ever
+                    channel.send(Kind.REFUSAL, number, b"the work was cancelled")
+                raise
             finally:
                 running.pop(number, None)
 
@@ -72,7 +76,7 @@ class Switchboard:
     def _read(self, payload: bytes) -> Call[Any]:
         try:
             call: Call[Any] = self._decode(payload)
-        except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+        except UNREADABLE as error:
             raise Unavailable(f"the call could not be read: {error}") from error
         self.count(call.traffic, len(payload))
         return call

@@ -1,0 +1,194 @@
+"""Calls and notes between nodes, over real sockets."""
+
+import asyncio
+import contextlib
+import random
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+
+from shoal.node import api_cluster, links
+from shoal.node.channel import PIECE_BYTES
+from shoal.node.parts import READINESS, Readiness
+from shoal.node.switchboard import Switchboard
+from shoal.node.web import TOKENS, errors_as_json, runner_of
+from shoal.windows.ports import Call, Unavailable
+
+pytestmark = pytest.mark.timeout(120)
+
+
+class Echo(Call[bytes]):
+    payload: bytes
+
+
+class Act(Call[int]):
+    how: str
+
+
+class Peer:
+    """Node b, behind a relay of bytes that a test can stop or cut."""
+
+    def __init__(self):
+        self.notes, self.waiting, self.cancelled = asyncio.Queue(), asyncio.Event(), asyncio.Event()
+        self.flowing, self.writers = asyncio.Event(), []
+        self.flowing.set()
+        self.switchboard = Switchboard()
+        self.switchboard.open({Echo: self.echo, Act: self.act})
+        self.switchboard.accept_note = self.notes.put_nowait
+
+    async def echo(self, call):
+        return call.payload
+
+    async def act(self, call):
+        if call.how == "wait":
+            self.waiting.set()
+            try:
+                await asyncio.Event().wait()
+            finally:
+                self.cancelled.set()
+        if call.how == "misreply":
+            return "not a number"
+        raise {"refuse": Unavailable("not now"), "fail": KeyError("bug"), "cancel": asyncio.CancelledError()}[call.how]
+
+    async def relay(self, reader, writer):
+        inner_reader, inner_writer = await asyncio.open_connection(*self.address)
+        self.writers += writer, inner_writer
+        await asyncio.gather(self.pump(reader, inner_writer), self.pump(inner_reader, writer))
+
+    async def pump(self, reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while data := await reader.read(1 << 16):
+                await self.flowing.wait()
+                writer.write(data)
+                await writer.drain()
+
+    def cut(self):
+        for writer in self.writers:
+            writer.transport.abort()
+
+
+@pytest.fixture
+async def peer():
+    peer, app = Peer(), web.Application(middlewares=[errors_as_json])
+    app[TOKENS] = {"peer": "secret", "admin": "admin"}
+    app[READINESS] = Readiness(SimpleNamespace(keeper=SimpleNamespace(name="b"), switchboard=peer.switchboard))
+    app.add_routes(api_cluster.routes)
+    await (runner := runner_of(app)).setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    peer.address = runner.addresses[0]
+    async with await asyncio.start_server(peer.relay, "127.0.0.1", 0) as relay:
+        peer.url = f"http://127.0.0.1:{relay.sockets[0].getsockname()[1]}"
+        yield peer
+        peer.flowing.set()
+        peer.cut()
+    await runner.cleanup()
+
+
+@pytest.fixture
+async def connect(peer):
+    watches = []
+
+    def connect(token="secret"):
+        network = links.Links("a", {"b": peer.url, "c": peer.url}.get, Switchboard(), token, None)
+        watches.append(asyncio.create_task(network.watch()))
+        return network
+
+    yield connect
+    for watch in watches:
+        watch.cancel()
+    await asyncio.sleep(0.01)
+
+
+def future():
+    return asyncio.get_running_loop().create_future()
+
+
+async def answers_again(network):
+    while network.is_down("b"):
+        await asyncio.sleep(0.02)
+    return await network.call("b", Echo(b"back")) == b"back"
+
+
+async def test_messages_of_every_size_interleave_and_arrive_whole(connect):
+    network, chance = connect(), random.Random(0)
+    sizes = [0, 1, 5 * PIECE_BYTES, 3 * PIECE_BYTES + 1, *range(PIECE_BYTES - 16, PIECE_BYTES + 2), *[10] * 20_000]
+    payloads = [chance.randbytes(size) for size in sizes]
+    assert await asyncio.gather(*(network.call("b", Echo(payload)) for payload in payloads)) == payloads
+
+
+async def test_a_small_call_passes_a_large_one(connect):
+    network = connect()
+    large = asyncio.create_task(network.call("b", Echo(bytes(100 * PIECE_BYTES))))
+    await asyncio.sleep(0)
+    assert await network.call("b", Echo(b"small")) == b"small" and not large.done()
+    assert len(await large) == 100 * PIECE_BYTES
+
+
+async def test_cancelling_a_call_cancels_its_work_and_no_other(connect, peer):
+    network = connect()
+    call = asyncio.create_task(network.call("b", Act("wait")))
+    await peer.waiting.wait()
+    call.cancel()
+    await peer.cancelled.wait()
+    assert await network.call("b", Echo(b"next")) == b"next"
+
+
+@pytest.mark.parametrize(
+    ("how", "reason"), [("refuse", "not now"), ("fail", "bug"), ("cancel", "cancelled"), ("misreply", "not be read")]
+)
+async def test_a_call_that_goes_wrong_is_unavailable_and_keeps_the_link(connect, how, reason):
+    network = connect()
+    with pytest.raises(Unavailable, match=reason):
+        await network.call("b", Act(how))
+    assert not network.is_down("b")
+
+
+async def test_a_slow_answer_is_not_silence(connect):
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(connect().call("b", Act("wait")), 1.5 * links.TICK_S * links.DOWN_AFTER_TICKS)
+
+
+async def test_a_silent_peer_fails_its_calls_and_is_used_again_when_it_wakes(connect, peer):
+    network = connect()
+    await network.call("b", Echo(b""))
+    peer.flowing.clear()
+    with pytest.raises(Unavailable, match="silent"):
+        await network.call("b", Echo(b""))
+    assert network.is_down("b")
+    peer.flowing.set()
+    assert await answers_again(network)
+
+
+async def test_a_cut_link_ends_the_work_on_both_sides(connect, peer):
+    network = connect()
+    call = asyncio.create_task(network.call("b", Act("wait")))
+    await peer.waiting.wait()
+    peer.cut()
+    with pytest.raises(Unavailable):
+        await call
+    await peer.cancelled.wait()
+    assert await answers_again(network)
+
+
+async def test_notes_arrive_and_are_not_reported_lost(connect, peer):
+    network, lost, notes = connect(), future(), {b"", b"short", bytes(3 * PIECE_BYTES)}
+    for note in notes:
+        network.tell("b", note, lost)
+    assert {await peer.notes.get() for _ in notes} == notes and not lost.done()
+
+
+@pytest.mark.parametrize("node", ["b", "unlisted"])
+async def test_a_note_that_cannot_arrive_is_reported_lost(connect, peer, node):
+    network, lost = connect(), future()
+    await network.call("b", Echo(b""))
+    peer.flowing.clear()
+    network.tell(node, b"note", lost)
+    assert await lost == node
+
+
+@pytest.mark.parametrize(("token", "node", "status"), [("wrong", "b", 401), ("admin", "b", 403), ("secret", "c", 404)])
+async def test_a_wrong_token_or_name_reaches_no_handler(connect, peer, token, node, status):
+    with pytest.raises(Unavailable, match=f"\\({status}"):
+        await connect(token).call(node, Echo(b""))
+    assert not peer.switchboard.received
