@@ -1,5 +1,4 @@
 import json
-import tempfile
 
 import pytest
 
@@ -14,21 +13,24 @@ def paths(request, tmp_path, monkeypatch):
     monkeypatch.setattr(pool, "CHUNK_BYTES", 20_000)
     monkeypatch.setattr(workers, "MOST_WORKERS", 2 if request.param == "in workers" else 1)
     monkeypatch.setattr(workers, "WORTH_WORKERS_BYTES", 30_000)
-    (tmp_path / "scratch").mkdir()
-    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "scratch"))
     for relay, ids in (("a", range(1000)), ("b", range(500, 1500))):
         lines = [
             {"id": i, "ts": 1000 + i / 10, "relay": relay, "room": "#r", "user": f"u{i % 97}", "text": "x"} for i in ids
         ]
         lines += [{"ts": 5, "user": "guest", "same_as": "u1"}, {"ts": 9e9}]
         (tmp_path / relay).write_text("\n".join(map(json.dumps, lines)))
-    yield [str(tmp_path / relay) for relay in "ab"]
-    assert not list((tmp_path / "scratch").glob("shoal-*"))
+    return [str(tmp_path / relay) for relay in "ab"]
 
 
-def test_each_lane_gets_one_copy_of_its_records(paths):
+@pytest.fixture
+def crew(paths, tmp_path):
+    with workers.Workers(tmp_path) as started:
+        yield started
+
+
+def test_each_lane_gets_one_copy_of_its_records(crew, paths):
     rejected = []
-    pooled = pool.pooled(paths, 5, 100, lambda *where: rejected.append(where[:2]), lambda _: None)
+    pooled = pool.pooled(crew, paths, 5, 100, lambda *where: rejected.append(where[:2]), lambda _: None)
     assert sorted(int(table.message(row).id) for table in pooled.tables for row in range(len(table))) == list(
         range(1500)
     )
@@ -38,11 +40,11 @@ def test_each_lane_gets_one_copy_of_its_records(paths):
     assert rejected == [(paths[0], 1002), (paths[1], 1002)]
 
 
-def test_only_messages_make_the_span(paths):
-    assert pool.message_span(paths) == (1000.0, 1149.9)
-    assert pool.message_span([]) == (None, None)
+def test_only_messages_are_counted(crew, paths):
+    assert pool.message_counts(crew, paths, 100) == {1000: 1500, 1100: 500}
+    assert pool.message_counts(crew, [], 100) == {}
 
 
-def test_a_bad_file_stops_the_work(paths):
+def test_a_bad_file_stops_the_work(crew, paths):
     with pytest.raises(BadFile, match="absent"):
-        pool.pooled([*paths, "absent"], 5, 100, lambda *_: None, lambda _: None)
+        pool.pooled(crew, [*paths, "absent"], 5, 100, lambda *_: None, lambda _: None)

@@ -13,7 +13,7 @@ import msgspec
 
 from shoal.analysis.findings import Merge
 from shoal.cli import local, options, render
-from shoal.cli.central import central_result, replay_plan, survey
+from shoal.cli.central import central_result, surveyed_plan
 from shoal.cli.client import Cluster
 from shoal.cli.errors import CommandError
 from shoal.cli.rejects import Rejects
@@ -96,7 +96,7 @@ def _rereadable(path: str) -> Iterator[_Input]:
 
 def _on_cluster(inputs: Sequence[_Input], nodes: int, merge: Merge) -> tuple[Result, int]:
     with progress("finding the files' first and last times"):
-        settings, start, end = replay_plan(*survey([each.rewound() for each in inputs]))
+        settings, start, end = surveyed_plan([each.rewound() for each in inputs])
     settings = msgspec.structs.replace(settings, merge=merge, lanes=max(settings.lanes, nodes))
     if not is_one_refresh(settings, start, end):
         # A query will answer, so no refresh may fall due and do the work again.

@@ -10,19 +10,48 @@ import numpy as np
 
 from shoal.analysis.findings import Merge, Question
 from shoal.analysis.team import Team
-from shoal.records.pool import OnProgress, OnRejected, Pool, message_span, pooled
+from shoal.cli.children import scratch_folder
+from shoal.cli.terminal import counted, moment, note
+from shoal.records.pool import OnProgress, OnRejected, Pool, by_period, message_counts, pooled
 from shoal.records.record import Heard
+from shoal.records.workers import Workers
 from shoal.refresh.examine import Holdings, examine
 from shoal.refresh.result import CoveredWindow, Result
 from shoal.windows.settings import LEAST_LANES, Settings
 
 MOST_SLOTS = 36
+MOST_STRAYS_NAMED = 5
 _USUAL = Settings(lanes=LEAST_LANES)
 
 
-def survey(paths: Sequence[str]) -> tuple[float, float] | tuple[None, None]:
-    """The times of the first and the last message, or two Nones. This uses up a pipe."""
-    return message_span(paths)
+def surveyed_plan(paths: Sequence[str]) -> tuple[Settings, int, int]:
+    """The `replay_plan` for the files' messages. This uses up a pipe."""
+    with scratch_folder() as folder, Workers(folder) as workers:
+        return _plan(message_counts(workers, paths, _USUAL.horizon_s))
+
+
+def _plan(counts: Counter[int]) -> tuple[Settings, int, int]:
+    settings, start, end = replay_plan(min(counts, default=None), max(counts, default=None))
+    if strays := _strays(counts):
+        rest = counts.keys() - strays
+        named = ", ".join(map(moment, strays[:MOST_STRAYS_NAMED]))
+        more = f" and {len(strays) - MOST_STRAYS_NAMED:,} more" if len(strays) > MOST_STRAYS_NAMED else ""
+        note(
+            f"warning: nearly all messages lie between {moment(min(rest))} and {moment(max(rest) + _USUAL.horizon_s)}, "
+            f"but stray ones fall in the {counted(len(strays), 'quarter hour')} starting {named}{more}. They stretch "
+            f"the result to {moment(start)} to {moment(end)}, which blurs who spoke together and can hide groups. "
+            "If their times are wrong, correct or remove those lines."
+        )
+    return settings, start, end
+
+
+def _strays(counts: Counter[int]) -> list[int]:
+    """The periods that lie far outside the span of the middle nine tenths of the messages."""
+    if not (starts := sorted(counts)):
+        return []
+    first, last = np.quantile(starts, [0.05, 0.95], weights=[counts[each] for each in starts], method="inverted_cdf")
+    reach_s = 2 * (last - first + _USUAL.horizon_s)
+    return [start for start in starts if not first - reach_s <= start <= last + reach_s]
 
 
 def replay_plan(first_ts: float | None, last_ts: float | None) -> tuple[Settings, int, int]:
@@ -52,9 +81,10 @@ def central_result(
     paths: Sequence[str], merge: Merge, on_rejected: OnRejected, on_progress: OnProgress = lambda _: None
 ) -> Result:
     """Reads each file once. `on_rejected` gets (file, line, reason), and `on_progress` each further count of bytes."""
-    pool = pooled(paths, _USUAL.lanes, _USUAL.window_s, on_rejected, on_progress)
-    times = [float(ts) for table in pool.tables if len(table) for ts in (table.ts.min(), table.ts.max())]
-    settings, start, end = replay_plan(min(times, default=None), max(times, default=None))
+    with scratch_folder() as folder, Workers(folder) as workers:
+        pool = pooled(workers, paths, _USUAL.lanes, _USUAL.window_s, on_rejected, on_progress)
+    counts = sum((Counter(by_period(table.ts, _USUAL.horizon_s)) for table in pool.tables), Counter[int]())
+    settings, start, end = _plan(counts)
     heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
     windows = _windows(pool, settings, settings.slots(start, end))
     holdings = Holdings(pool.tables, list(chain.from_iterable(pool.aliases)), list(heard), windows)

@@ -5,8 +5,9 @@ import resource
 import signal
 import subprocess
 import sys
+import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from shoal.cli import reaper
@@ -64,6 +65,17 @@ class Children:
         assert self._reaper.stdin is not None
         with contextlib.suppress(BrokenPipeError):
             self._reaper.stdin.write(f"{line}\n".encode())
+
+
+@contextlib.contextmanager
+def scratch_folder() -> Iterator[Path]:
+    """A temporary folder that goes however this process ends."""
+    folder = Path(tempfile.mkdtemp(prefix="shoal-"))
+    children = Children(folder)
+    try:
+        yield folder
+    finally:
+        children.close(0)
 
 
 def raise_open_file_limit() -> None:

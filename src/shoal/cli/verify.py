@@ -10,6 +10,7 @@ from shoal.analysis.agreement import FIT_TOLERANCE, LEAST_F1, TOLERANCE, Agreeme
 from shoal.analysis.findings import Group, Question
 from shoal.cli import audit, options
 from shoal.cli.central import examined_centrally
+from shoal.cli.children import scratch_folder
 from shoal.cli.client import Cluster
 from shoal.cli.results import published
 from shoal.cli.signals import stop_on_signals
@@ -58,8 +59,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
-    with Workers() as workers:
-        result, settings, lanes = asyncio.run(_fetch(arguments.cluster, arguments.version, workers.folder))
+    with scratch_folder() as folder, Workers(folder) as workers:
+        result, settings, lanes = asyncio.run(_fetch(arguments.cluster, arguments.version, folder))
         holdings = audit.pool(lanes, result, workers)
     with progress("running centrally"):
         central = examined_centrally(holdings, Question(result.start, result.end), settings)

@@ -4,7 +4,7 @@ Records are first dealt to their lanes on disk. All copies of a sighting then me
 once for each message, and memory never holds the copies of more than a few lanes.
 """
 
-import math
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from shoal.records.files import Chunk, chunks
 from shoal.records.parse import Rejected, parse
@@ -40,33 +41,38 @@ class Pool:
     heard: set[Heard] = field(default_factory=set)
 
 
-def message_span(paths: Sequence[str]) -> tuple[float, float] | tuple[None, None]:
-    """The times of the first and the last message. Aliases and rejected lines do not count."""
-    first, last = math.inf, -math.inf
-    with Workers() as workers:
-        for earliest, latest in workers.map(_span, _chunks(paths), _size):
-            first, last = min(first, earliest), max(last, latest)
-    return (first, last) if first <= last else (None, None)
+def message_counts(workers: Workers, paths: Sequence[str], period_s: int) -> Counter[int]:
+    """How many sightings fall in each period, by its start. Aliases and rejected lines do not count."""
+    counts = Counter[int]()
+    for some in workers.map(partial(_count, period_s), _chunks(paths), _size):
+        counts.update(some)
+    return counts
 
 
-def pooled(paths: Sequence[str], lanes: int, window_s: int, on_rejected: OnRejected, on_progress: OnProgress) -> Pool:
+def by_period(ts: NDArray[np.float64], period_s: int) -> dict[int, int]:
+    starts, counts = np.unique((ts // period_s).astype(np.int64) * period_s, return_counts=True)
+    return dict(zip(starts.tolist(), counts.tolist(), strict=True))
+
+
+def pooled(
+    workers: Workers, paths: Sequence[str], lanes: int, window_s: int, on_rejected: OnRejected, on_progress: OnProgress
+) -> Pool:
     """Reads each file once. A relay is heard at the start of each `window_s` in which it sighted something."""
     pool = Pool()
-    with Workers() as workers:
-        piles = [workers.folder / f"{lane}.records" for lane in range(lanes)]
-        with ExitStack() as stack:
-            files = [stack.enter_context(pile.open("wb")) for pile in piles]
-            for dealt in workers.map(partial(_deal, lanes, window_s), _chunks(paths), _size):
-                for file, hand in zip(files, dealt.hands, strict=True):
-                    file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
-                for rejected in dealt.rejected:
-                    on_rejected(dealt.source, rejected.line, rejected.reason)
-                pool.heard.update(dealt.heard)
-                on_progress(dealt.size_bytes)
-        for parcel, aliases in workers.map(_tabulate, piles, lambda pile: pile.stat().st_size):
-            pool.tables.append(parcel.open())
-            pool.aliases.append(aliases)
-            on_progress(0)
+    piles = [workers.folder / f"{lane}.records" for lane in range(lanes)]
+    with ExitStack() as stack:
+        files = [stack.enter_context(pile.open("wb")) for pile in piles]
+        for dealt in workers.map(partial(_deal, lanes, window_s), _chunks(paths), _size):
+            for file, hand in zip(files, dealt.hands, strict=True):
+                file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
+            for rejected in dealt.rejected:
+                on_rejected(dealt.source, rejected.line, rejected.reason)
+            pool.heard.update(dealt.heard)
+            on_progress(dealt.size_bytes)
+    for parcel, aliases in workers.map(_tabulate, piles, lambda pile: pile.stat().st_size):
+        pool.tables.append(parcel.open())
+        pool.aliases.append(aliases)
+        on_progress(0)
     return pool
 
 
@@ -79,10 +85,9 @@ def _size(chunk: Chunk) -> int:
     return len(chunk.body)
 
 
-def _span(chunk: Chunk) -> tuple[float, float]:
+def _count(period_s: int, chunk: Chunk) -> dict[int, int]:
     parsed = parse(chunk.body)
-    ts = parsed.ts[[record.startswith(MESSAGE_PREFIX) for record in parsed.records]]
-    return float(ts.min(initial=math.inf)), float(ts.max(initial=-math.inf))
+    return by_period(parsed.ts[[record.startswith(MESSAGE_PREFIX) for record in parsed.records]], period_s)
 
 
 @dataclass(frozen=True)

@@ -6,9 +6,10 @@ from datetime import UTC, datetime, timedelta
 LATEST_S = 1e11  # a larger number is in milliseconds
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_ZONELESS_EPOCH = _EPOCH.replace(tzinfo=None)
 _SECOND = timedelta(seconds=1)
 _NUMBER = re.compile(r"[+-]?[0-9]+(\.[0-9]*)?([eE][+-]?[0-9]+)?")
-_FRACTION = re.compile(r"[.,]([0-9]+)")
+_LONG_FRACTION = re.compile(r"[.,]([0-9]{7,})")  # datetime keeps only six digits
 _SLASHED = re.compile(r"[0-9]{1,2}[/.-][0-9]{1,2}[/.-][0-9]{2,4}\b")
 _FORMS = "epoch seconds, epoch milliseconds or ISO 8601, such as 2026-01-31T09:00:00Z"
 
@@ -17,7 +18,7 @@ def epoch_seconds(value: float | str) -> float:
     """The float nearest to the instant. Raises ValueError with a reason for the sender."""
     if isinstance(value, str):
         text = value.strip()
-        seconds = _from_number(float(text)) if _NUMBER.fullmatch(text) else _from_iso(text)
+        seconds = _from_iso(text) if ":" in text or not _NUMBER.fullmatch(text) else _from_number(float(text))
     else:
         seconds = _from_number(value)
     if not 0 <= seconds <= LATEST_S:
@@ -38,8 +39,7 @@ def _from_iso(text: str) -> float:
     except ValueError:
         problem = "does not say which is the day and which the month" if _SLASHED.match(text) else "is not a time"
         raise ValueError(f'"ts" {text!r:.40} {problem}; give {_FORMS}') from None
-    if moment.tzinfo is None:
-        moment = moment.replace(tzinfo=UTC)
-    whole = (moment - _EPOCH) // _SECOND
-    fraction = _FRACTION.search(text)  # datetime keeps only six of its digits
-    return float(f"{whole}.{fraction[1]}") if fraction else float(whole)
+    since = moment - (_EPOCH if moment.tzinfo else _ZONELESS_EPOCH)
+    if fraction := _LONG_FRACTION.search(text):
+        return float(f"{since // _SECOND}.{fraction[1]}")
+    return since.total_seconds()

@@ -6,7 +6,6 @@ import os
 import pickle
 import shutil
 import signal
-import tempfile
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -27,21 +26,19 @@ _ALIGNMENT = 64
 class Workers:
     """Starts its processes only once it has been given enough work to repay them. `folder` is for scratch files."""
 
-    def __init__(self) -> None:
+    def __init__(self, folder: Path) -> None:
         cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
         self._count = min(cores, MOST_WORKERS)
         self._pool: ProcessPoolExecutor | None = None
         self._given_bytes = 0
-        self._scratch = tempfile.TemporaryDirectory(prefix="shoal-")
-        self.folder = Path(self._scratch.name)
+        self.folder = folder
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        with self._scratch:
-            if self._pool:
-                self._pool.shutdown(cancel_futures=True)
+        if self._pool:
+            self._pool.shutdown(cancel_futures=True)
 
     def map(self, work: Callable[[T], R], items: Iterable[T], size_bytes: Callable[[T], int]) -> Iterator[R]:
         """Answers in the order of the items, of which only a few are held at once."""

@@ -1,0 +1,33 @@
+"""What `shoal analyze` says about its input, and what it leaves behind."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+from tests.support.cluster import SHOAL, json_lines, shoal, wait_for
+from tests.support.scripted import START, sighting
+
+
+@pytest.mark.parametrize("where", ["--central", "--nodes=1"])
+def test_a_stray_time_is_counted_and_named(where):
+    records = [sighting(f"m{index}", START + index) for index in range(100)] + [sighting("stray", 1000)]
+    done = shoal("analyze", "-", where, "--json", stdin=json_lines(records))
+    assert json.loads(done.stdout)["messages"] == 101
+    assert "stray" in done.stderr and "1970-01-01T00:15:00Z" in done.stderr
+
+
+def test_a_long_and_even_recording_has_no_strays():
+    records = [sighting(f"m{index}", START + 3600 * index) for index in range(100)]
+    assert shoal("analyze", "-", "--central", stdin=json_lines(records)).stderr == ""
+
+
+def test_no_text_stays_on_disk_after_a_kill(tmp_path):
+    argv, environment = [*SHOAL, "analyze", "-", "--central"], os.environ | {"TMPDIR": str(tmp_path)}
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, env=environment) as process:
+        process.stdin.write(json_lines(sighting(f"m{index}", START) for index in range(5000)).encode())
+        process.stdin.flush()
+        wait_for(lambda: any(file.stat().st_size for file in tmp_path.glob("*/*")), "text to reach the disk")
+        process.kill()
+    wait_for(lambda: not any(tmp_path.iterdir()), "the folder to go", 30)
