@@ -185,3 +185,30 @@ async def test_an_object_whose_file_is_gone_is_unknown_and_then_not_held(tmp_pat
 async def test_an_object_is_named_only_by_its_kind_place_and_digest(restart):
     with pytest.raises(Unavailable, match="not an object's name"):
         await restart().put(COPY._replace(digest="../elsewhere"), b"")
+
+
+async def test_a_full_disk_gets_back_the_room_of_discarded_windows(tmp_path, restart, monkeypatch):
+    real = shutil.disk_usage(tmp_path)
+
+    def usage(_):
+        return real._replace(total=16 << 20, free=(16 << 20) - sum(file.stat().st_size for file in tmp_path.iterdir()))
+
+    monkeypatch.setattr(shutil, "disk_usage", usage)
+    store = restart()
+    await store.append(OTHER, b"kept")
+    with pytest.raises(Unavailable, match="full"):
+        for _ in range(200):
+            await store.append(WINDOW, bytes(100_000))
+    await store.discard(WINDOW)
+    with pytest.raises(Unavailable, match="full"):
+        await store.append(OTHER, bytes(8 << 20))
+    assert await store.read(OTHER) == ([b"kept"], True)
+    await store.append(OTHER, bytes(8 << 20))
+
+
+async def test_a_window_that_sqlite_cannot_number_costs_only_its_own_batch(restart):
+    store = restart()
+    await store.append(WINDOW, b"kept")
+    with pytest.raises(Unavailable):
+        await store.append(Window(3, 2**63), b"odd")
+    assert await store.read(WINDOW) == ([b"kept"], True)

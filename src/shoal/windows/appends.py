@@ -20,12 +20,17 @@ from shoal.windows.settings import Window
 FILE_NAME = "appends-1.db"  # the number is the format's version
 MOST_QUEUED_BYTES = 256 << 20
 MOST_RESERVE_BYTES = 256 << 20
+PAGE_BYTES = 16384
+SHRINK_PAGES, SHRINK_STEPS = 16, 256
 _NOT_DAMAGE = {
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_CANTOPEN,
     sqlite3.SQLITE_FULL,
     sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_PERM,
     sqlite3.SQLITE_PROTOCOL,
+    sqlite3.SQLITE_READONLY,
+    sqlite3.SQLITE_TOOBIG,
 }
 
 T = TypeVar("T")
@@ -39,7 +44,9 @@ def _checksum(window: Window, batch: bytes) -> bytes:
 
 def _is_damage(error: Exception) -> bool:
     """A full or failing disk leaves the file sound. Every other error means that its contents are wrong."""
-    return not isinstance(error, OSError) and getattr(error, "sqlite_errorcode", 0) & 0xFF not in _NOT_DAMAGE
+    if isinstance(error, OSError | MemoryError | OverflowError):
+        return False
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF not in _NOT_DAMAGE
 
 
 class Appends:
@@ -47,6 +54,7 @@ class Appends:
         self._path, self._loop = folder / FILE_NAME, asyncio.get_running_loop()
         self._requests = queue.SimpleQueue[_Request | None]()
         self._queued_bytes = 0
+        self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
         self._written = Counter[Window]()  # since the node started; touched only by the thread
         self._uncommitted: list[Window] = []
         self._db: sqlite3.Connection | None = None
@@ -63,8 +71,8 @@ class Appends:
 
         if self._queued_bytes > MOST_QUEUED_BYTES:
             raise Unavailable("the disk is too far behind")
-        usage = shutil.disk_usage(self._path.parent)
-        if usage.free < len(batch) + min(MOST_RESERVE_BYTES, usage.total // 20):
+        if shutil.disk_usage(self._path.parent).free < self._queued_bytes + len(batch) + self._reserve_bytes:
+            self._request(self._shrink).cancel()  # it still runs
             raise Unavailable("the disk is full")  # the reserve is left for sealing, which frees the appends
         self.windows.add(window)
         return self._request(insert, len(batch))
@@ -96,6 +104,14 @@ class Appends:
         self._requests.put((work, future, size))
         return future
 
+    def _shrink(self) -> None:
+        """The file keeps the room of discarded windows until asked. Each step needs a little room in the log."""
+        db = self._connection()
+        for _ in range(SHRINK_STEPS):
+            db.executescript(f"PRAGMA wal_checkpoint(TRUNCATE); PRAGMA incremental_vacuum({SHRINK_PAGES});")
+            if db.execute("PRAGMA freelist_count").fetchall() == [(0,)]:
+                break
+
     def _list(self) -> list[Window]:
         try:
             rows = self._connection().execute("SELECT DISTINCT lane, slot FROM batches").fetchall()
@@ -107,13 +123,17 @@ class Appends:
     def _connection(self) -> sqlite3.Connection:
         if self._db is None:
             self._db = sqlite3.connect(self._path, check_same_thread=False)
+            if not self._path.stat().st_size:  # these write, which a full disk would refuse
+                self._db.executescript(f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL;")
+            log_pages = min(1000, self._reserve_bytes // 8 // PAGE_BYTES + 1)  # a checkpoint must fit in the reserve
             self._db.executescript(
-                """
-                PRAGMA page_size = 16384;
+                f"""
                 PRAGMA locking_mode = EXCLUSIVE;
                 PRAGMA journal_mode = WAL;
                 PRAGMA synchronous = FULL;
+                PRAGMA fullfsync = ON;
                 PRAGMA secure_delete = FAST;
+                PRAGMA wal_autocheckpoint = {log_pages};
                 PRAGMA journal_size_limit = 33554432;
                 CREATE TABLE IF NOT EXISTS batches (lane INTEGER, slot INTEGER, checksum BLOB, batch BLOB);
                 CREATE INDEX IF NOT EXISTS by_window ON batches (lane, slot);
@@ -143,7 +163,7 @@ class Appends:
                 outcomes = [work() for work, _, _ in group]
                 self._connection().commit()
                 self._written.update(self._uncommitted)
-            except (sqlite3.Error, ValueError) as error:
+            except Exception as error:  # if this thread ended, every later request would wait for ever
                 self._recover_from(error)
                 outcomes = [Unavailable(f"the disk failed: {error}") for _ in group]
             self._loop.call_soon_threadsafe(self._answer, group, outcomes)
