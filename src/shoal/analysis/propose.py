@@ -15,6 +15,8 @@ from shoal.analysis.tensor import Array
 from shoal.analysis.tucker import Model, Ranks, Sparse, decompose, rotate
 
 MAX_KEYWORDS = 2048
+SPELLS = 4
+"""Entries in no burst go to the first bin of their quarter of the range. A cell to each would link nobody."""
 USER_FLOOR, CELL_FLOOR = 2 * FULL_WEIGHT, 6 * FULL_WEIGHT
 """Added to a user's and a cell's weight before scaling, so that a few stray entries make a weak component."""
 
@@ -45,6 +47,8 @@ def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, A
     size, so large groups do not crowd out small ones.
     """
     user, bin_ = index.user[entries.message], index.bin[entries.message]
+    spell = -(-len(index.bins) // SPELLS)
+    bin_ = np.where(entries.timed, bin_, bin_ - bin_ % spell)
     user_total = (
         np.bincount(user, entries.weight, len(index.activity)) + FULL_WEIGHT * np.sqrt(index.activity) + USER_FLOOR
     )
@@ -56,13 +60,14 @@ def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, A
     words = _strongest(entries.word, energy, team)
 
     at = np.flatnonzero(np.isin(entries.word, words))
-    users = distinct(user[at])
+    present = np.zeros(len(index.activity), bool)
+    present[user[at]] = True
     tensor = Sparse(
-        user=np.searchsorted(users, user[at]),
+        user=(np.cumsum(present) - 1)[user[at]],
         keyword=np.searchsorted(words, entries.word[at]),
         bin=bin_[at],
         value=np.sqrt(by_user[at] / cell_total[at]),
-        shape=(len(users), len(words), len(index.bins)),
+        shape=(int(present.sum()), len(words), len(index.bins)),
     )
     return tensor, entries.message[at]
 

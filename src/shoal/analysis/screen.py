@@ -20,6 +20,8 @@ TALKATIVE = 4.0
 """Whoever says a given word tends to be talkative: about this many times the mean user, in real chat."""
 REPEAT_CHANCE = 0.25
 FULL_WEIGHT = 16
+FAINT = 0.2
+"""An entry with this share of the full weight would have under a five-hundredth of its energy."""
 
 _ROOM_BITS = MESSAGE_BITS - BIN_BITS - 1
 _HABIT, _REPEAT = np.uint8(64), np.uint8(128)
@@ -47,7 +49,7 @@ class Entries:
     def for_bursts(self) -> "Entries":
         """With more weight on entries in bursts, and less on the rest, above all the weak ones."""
         weight = self.weight / FULL_WEIGHT
-        weight = np.where(self.timed, np.sqrt(weight), 0.8 * np.square(weight))
+        weight = np.where(self.timed, np.sqrt(weight), 0.6 * np.square(weight))
         return replace(self, weight=np.ceil(FULL_WEIGHT * weight).astype(np.uint8))
 
 
@@ -70,9 +72,11 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     company = np.bincount(message[burst], minlength=len(place))[message] >= 2
     clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST)
     kept = np.flatnonzero(habit | clear | copy[message] | phrase | scripted | (burst & company))
+    prominence = _prominence(index, message[kept], clear[kept])
+    kept, prominence = kept[prominence > FAINT], prominence[prominence > FAINT]
     word, message, timed = word[kept], message[kept], (burst | scripted)[kept]
-    weight = _prominence(index, message, clear[kept]) * _beyond_room(index, word, message, timed, team)
-    return Entries(word, message, np.ceil(FULL_WEIGHT * weight).astype(np.uint8), timed), talk
+    weight = prominence * _beyond_room(index, word, message, timed, team)
+    return Entries(word, message, np.ceil(FULL_WEIGHT * weight).astype(np.uint8), timed).take(weight > FAINT), talk
 
 
 def _prominence(index: Index, message: Array, clear: Array) -> Array:
@@ -144,8 +148,8 @@ def _repeats(index: Index, new_user: Array, message: Array, user: Array, uses: A
     activity = index.activity.take(user[first])
     expected = index.volume.take(user[first]) * (uses[first] / index.totals.messages)
     always = times >= np.maximum(3, 0.75 * activity)
-    is_repeat = always | repeats_beyond(times, expected, REPEAT_CHANCE)
     is_habit = always | repeats_beyond(times, expected, HABIT_CHANCE)
+    is_repeat = is_habit | (repeats_beyond(times, expected, REPEAT_CHANCE) & (times >= 4 * expected))
     habit = ranges(first[is_habit], times[is_habit])
     is_devoted = np.repeat(times[is_habit], times[is_habit]) >= 0.3 * index.in_room.take(message[habit])
     return ranges(first[is_repeat], times[is_repeat]), habit, habit[is_devoted]

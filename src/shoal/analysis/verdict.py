@@ -14,7 +14,10 @@ from shoal.analysis.profile import Profile
 FEWEST_MEMBERS = 5
 FEWEST_ON_LITTLE = 12
 """Fewer accounts that repeat one text at no set time may be one person who keeps asking under new names."""
+HANDFUL = 8
+"""Fewer accounts with no times in common must each be a clear case, since a few people can share any phrase."""
 LEAST_SCORE = 6.0
+"""And at least 1 for each member: a large crowd of doubtful cases is not one clear case."""
 PHRASE_WORDS = 2.5
 SENTENCE_WORDS = 4.0
 
@@ -27,7 +30,7 @@ class Setting(NamedTuple):
 
 
 def pattern_of(profile: Profile) -> str | None:
-    if profile.size < FEWEST_MEMBERS or profile.score < LEAST_SCORE:
+    if profile.size < FEWEST_MEMBERS or profile.score < max(LEAST_SCORE, profile.size):
         return None
     setting = setting_of(profile)
     if profile.copied and (profile.brief or profile.tally.typical_acts < 2):
@@ -36,6 +39,8 @@ def pattern_of(profile: Profile) -> str | None:
         return None
     if _in_lockstep(profile):
         return "lockstep"
+    if profile.size < HANDFUL and (_marginal(profile) or profile.tally.sums.fringe):
+        return None
     devoted = _scripted(profile) and profile.tally.devotion >= 0.15
     return "steady" if (devoted or _exclusive(profile)) and not _is_language(profile) else None
 

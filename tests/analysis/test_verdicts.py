@@ -1,0 +1,154 @@
+"""Campaigns and innocent crowds that the generator does not make, each written into ordinary chat."""
+
+import numpy as np
+import pytest
+
+from tests.support.chat import Chat, best_f1, central
+
+
+def one_flood_of_one_word(chat):
+    people, word, room = chat.newcomers(10), chat.rare(1), chat.any_room()
+    for person, times in zip(people, (1, 1, 1, 2, 2, 2, 3, 3, 4, 4), strict=True):
+        for _ in range(times):
+            chat.say(person, 200 + chat.random.uniform(0, 90), word, room)
+    return [people]
+
+
+def one_text_once_each_from_new_accounts(chat):
+    people, text = chat.newcomers(30), chat.rare(5) + chat.filler(4)
+    for person in people:
+        chat.say(person, chat.any_time(), text, chat.any_room())
+    return [people]
+
+
+def one_link_in_ordinary_sentences(chat):
+    people = chat.chatters(25)
+    for person in people * 8:
+        chat.say(person, chat.any_time(), ["https://example.org/prize", *chat.filler()], chat.any_room())
+    return [people]
+
+
+def a_new_hashtag_in_every_wave(chat):
+    people = chat.chatters(25)
+    for turn in chat.turns(6):
+        chat.lockstep(people, chat.rare(1), [turn], says=1, turnout=0.85)
+    return [people]
+
+
+def a_minority_of_one_rooms_regulars(chat):
+    people = chat.newcomers(120, "#den", messages=10)[:20]
+    chat.lockstep(people, chat.rare(8), chat.turns(6))
+    return [people]
+
+
+def riding_on_the_news(chat):
+    people, words = chat.chatters(30), chat.rare(6)
+    for stranger in chat.chatters(200):
+        chat.say(stranger, 100 + chat.random.exponential(120), chat.pick(words, 3) + chat.filler(4))
+    chat.lockstep(people, words, chat.turns(7))
+    return [people]
+
+
+def two_groups_with_half_their_members_in_common(chat):
+    people = chat.chatters(45)
+    for crew in people[:30], people[15:]:
+        chat.lockstep(crew, chat.rare(8), chat.turns(6), turnout=0.85)
+    return [people[:30], people[15:]]
+
+
+def two_groups_with_the_same_words_and_two_turns_in_common(chat):
+    crews, words, turns = [chat.chatters(30), chat.chatters(20)], chat.rare(8), np.arange(35, 900, 90)
+    chat.lockstep(crews[0], words, turns[:6])
+    chat.lockstep(crews[1], words, turns[4:])
+    return crews
+
+
+def a_third_of_the_network(chat):
+    people = chat.chatters(400)
+    chat.lockstep(people, chat.rare(8), chat.turns(6))
+    return [people]
+
+
+def news_that_some_keep_mentioning(chat):
+    words = chat.rare(6)
+    for person in chat.chatters(400):
+        for _ in range(1 + chat.random.poisson(chat.random.lognormal(-0.3, 1.2))):
+            chat.say(person, 100 + chat.random.exponential(150), chat.pick(words, 3) + chat.filler(3))
+
+
+def a_pasted_headline(chat):
+    text = chat.rare(5) + chat.filler(3)
+    for person in chat.chatters(200):
+        chat.say(person, 400 + chat.random.exponential(50), text)
+
+
+def happy_new_year(chat):
+    for person in chat.chatters(300):
+        chat.say(person, 600 + chat.random.exponential(8), ["happy", "new", "year"])
+
+
+def a_room_that_cheers_every_goal(chat):
+    chat.lockstep(chat.newcomers(120, "#match", messages=8), chat.rare(4), chat.turns(8), says=1, filler=0, turnout=0.9)
+
+
+def a_room_that_chants(chat):
+    chat.lockstep(chat.newcomers(120, "#match", messages=8), chat.rare(6), chat.turns(8), says=3, filler=0, turnout=0.6)
+
+
+def a_help_desk(chat):
+    helper = chat.rare(1)
+    for person in chat.newcomers(25, "#help", messages=1) * 4:
+        chat.say(person, chat.random.uniform(300, 500), helper + chat.filler(8))
+
+
+def speakers_of_another_language(chat):
+    words, shares = np.array(chat.rare(3000)), 1 / np.arange(3, 3003)
+    for person in chat.newcomers(100) * 10:
+        chat.say(person, chat.any_time(), chat.random.choice(words, 8, p=shares / shares.sum()))
+
+
+def a_relay_that_flushes_every_minute(chat):
+    for person in chat.newcomers(100):
+        for _ in range(chat.random.poisson(chat.random.lognormal(2.5, 0.8))):
+            chat.say(person, chat.any_time() // 60 * 60 + 17, chat.filler())
+
+
+@pytest.mark.parametrize(
+    "campaign",
+    [
+        one_flood_of_one_word,
+        one_text_once_each_from_new_accounts,
+        one_link_in_ordinary_sentences,
+        a_new_hashtag_in_every_wave,
+        a_minority_of_one_rooms_regulars,
+        riding_on_the_news,
+        two_groups_with_half_their_members_in_common,
+        two_groups_with_the_same_words_and_two_turns_in_common,
+        a_third_of_the_network,
+    ],
+)
+def test_a_campaign_is_found(campaign):
+    chat = Chat(users=1200, seed=0)
+    crews = campaign(chat)
+    groups = central(chat.table()).groups
+    assert min(best_f1(crew, groups) for crew in crews) >= 0.9
+    assert len(groups) == len(crews)
+
+
+@pytest.mark.parametrize(
+    "crowd",
+    [
+        news_that_some_keep_mentioning,
+        a_pasted_headline,
+        happy_new_year,
+        a_room_that_cheers_every_goal,
+        a_room_that_chants,
+        a_help_desk,
+        speakers_of_another_language,
+        a_relay_that_flushes_every_minute,
+    ],
+)
+def test_a_crowd_is_not_a_group(crowd):
+    chat = Chat(users=1200, seed=0)
+    crowd(chat)
+    assert central(chat.table()).groups == []
