@@ -1,10 +1,13 @@
 """Real processes fail under load, and every promise must hold for what clients saw."""
 
+import fcntl
 import json
+import os
 import shutil
 import subprocess
 import sys
 
+import psutil
 import pytest
 
 from tests.promises import trial
@@ -16,6 +19,16 @@ SEED = 1
 TRIALS = [
     (name, ledger) for name, scenario in SCENARIOS.items() if not scenario.soak_only for ledger in scenario.ledgers
 ]
+
+
+@pytest.fixture(autouse=True)
+def two_cores(tmp_path_factory):
+    """A cluster under load needs two cores, so workers take turns where there are fewer than that for each."""
+    cores = len(os.sched_getaffinity(0)) if psutil.LINUX else os.cpu_count()
+    turn = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:]) % max(1, cores // 2)
+    with (tmp_path_factory.getbasetemp().parent / f"promises-{turn}.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 @pytest.mark.parametrize(("name", "ledger"), TRIALS)
