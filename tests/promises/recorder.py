@@ -7,7 +7,7 @@ import random
 from tests.promises.client import Client
 from tests.promises.history import FORMAT, now, writing
 from tests.promises.readback import Readback
-from tests.promises.traffic import ROOMS, TICK_S, Traffic
+from tests.promises.traffic import DRIFT_S, ROOMS, TICK_S, Traffic
 
 HEDGE_S = 1.0  # a batch that is unanswered for this long goes through another node as well
 PATIENCE_S = 180
@@ -62,9 +62,9 @@ class Recorder:
         self.polls = [asyncio.create_task(self._poll(ask, gap_s)) for ask, gap_s in polls]
 
     async def finish(self):
-        """Stops making traffic, and waits until all of it is acknowledged. Returns when the traffic ended."""
+        """Stops making traffic, and waits until all of it is acknowledged. Returns a time past its last `ts`."""
         await _cancel(self.load)
-        ended = now()
+        ended = now() + DRIFT_S
         held_back = [line for lines in self.traffic.held_back() for line in lines]
         self._offer(held_back)
         while self.deliveries:

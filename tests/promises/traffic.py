@@ -6,6 +6,7 @@ import random
 from collections import defaultdict
 
 TICK_S = 0.25
+DRIFT_S = 0.5  # how far two copies may disagree on `ts`
 RELAYS = ["r0", "r1", "r2", "r3", "r4"]
 RELAY_WEIGHTS = [8, 4, 2, 1, 1]
 SILENCED = "r4"  # sights nothing in two slots of every five
@@ -75,7 +76,7 @@ class Traffic:
             self._sight(message | (self._disagreement(message) if chance() < 0.1 else {}))
 
     def _disagreement(self, message):
-        shifted = max(self.origin, round(message["ts"] + self.random.uniform(-0.5, 0.2), 3))
+        shifted = max(self.origin, round(message["ts"] + self.random.uniform(-DRIFT_S, 0.4 * DRIFT_S), 3))
         other_user = self.random.choice(self.users)  # the same id from another person is another message
         changes = [{"ts": shifted}, {"room": self.random.choice(ROOMS)}, {"text": "edited"}, {"user": other_user}]
         return self.random.choice(changes)
