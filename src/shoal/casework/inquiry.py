@@ -15,6 +15,7 @@ from shoal.records.table import Table
 from shoal.refresh.result import Result
 from shoal.windows.tasks import Once
 
+MOST_AT_ONCE = 2
 MOST_CACHED = 4
 MOST_TRACED = 500
 
@@ -24,11 +25,18 @@ class Inquiry:
         self._witness, self._sightings, self._lanes = witness, sightings, lanes
         self._cache = OrderedDict[Hashable, Table]()
         self._fetching = Once[Hashable, Table]()
+        self._room = asyncio.Semaphore(MOST_AT_ONCE)
 
     async def evidence(
         self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
     ) -> Evidence:
-        """With `member`, the samples are that person's."""
+        """With `member`, the samples are that person's. Requests take turns, so that many cannot starve a refresh."""
+        async with self._room:
+            return await self._evidence(result, group, rooms, member)
+
+    async def _evidence(
+        self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
+    ) -> Evidence:
         table = await self._messages(result, group, rooms)
         tally = await asyncio.to_thread(Tally.of, table, group, result.start, result.end)
         members, (samples, carriers) = await asyncio.gather(

@@ -9,7 +9,8 @@ from collections.abc import Iterator
 import msgspec
 
 from shoal.analysis.findings import Group
-from shoal.cli import options
+from shoal.casework.report import Report
+from shoal.cli import annotations, options
 from shoal.cli.terminal import counted, harmless, moment, some, table
 from shoal.refresh.result import Coverage, Result
 
@@ -34,17 +35,19 @@ def print_result(encoded: bytes, arguments: argparse.Namespace) -> None:
     if arguments.json:
         print_json(msgspec.Raw(encoded))
     else:
-        print(describe(msgspec.json.decode(encoded, type=Result), full=arguments.full))
+        print(describe(msgspec.json.decode(encoded, type=Report), full=arguments.full))
 
 
 def describe(result: Result, *, full: bool = False) -> str:
     if not result.groups:
-        body = "No coordinated groups."
+        body = "No coordinated groups." if result.messages else "No data: no message of this range was read."
     elif full:
-        body = "\n\n".join(_in_full(group, result.other_names) for group in result.groups)
+        body = "\n\n".join(_in_full(group, result) for group in result.groups)
     else:
-        body = _groups_table(result.groups)
-    return "\n".join([headline(result), "", body, "", *coverage_lines(result.coverage)])
+        body = _groups_table(result)
+    return "\n".join(
+        [headline(result), "", body, "", *annotations.hidden_lines(result), *coverage_lines(result.coverage)]
+    )
 
 
 def headline(result: Result) -> str:
@@ -67,26 +70,33 @@ def coverage_lines(coverage: Coverage) -> Iterator[str]:
         yield f"  {counted(len(coverage.alias_gaps), 'earlier window')} could not be read, and may hold aliases."
 
 
-def _groups_table(groups: list[Group]) -> str:
+def _groups_table(result: Result) -> str:
+    """A column that would be empty is left out."""
     rows: list[list[str | int | float]] = [
         [
             group.id,
             group.score,
             len(group.members),
+            annotations.history(group.id, result),
+            ((ruling := annotations.ruling(group.id, result)) and ruling.verdict) or "",
             some(group.keywords, 5),
             some(group.rooms, 2),
             some(group.members, 3),
         ]
-        for group in groups
+        for group in result.groups
     ]
-    return table(["GROUP", "SCORE", "SIZE", "KEYWORDS", "ROOMS", "MEMBERS"], rows)
+    header = ["GROUP", "SCORE", "SIZE", "HISTORY", "VERDICT", "KEYWORDS", "ROOMS", "MEMBERS"]
+    used = [column for column in range(len(header)) if any(row[column] != "" for row in rows)]
+    return table([header[column] for column in used], [[row[column] for column in used] for row in rows])
 
 
-def _in_full(group: Group, other_names: dict[str, list[str]]) -> str:
+def _in_full(group: Group, result: Result) -> str:
+    other_names = result.other_names
     members = [
         f"{name} (also {', '.join(other_names[name])})" if name in other_names else name for name in group.members
     ]
     lines = [f"{group.id}: {counted(len(members), 'member')}, score {group.score:,.2f}"]
+    lines += (f"  {line}" for line in annotations.about(group.id, result))
     for label, items in (("keywords", group.keywords), ("rooms", group.rooms), ("members", members)):
         lines += textwrap.wrap(
             harmless(", ".join(items)),

@@ -1,0 +1,46 @@
+# Keeping a group's id
+
+## The problem
+
+A verdict is attached to an id, so an id that changes loses an analyst's work, and one that passes to other people
+clears or accuses them. The lead changes at every refresh, old ranges are reissued after newer ones, and whatever names
+the groups runs between the last sum and the publishing of the result.
+
+## Options
+
+Eight periods of generated traffic (10,000 users, seed 5, heavy outages) went through a three-node cluster. Its 36
+planted groups were found 284 times in all.
+
+| An id is | Groups that kept one id | Ids used |
+|---|---|---|
+| A hash of the members and keywords, as it was | 0 of 36 | 270 |
+| A hash of the members | 28 | 60 |
+| **Matched against remembered groups** | **35** | **37** |
+
+The one change is in a pair of planted groups that use the same words: one of them was at some point reported under the
+other's id. A verdict on the first would have shown on the second then. The generator's groups never change their
+members, so drift, splits and merges are covered only by the unit tests.
+
+## What is remembered
+
+The plain design keeps each group's last members. It gives wrong answers for a reissue: when last period is published
+again, "the last members" are those of the period after it, so joined and left run backwards, and the reissue then
+overwrites the newer roster. Reading the earlier version instead would put another fetch on the refresh's path.
+
+So each member carries a bit for each of the group's last 32 appearances. That is one roster's space for a stable
+group, and a reissue replaces only its own bit. The state is stored inside each version, which makes it as durable as
+the result and atomic with it, and needs no ledger key that could outgrow etcd's 1.5 MiB.
+
+| 92 groups, 7,673 members | Matching and encoding | Stored, before compression |
+|---|---|---|
+| The same groups in every period | 11 ms | 225 KB |
+| All new in every period, so that memory is at its limit | 22 ms | 943 KB |
+
+## Rules that were rejected
+
+- **Keywords alone.** It would follow a campaign that burns its accounts, but two groups with the same words would
+  share a verdict. The keyword look-up finds such a campaign without that risk.
+- **Any group that contains most of the old one.** Twelve harmless people swept into a flood of 2,000 would pass it their
+  `benign`. Containment counts only when the keywords agree too.
+- **Putting the history inside each group.** A query over a published range would no longer equal that version's groups,
+  so it sits beside them, by id.
