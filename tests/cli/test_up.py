@@ -88,6 +88,10 @@ def test_a_dead_node_stays_dead_until_its_argv_starts_it_from_any_folder(tmp_pat
         with subprocess.Popen(node["argv"], cwd="/") as again:
             try:
                 wait_for(lambda: is_ready(node["url"]), "the node to be ready again")
+                process.kill()
+                process.wait()
+                assert "n1 is still running" in shoal("up", "--dir", tmp_path / "d", status=1).stderr
+                assert json.loads((tmp_path / "d" / "cluster.json").read_text()) == manifest
             finally:
                 again.kill()
 

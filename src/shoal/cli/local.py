@@ -123,14 +123,14 @@ def running(
         ports = stack.enter_context(Ports())
         children = Children(layout.directory if scratch else None)
         stack.callback(children.close, 0 if scratch else STOP_GRACE_S)
-        manifest = layout.directory / FILE_NAME
-        manifest.unlink(missing_ok=True)
-        stack.callback(manifest.unlink, missing_ok=True)
         if configs := layout.read():
             _require_same(configs, nodes, given, etcd)
             members = _resume(layout, configs, ports)
         else:
             configs, members = _make(layout, nodes or DEFAULT_NODES, given, etcd, ports)
+        manifest = layout.directory / FILE_NAME  # left alone until now, for nodes that were started from it
+        manifest.unlink(missing_ok=True)
+        stack.callback(manifest.unlink, missing_ok=True)
         (layout.directory / "logs").mkdir(mode=0o700, exist_ok=True)
         cluster = LocalCluster(layout, configs, members, children, ports)
         cluster.start(*cluster.etcd, *cluster.configs)
@@ -180,9 +180,12 @@ def _make(
 
 def _resume(layout: Layout, configs: list[NodeConfig], ports: Ports) -> list[LocalMember]:
     etcd_ports = [] if isinstance(configs[0].ledger, str) else local_ports(layout.etcd)
+    deadline = time.monotonic() + STOP_GRACE_S  # the last run's processes may still be ending
     for port, user in ({config.port: config.name for config in configs} | dict.fromkeys(etcd_ports, "etcd")).items():
-        if not ports.take(port):
-            raise CommandError(f"port {port} is in use; is this cluster's {user} still running?")
+        while not ports.take(port):
+            if time.monotonic() > deadline:
+                raise CommandError(f"port {port} is in use; if this cluster's {user} is still running, stop it first")
+            time.sleep(0.05)
     return local_members(layout.etcd, etcd_ports) if etcd_ports else []
 
 

@@ -36,6 +36,8 @@ def read_manifest(directory: Path) -> Manifest:
         manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
     except FileNotFoundError:
         raise CommandError(f"{path} does not exist; is `shoal up --dir {directory}` running?") from None
+    except NotADirectoryError:
+        raise CommandError(f"{directory} is not a folder; name the folder that holds {FILE_NAME}") from None
     except msgspec.DecodeError as error:
         raise CommandError(f"{path} is not a cluster file: {error}") from None
     if not manifest.nodes:
