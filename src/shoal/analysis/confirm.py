@@ -64,7 +64,7 @@ def confirm(
 
     def judge(tallies: tally.Tallies) -> list[Verdict | None]:
         each = profiles(tallies)
-        return _new([_verdict(model, profile) if profile else None for profile in each], each, known)
+        return _new(model, [_verdict(model, profile) if profile else None for profile in each], each, known)
 
     def count() -> tally.Tallies:
         return counter.count(matches, [_sample_of(size) for size in sizes])
@@ -102,11 +102,21 @@ def _verdict(model: Model, profile: Profile) -> Verdict | None:
     return Verdict(pattern, round(profile.score, 1), profile.size, profile.words, busiest)
 
 
-def _new(verdicts: list[Verdict | None], profiles: list[Profile | None], known: list[Found]) -> list[Verdict | None]:
-    """Of candidates that came to much the same group, keep the strongest, and none if the group is known."""
+def _new(
+    model: Model, verdicts: list[Verdict | None], profiles: list[Profile | None], known: list[Found]
+) -> list[Verdict | None]:
+    """Of candidates that came to much the same group, keep the strongest, and none if the group is known.
+
+    One that would still come apart in two gives way to its parts.
+    """
     kept = {len(verdicts) + at: one.verdict for at, one in enumerate(known)}
     groups = [(at, one, of) for at, (one, of) in enumerate(zip(verdicts, profiles, strict=True)) if one and of]
-    for at, verdict, profile in sorted(groups, key=lambda group: (-group[1].score, group[1].words[0])):
+
+    def order(group: tuple[int, Verdict, Profile]) -> tuple[bool, float, int]:
+        _, verdict, profile = group
+        return len(model.signatures(profile)) > 1, -verdict.score, verdict.words[0]
+
+    for at, verdict, profile in sorted(groups, key=order):
         if not _repeats(verdict, [(other, profile.tally.common[place]) for place, other in kept.items()]):
             kept[at] = verdict
     return [kept.get(at) for at in range(len(verdicts))]

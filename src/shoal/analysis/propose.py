@@ -17,10 +17,13 @@ from shoal.analysis.tucker import Model, Ranks, Sparse, decompose, rotate
 MAX_KEYWORDS = 2048
 SPELLS = 4
 """Entries in no burst go to the first bin of their quarter of the range. A cell to each would link nobody."""
-USER_FLOOR, CELL_FLOOR = 2 * FULL_WEIGHT, 6 * FULL_WEIGHT
-"""Added to a user's and a cell's weight before scaling, so that a few stray entries make a weak component."""
+_ENTRY = 16 * FULL_WEIGHT
+"""The mass of one entry of full weight."""
+USER_FLOOR, CELL_FLOOR = 2 * _ENTRY, 6 * _ENTRY
+"""Added to a user's and a cell's mass before scaling, so that a few stray entries make a weak component."""
 
-_FIXED_POINT = 1 << 14
+MOST_REPEATS = 2
+"""One user's entries in one cell count as at most this many, so that only several users can fill a cell."""
 
 
 @dataclass(frozen=True)
@@ -49,15 +52,14 @@ def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, A
     user, bin_ = index.user[entries.message], index.bin[entries.message]
     spell = -(-len(index.bins) // SPELLS)
     bin_ = np.where(entries.timed, bin_, bin_ - bin_ % spell)
-    user_total = (
-        np.bincount(user, entries.weight, len(index.activity)) + FULL_WEIGHT * np.sqrt(index.activity) + USER_FLOOR
-    )
-    by_user = (entries.weight / FULL_WEIGHT) ** 4 * FULL_WEIGHT**2 / user_total[user]
+    mass = _masses(entries, user, bin_)
+    own = np.bincount(user, mass, len(index.activity))[user]
+    user_total = own + _ENTRY * np.sqrt(index.activity[user]) + USER_FLOOR
+    weight = entries.weight / FULL_WEIGHT
     new_user = firsts(entries.word) | firsts(user)
-    values = np.stack([entries.weight, by_user * _FIXED_POINT, new_user], 1).astype(np.int32)
-    answers = team.keyed(entries.word << np.uint64(BIN_BITS) | bin_, values, _weigh, BIN_BITS)
-    cell_total, energy = answers.T
-    words = _strongest(entries.word, energy, team)
+    values = np.stack([mass, mass * weight**2 * own / user_total, new_user], 1).astype(np.int32)
+    cell_total, strength = team.keyed(entries.word << np.uint64(BIN_BITS) | bin_, values, _weigh, BIN_BITS).T
+    words = _strongest(entries.word, strength, team)
 
     at = np.flatnonzero(np.isin(entries.word, words))
     present = np.zeros(len(index.activity), bool)
@@ -66,29 +68,43 @@ def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, A
         user=(np.cumsum(present) - 1)[user[at]],
         keyword=np.searchsorted(words, entries.word[at]),
         bin=bin_[at],
-        value=np.sqrt(by_user[at] / cell_total[at]),
+        value=weight[at] * mass[at] / np.sqrt(user_total[at] * cell_total[at]),
         shape=(int(present.sum()), len(words), len(index.bins)),
     )
     return tensor, entries.message[at]
 
 
+def _masses(entries: Entries, user: Array, bin_: Array) -> Array:
+    keys = (np.cumsum(firsts(entries.word) | firsts(user)) << BIN_BITS) + bin_
+    order = np.argsort(keys)
+    lengths = runs(keys[order])[1]
+    repeats = np.empty(len(keys), np.int32)
+    repeats[order] = np.repeat(lengths, lengths)
+    return np.asarray(_ENTRY // FULL_WEIGHT * np.minimum(repeats, MOST_REPEATS) * entries.weight // repeats + 1)
+
+
 def _weigh(cells: Array, totals: Array) -> Array:
-    """Each cell's total, and the energy that its word's users share with each other."""
-    weight, by_user, users = totals.T
+    """Each cell's total, and its word's strength: about the energy of a component made of words like it.
+
+    A word's own energy would favour groups with one word over groups with many.
+    """
+    mass, filled, users = totals.T
     starts, lengths = runs(cells >> np.uint64(BIN_BITS))
-    energy = np.add.reduceat(by_user * np.maximum(weight - FULL_WEIGHT, 0) // (weight + CELL_FLOOR) // weight, starts)
-    energy *= np.add.reduceat(users, starts) >= FEWEST_USERS - 1
-    return np.stack([weight + CELL_FLOOR, np.repeat(energy, lengths)], 1).astype(np.int32)
+    strength = (
+        np.add.reduceat(filled * (1024 * mass // (mass + CELL_FLOOR)), starts) * 1024 // np.add.reduceat(mass, starts)
+    )
+    strength *= np.add.reduceat(users, starts) >= FEWEST_USERS - 1
+    return np.stack([mass + CELL_FLOOR, np.repeat(strength, lengths)], 1).astype(np.float32)
 
 
-def _strongest(word: Array, energy: Array, team: Team) -> Array:
+def _strongest(word: Array, strength: Array, team: Team) -> Array:
     def top(parts: list[tuple[Array, Array, Array]]) -> tuple[Array, Array, Array]:
-        words, nothing, energies = merge_rows(parts)
-        best = np.argsort(-energies, kind="stable")[:MAX_KEYWORDS]
-        return words[best], nothing[best], energies[best]
+        words, nothing, strengths = merge_rows(parts)
+        best = np.argsort(-strengths, kind="stable")[:MAX_KEYWORDS]
+        return words[best], nothing[best], strengths[best]
 
-    at = np.flatnonzero(firsts(word) & (energy > 0))
-    return team.combine((word[at], np.zeros(len(at), np.uint8), energy[at]), top, lambda best: np.sort(best[0]))
+    at = np.flatnonzero(firsts(word) & (strength > 0))
+    return team.combine((word[at], np.zeros(len(at), np.uint8), strength[at]), top, lambda best: np.sort(best[0]))
 
 
 def _seeds(model: Model, tensor: Sparse, message: Array, team: Team) -> list[Seed]:
