@@ -34,7 +34,10 @@ ABOVE_NOISE = 1.03
 
 @dataclass
 class _Rhythm:
+    """`free` marks the users who are in no known group, which would explain their times."""
+
     index: Index
+    free: Array
 
     def profile(self, counts: Tally) -> Profile | None:
         return Profile.of(counts, self.index, fewest_sayers=3, least_sigmas=3)
@@ -53,7 +56,9 @@ class _Rhythm:
         tick, user = tick[once], user[once]
         ordinary = np.maximum(index.activity[user] - extra.sum(), index.activity[user] / 4) * shares[tick]
         evidence = np.bincount(user, exact(np.log1p(extra[tick] / ordinary)), len(index.activity)) - extra.sum()
-        member = (evidence > least) & (np.bincount(user, minlength=len(evidence)) >= max(3, 0.4 * extra.sum()))
+        member = (
+            self.free & (evidence > least) & (np.bincount(user, minlength=len(evidence)) >= max(3, 0.4 * extra.sum()))
+        )
         return Match(np.flatnonzero(member[index.user]), ticks, exact(evidence[member]).sum())
 
     def pattern(self, profile: Profile) -> str | None:
@@ -75,7 +80,10 @@ def rhythms(index: Index, known: list[Found], team: Team) -> list[Found]:
     within = (index.table.ts[index.row] - bins.start) / bins.length_s
     tick = index.bin.astype(np.int32) * per_bin + ((within - np.floor(within)) * per_bin).astype(np.int32)
     ticks = per_bin * len(bins)
-    part = [_between_ticks(index, tick, ticks, known), np.bincount(tick, minlength=ticks)]
+    free = np.ones(len(index.activity), bool)
+    for one in known:
+        free[index.user[one.acts]] = False
+    part = [_between_ticks(index, tick, ticks, free), np.bincount(tick, minlength=ticks)]
 
     def leading(sums: list[Array]) -> tuple[list[Array], Array]:
         return _leading(sums[0], sums[1].reshape(-1, per_bin)), sums[1]
@@ -85,7 +93,7 @@ def rhythms(index: Index, known: list[Found], team: Team) -> list[Found]:
     )
     if not candidates:
         return []
-    model = _Rhythm(_by_tick(index, tick, volume))
+    model = _Rhythm(_by_tick(index, tick, volume), free)
     starts = [(at.astype(np.uint64), np.full(len(at), 0.4), volume[at] / volume.sum(), 4.0) for at in candidates]
     seeds = [Seed(model.match(start).acts, size=1) for start in starts]
     found, _ = confirm(model, Entries.none(), seeds, known, team)
@@ -95,11 +103,9 @@ def rhythms(index: Index, known: list[Found], team: Team) -> list[Found]:
     ]
 
 
-def _between_ticks(index: Index, tick: Array, ticks: int, known: list[Found]) -> Array:
-    """Users who spoke in both of two ticks, the talkative counting for less. Known groups' acts are left out."""
-    wanted = ((index.activity >= FEWEST_WAVES) & (index.activity <= MOST_WAVES))[index.user]
-    for one in known:
-        wanted[one.acts] = False
+def _between_ticks(index: Index, tick: Array, ticks: int, free: Array) -> Array:
+    """Users who spoke in both of two ticks, the talkative counting for less."""
+    wanted = (free & (index.activity >= FEWEST_WAVES) & (index.activity <= MOST_WAVES))[index.user]
     user, tick = np.divmod(distinct(index.user[wanted].astype(np.int64) * ticks + tick[wanted]), ticks)
     starts, lengths = runs(user)
     pointers, shape = np.append(starts, len(user)), (len(starts), ticks)

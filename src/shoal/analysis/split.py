@@ -4,17 +4,18 @@ from dataclasses import replace
 
 import numpy as np
 
+from shoal.analysis.chance import sigmas
 from shoal.analysis.profile import Profile
-from shoal.analysis.runs import runs
 from shoal.analysis.tally import Words
 from shoal.analysis.tensor import Array
 
 FEWEST_APART = 4
-FEWEST_FEATURES = 3
+FEWEST_FEATURES = 2
+APART_SIGMAS = 3.0
 
 
 def parts_of(profile: Profile) -> list[Profile]:
-    """The candidate itself, or its two parts: by words if it can be, or else by waves."""
+    """The candidate itself, or its two parts: by words if it can be, or else by bins."""
     tally = profile.tally
     if len(tally.traits) < 2 * FEWEST_APART:
         return [profile]
@@ -25,11 +26,9 @@ def parts_of(profile: Profile) -> list[Profile]:
         return [_with_words(replace(profile, tally=without_leads), part) for part in parts]
     if not profile.timed:
         return [profile]
-    starts, lengths = runs(profile.busy)
-    acted = np.add.reduceat(_bits(tally.traits[:, 1], len(profile.busy)), starts, axis=1) > 0
-    if not (sides := _sides(acted & profile.busy[starts])):
+    if not (sides := _sides(_bits(tally.traits[:, 1], len(profile.busy)) & profile.busy)):
         return [profile]
-    times = [tally.acts_by_bin * np.repeat(side, lengths) for side in sides]
+    times = [tally.acts_by_bin * side for side in sides]
     return [replace(profile, tally=replace(without_leads, acts_by_bin=acts)) for acts in times]
 
 
@@ -52,14 +51,18 @@ def _sides(has: Array) -> tuple[Array, Array] | None:
     centred = has - has.mean(0)
     axis = np.linalg.eigh(centred.T @ centred)[1][:, -1].round(6)
     left, right = axis < 0.4 * axis.min(), axis > 0.4 * axis.max()
-    if min(left.sum(), right.sum()) < FEWEST_FEATURES or has[:, left | right].sum() < 0.4 * has.sum():
+    if min(left.sum(), right.sum()) < FEWEST_FEATURES or has[:, left | right].sum() < 0.3 * has.sum():
         return None
-    on_left, on_right = has[:, left].mean(1), has[:, right].mean(1)
-    apart = min(((one >= 0.4) & (other <= 0.1)).sum() for one, other in ((on_left, on_right), (on_right, on_left)))
-    if apart < max(FEWEST_APART, 0.15 * len(has)):
+    only_left, only_right = _apart(has[:, left], has[:, right]), _apart(has[:, right], has[:, left])
+    if not (only_left.any() and only_right.any()):
         return None
     neither = ~(left | right)
-    return (
-        left | neither & (has[on_right <= 0.1].mean(0) > 0.2),
-        right | neither & (has[on_left <= 0.1].mean(0) > 0.2),
-    )
+    return left | neither & (has[only_left].mean(0) > 0.2), right | neither & (has[only_right].mean(0) > 0.2)
+
+
+def _apart(one: Array, other: Array) -> Array:
+    """The members with several of one side's features and hardly any of the other's; none, if chance explains them."""
+    keen = one.sum(1) >= max(FEWEST_FEATURES, 0.4 * one.shape[1])
+    apart = keen & (other.mean(1) <= 0.1)
+    surprise = sigmas(apart.sum(), len(apart), keen.mean() * np.prod(1 - other.mean(0)))
+    return np.asarray(apart & (apart.sum() >= max(FEWEST_APART, 0.15 * len(apart))) & (surprise > APART_SIGMAS))
