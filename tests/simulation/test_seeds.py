@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from shoal.analysis import grid
 from tests.simulation.scenario import play, world_for
 
 SEEDS_A_TEST = 20
@@ -34,3 +35,10 @@ def test_a_seed_replays_exactly_whatever_ran_before_and_whatever_the_hash_order(
     later = story("2-4", "1")
     assert len(later) > 200
     assert story("1-4", "2")[-len(later) :] == later
+
+
+def test_the_promises_hold_on_a_grid_of_several_rows(monkeypatch):
+    """Only large clusters route through a corner, so the size at which that begins is lowered."""
+    monkeypatch.setattr(grid, "DIRECT_UP_TO", 2)
+    for seed in range(SEEDS_A_TEST):
+        world_for(seed).run(play)
