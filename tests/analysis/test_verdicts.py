@@ -63,6 +63,14 @@ def two_groups_with_the_same_words_and_two_turns_in_common(chat):
     return crews
 
 
+def members_who_always_go_in_the_same_order(chat):
+    people, words = chat.chatters(24), chat.rare(6)
+    for turn in range(30, 800, 150):
+        for place, person in enumerate(people):
+            chat.say(person, turn + 3 * place, chat.pick(words, 4) + chat.filler(4))
+    return [people]
+
+
 def a_third_of_the_network(chat):
     people = chat.chatters(400)
     chat.lockstep(people, chat.rare(8), chat.turns(6))
@@ -124,6 +132,7 @@ def a_relay_that_flushes_every_minute(chat):
         riding_on_the_news,
         two_groups_with_half_their_members_in_common,
         two_groups_with_the_same_words_and_two_turns_in_common,
+        members_who_always_go_in_the_same_order,
         a_third_of_the_network,
     ],
 )

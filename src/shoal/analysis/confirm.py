@@ -113,8 +113,13 @@ def _new(
     groups = [(at, one, of) for at, (one, of) in enumerate(zip(verdicts, profiles, strict=True)) if one and of]
 
     def order(group: tuple[int, Verdict, Profile]) -> tuple[bool, float, int]:
+        """Not by score, which a candidate that has only just grown earned under its old signature."""
         _, verdict, profile = group
-        return len(model.signatures(profile)) > 1, -verdict.score, verdict.words[0]
+        return (
+            len(model.signatures(profile)) > 1,
+            -profile.tally.sums.acts * profile.information.sum(),
+            verdict.words[0],
+        )
 
     for at, verdict, profile in sorted(groups, key=order):
         if not _repeats(verdict, [(other, profile.tally.common[place]) for place, other in kept.items()]):
@@ -132,4 +137,4 @@ def _repeats(verdict: Verdict, others: list[tuple[Verdict, int]]) -> bool:
         return True
     words = verdict.words[:SHOWN_WORDS]
     alike = [(other, common) for other, common in overlapping if np.isin(words, other.words[:SHOWN_WORDS]).any()]
-    return sum(common / min(verdict.size, other.size) for other, common in alike) > 0.5
+    return sum(common / min(verdict.size, other.size) for other, common in alike) > SAME_GROUP

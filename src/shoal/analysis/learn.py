@@ -25,17 +25,12 @@ def is_worth_following(profile: Profile) -> bool:
     """A candidate can drift to words that everyone says, which are costly to match and prove nothing."""
     tally = profile.tally
     lost = tally.sums.evidence > 0 and tally.sums.fringe > 3 * profile.size and profile.size >= 30 and profile.waves < 2
-    return not lost and _information(profile).sum() >= LEAST_INFORMATION
-
-
-def _information(profile: Profile) -> Array:
-    """The nats that each own word adds to an act, on average."""
-    return np.asarray(profile.inside * np.log(profile.inside / (profile.outside + RAREST)))
+    return not lost and profile.information.sum() >= LEAST_INFORMATION
 
 
 def _without_stop_words(profile: Profile) -> Profile:
     kept = profile.outside < STOP_WORD
-    if _information(profile)[kept].sum() < 2 * LEAST_INFORMATION:
+    if profile.information[kept].sum() < 2 * LEAST_INFORMATION:
         return profile
     return replace(profile, words=profile.words[kept], inside=profile.inside[kept], outside=profile.outside[kept])
 

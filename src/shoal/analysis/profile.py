@@ -76,6 +76,11 @@ class Profile:
         return float(np.square(self.inside).sum())
 
     @property
+    def information(self) -> Array:
+        """The nats that each own word adds to an act, on average."""
+        return np.asarray(self.inside * np.log(self.inside / (self.outside + RAREST)))
+
+    @property
     def fewest_acts(self) -> int:
         return max(2, round(self.tally.typical_acts / 5))
 

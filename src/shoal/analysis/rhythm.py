@@ -44,6 +44,8 @@ class _Rhythm:
 
     def signatures(self, profile: Profile) -> list[tuple[Any, ...]]:
         """Ticks, the extra messages that a member sends in each, its share of other talk, and the least evidence."""
+        if profile.tally.evidence and profile.score < 0:
+            return []
         extra = (profile.inside - profile.outside) * profile.tally.sums.acts / profile.size
         return [(profile.words, extra, profile.outside, float(np.log(self.index.totals.users / profile.size)))]
 

@@ -6,6 +6,7 @@ import numpy as np
 
 from shoal.analysis.chance import sigmas
 from shoal.analysis.profile import Profile
+from shoal.analysis.runs import firsts
 from shoal.analysis.tally import Words
 from shoal.analysis.tensor import Array
 
@@ -28,8 +29,17 @@ def parts_of(profile: Profile) -> list[Profile]:
         return [profile]
     if not (sides := _sides(_bits(tally.traits[:, 1], len(profile.busy)) & profile.busy)):
         return [profile]
+    if _same_waves(profile.busy, *sides):
+        return [profile]
     times = [tally.acts_by_bin * side for side in sides]
     return [replace(profile, tally=replace(without_leads, acts_by_bin=acts)) for acts in times]
+
+
+def _same_waves(busy: Array, left: Array, right: Array) -> bool:
+    """Whether the sides are only the early and the late members of one group, which keeps its order in each wave."""
+    wave = np.cumsum(firsts(busy))
+    ours, theirs = (np.unique(wave[one & ~other]) for one, other in ((left, right), (right, left)))
+    return len(np.intersect1d(ours, theirs)) >= 0.75 * min(len(ours), len(theirs))
 
 
 def _bits(masks: Array, count: int) -> Array:
