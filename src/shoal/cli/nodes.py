@@ -100,7 +100,7 @@ async def _drain(directory: Path, name: str, wait: bool) -> None:
             _require_listed(name, roster)
         if name in roster:
             await cluster.request("DELETE", f"/v1/nodes/{quote(name, safe='')}")
-            note(f"Draining {name}. Keep it running until it has left; stopping this command changes nothing.")
+            note(f"Draining {name}. Do not stop it before it has left; stopping this command changes nothing.")
             if not wait:
                 return
             while name in await _roster(cluster):

@@ -53,7 +53,7 @@ class Appends:
     def __init__(self, folder: Path) -> None:
         self._path, self._loop = folder / FILE_NAME, asyncio.get_running_loop()
         self._requests = queue.SimpleQueue[_Request | None]()
-        self._queued_bytes = 0
+        self._queued_bytes, self._is_full = 0, False
         self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
         self._written = Counter[Window]()  # since the node started; touched only by the thread
         self._uncommitted: list[Window] = []
@@ -71,9 +71,12 @@ class Appends:
 
         if self._queued_bytes > MOST_QUEUED_BYTES:
             raise Unavailable("the disk is too far behind")
-        if shutil.disk_usage(self._path.parent).free < self._queued_bytes + len(batch) + self._reserve_bytes:
+        was_full, self._is_full = self._is_full, not self._has_room(self._queued_bytes + len(batch))
+        if self._is_full:
+            if not was_full:
+                log.warning("The disk under %s is nearly full, so records are refused.", self._path.parent)
             self._request(self._shrink).cancel()  # it still runs
-            raise Unavailable("the disk is full")  # the reserve is left for sealing, which frees the appends
+            raise Unavailable("the disk is full")
         self.windows.add(window)
         return self._request(insert, len(batch))
 
@@ -93,6 +96,8 @@ class Appends:
 
         await self._request(delete)
         self.windows.discard(window)
+        if not self._has_room(0):
+            self._request(self._shrink).cancel()
 
     def close(self) -> None:
         self._requests.put(None)
@@ -103,6 +108,14 @@ class Appends:
         self._queued_bytes += size
         self._requests.put((work, future, size))
         return future
+
+    def _has_room(self, size: int) -> bool:
+        """Only sealing frees the appends, and it needs as much room again as they take."""
+        try:
+            taken = self._path.stat().st_size
+        except FileNotFoundError:
+            taken = 0
+        return shutil.disk_usage(self._path.parent).free >= taken + 2 * size + self._reserve_bytes
 
     def _shrink(self) -> None:
         """The file keeps the room of discarded windows until asked. Each step needs a little room in the log."""
@@ -151,6 +164,8 @@ class Appends:
             with contextlib.suppress(OSError):
                 self._path.replace(self._path.with_suffix(".damaged"))
                 Path(f"{self._path}-wal").unlink()
+        else:
+            log.warning("Cannot use %s: %s", self._path, error)
 
     def _serve(self) -> None:
         while request := self._requests.get():
