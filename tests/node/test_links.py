@@ -187,6 +187,18 @@ async def test_a_note_that_cannot_arrive_is_reported_lost(connect, peer, node):
     assert await lost == node
 
 
+async def test_only_the_answer_to_a_ping_vouches_for_a_note(connect, peer):
+    network, lost = connect(), future()
+    await network.call("b", Echo(b""))
+    link = network._links["b"]
+    peer.flowing.clear()
+    network.tell("b", b"note", lost)
+    while not link._pinged:
+        await asyncio.sleep(0.01)
+    link._channel.frames += 1  # as a reply does that was already on its way
+    assert await lost == "b"
+
+
 @pytest.mark.parametrize(("token", "node", "status"), [("wrong", "b", 401), ("admin", "b", 403), ("secret", "c", 404)])
 async def test_a_wrong_token_or_name_reaches_no_handler(connect, peer, token, node, status):
     with pytest.raises(Unavailable, match=f"\\({status}"):
