@@ -38,8 +38,8 @@ def _plan(counts: Counter[int]) -> tuple[Settings, int, int]:
         more = f" and {len(strays) - MOST_STRAYS_NAMED:,} more" if len(strays) > MOST_STRAYS_NAMED else ""
         note(
             f"warning: nearly all messages lie between {moment(min(rest))} and {moment(max(rest) + _USUAL.horizon_s)}, "
-            f"but stray ones fall in the {counted(len(strays), 'quarter hour')} starting {named}{more}. They stretch "
-            f"the result to {moment(start)} to {moment(end)}, which blurs who spoke together and can hide groups. "
+            f"but strays in {counted(len(strays), 'quarter hour')} ({named}{more}) stretch the result from "
+            f"{moment(start)} to {moment(end)}. That makes its timelines coarse, and can change its groups. "
             "If their times are wrong, correct or remove those lines."
         )
     return settings, start, end
