@@ -41,9 +41,13 @@ class _Box:
 
 
 class SeatPost:
-    """One seat's `Post`. `lost` ends with the name of a node that a payload may not have reached."""
+    """One seat's `Post`. `lost` ends with the name of a node that a payload may not have reached.
+
+    A seat that is given `may_run` stops at its next payload whenever that is clear.
+    """
 
     def __init__(self, network: Network, box: _Box, attempt: str, seat: int, hosts: Sequence[str]) -> None:
+        self.may_run: threading.Event | None = None
         self._loop = asyncio.get_running_loop()
         self.lost: asyncio.Future[str] = self._loop.create_future()
         self._network, self._box, self._attempt, self._seat, self._hosts = network, box, attempt, seat, hosts
@@ -58,6 +62,8 @@ class SeatPost:
             self._loop.call_soon_threadsafe(self._collect)
 
     def receive(self, seat: int, step: int) -> bytes:
+        if self.may_run:
+            self.may_run.wait()
         box = self._box
         with box.changed:
             box.awaited = seat, step

@@ -18,12 +18,11 @@ from shoal.refresh.mail import Mail, SeatPost
 from shoal.refresh.plan import Plan, branches
 from shoal.refresh.reading import Reader
 from shoal.refresh.result import Result
+from shoal.refresh.right_of_way import RightOfWay
 from shoal.refresh.tables import Tables
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Call, Handlers, Unavailable
 from shoal.windows.tasks import PASSING, or_none, together
-
-MOST_QUERIES = 4
 
 log = logging.getLogger(__name__)
 
@@ -54,7 +53,7 @@ class RollCall(Call[list[str]]):
 class Worker:
     def __init__(self, keeper: Keeper, reader: Reader, tables: Tables) -> None:
         self._keeper, self._reader, self._tables, self._mail = keeper, reader, tables, Mail(keeper.network)
-        self._queries: list[str] = []
+        self._right_of_way = RightOfWay()
         self.handlers: Handlers = {Work: self._work, RollCall: self._roll_call}
 
     async def _roll_call(self, call: RollCall) -> list[str]:
@@ -69,11 +68,10 @@ class Worker:
     async def _work(self, call: Work) -> Outcome:
         plan, seat = call.plan, call.seats[0]
         others = branches(len(plan.hosts), plan.root, call.seats)
-        queries = self._queries if plan.job.is_query else []
-        if len({*queries, plan.attempt}) > MOST_QUERIES:
+        if plan.job.is_query and not self._right_of_way.has_room_for(plan):
             return Outcome(busy=self._keeper.name)
-        queries.append(plan.attempt)
         post = self._mail.open(plan.attempt, seat, plan.hosts)
+        post.may_run = self._right_of_way.enter(plan)
         works = [self._fill(plan, seat, post), self._lose_mail(post), *(self._delegate(plan, some) for some in others)]
         tasks = [asyncio.ensure_future(work) for work in works]
         try:
@@ -83,7 +81,7 @@ class Worker:
             for task in tasks:
                 task.cancel()
             self._mail.close(plan.attempt, seat)
-            queries.remove(plan.attempt)
+            self._right_of_way.leave(plan)
 
     @staticmethod
     async def _lose_mail(post: SeatPost) -> Outcome:

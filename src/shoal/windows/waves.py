@@ -59,6 +59,8 @@ class Waves:
             unsaved = await self._send(parcels)
         finally:
             self.backlog -= size
+            if len(waiters) == 1 and not self.backlog:
+                self._start()  # ends the gap: a lone sender that waits for each answer has nobody to be batched with
             for waiter in waiters:
                 if not waiter.done():
                     waiter.set_result(dict.fromkeys(parcels, "unknown") if unsaved is None else unsaved)
