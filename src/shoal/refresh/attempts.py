@@ -1,14 +1,16 @@
 """Gets a job done by the cluster, starting again without whichever nodes fail it."""
 
+import asyncio
 import itertools
 import logging
 import time
 
 from msgspec.structs import replace
 
+from shoal.refresh.pace import Pace
 from shoal.refresh.plan import Job, Plan
 from shoal.refresh.result import Result
-from shoal.refresh.worker import RollCall, Work
+from shoal.refresh.worker import Outcome, RollCall, Work
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Unavailable
 
@@ -18,8 +20,8 @@ log = logging.getLogger(__name__)
 
 
 class Attempts:
-    def __init__(self, keeper: Keeper) -> None:
-        self._keeper = keeper
+    def __init__(self, keeper: Keeper, pace: Pace) -> None:
+        self._keeper, self._pace = keeper, pace
         self._ids = (f"{keeper.name}-{time.time_ns()}-{number}" for number in itertools.count())
 
     async def run(self, job: Job) -> Result | None:
@@ -33,7 +35,7 @@ class Attempts:
         absent, blamed = set(calendar.page.away), set[str]()
         for number in range(1, MOST_ATTEMPTS + 1):
             plan = Plan.made(next(self._ids), job, layout, name, absent | blamed)
-            outcome = await network.call(name, Work(plan, seats))
+            outcome = await (self._unless_slow(plan, seats) if number == 1 else network.call(name, Work(plan, seats)))
             if outcome.busy:
                 raise Unavailable(f"{outcome.busy} is busy with other queries")
             if outcome.blamed is None:
@@ -51,3 +53,17 @@ class Attempts:
             if number > 1:  # one failure is the usual case, and needs no roll call
                 absent = set(await network.call(name, RollCall(layout.names, root, seats)))
         raise Unavailable("too many nodes failed during the analysis")
+
+    async def _unless_slow(self, plan: Plan, seats: list[int]) -> Outcome:
+        """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""
+        work = asyncio.ensure_future(self._keeper.network.call(self._keeper.name, Work(plan, seats)))
+        straggler = asyncio.ensure_future(self._pace.straggler(plan, seats))
+        try:
+            done, _ = await asyncio.wait([work, straggler], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            work.cancel()
+            straggler.cancel()
+        if work in done:
+            return work.result()
+        log.warning("%s gets to run less than half of the time.", straggler.result())
+        return Outcome(blamed=straggler.result())
