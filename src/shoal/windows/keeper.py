@@ -42,11 +42,11 @@ class Keeper:
         self.objects = Objects(me.name, calendar, network, disk)
         self.steward = Steward(me.name, calendar, network, wall)
         self.owner = Owner(calendar, network, self._gap_s)
-        self.router = Router(me.name, calendar, network, self._gap_s)
+        self.router = Router(calendar, network, self._gap_s)
         self.intake = Intake(calendar, self.router, self.steward.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
         self.repair = Repair(me.name, calendar, ledger, network, disk, self.objects, self.seals)
-        roles = (self.member, self.objects, self.steward, self.owner, self.router, self.sealer)
+        roles = (self.member, self.objects, self.steward, self.owner, self.sealer)
         self.handlers: Handlers = {
             call: partial(self._while_listed, handler) for role in roles for call, handler in role.handlers.items()
         }
@@ -63,7 +63,7 @@ class Keeper:
 
     @property
     def backlog(self) -> int:
-        return self.router.entering.backlog + self.router.passing.backlog + self.owner.waves.backlog
+        return self.router.entering.backlog + self.owner.waves.backlog
 
     async def _while_listed(self, handler: Callable[[Any], Any], call: object) -> object:
         """A replaced node must not answer for its successor. It learns of the move with any later slot's fate."""

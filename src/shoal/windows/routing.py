@@ -1,24 +1,16 @@
-"""Carries records to their window's owner in two hops: along the sender's row, then down the owner's column.
-
-Nothing is acknowledged by a hop: each waits for the owner's answer and passes it back.
-"""
+"""Carries records straight to their window's owner."""
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from shoal.windows.calendar import Calendar
 from shoal.windows.owner import Save
-from shoal.windows.ports import Call, Handlers, Network, Unavailable
+from shoal.windows.ports import Call, Network, Unavailable
 from shoal.windows.settings import Window
 from shoal.windows.tasks import together
 from shoal.windows.waves import Parcels, Unsaved, Waves
 
 MOST_ROUTES = 50_000
-
-
-class Forward(Call[Unsaved]):
-    traffic = "ingest"
-    parcels: Parcels
 
 
 class _Leg:
@@ -58,23 +50,10 @@ class _Leg:
 
 
 class Router:
-    def __init__(self, name: str, calendar: Calendar, network: Network, gap_s: Callable[[], float]) -> None:
-        self._name, self._calendar = name, calendar
-        self.entering = Waves(_Leg(network, Forward, self._corners).send, gap_s)
-        self.passing = Waves(_Leg(network, Save, self._owners).send, lambda: gap_s() if self._has_rows() else 0)
-        self.handlers: Handlers = {Forward: lambda call: self.passing.submit(call.parcels)}
-
-    def _has_rows(self) -> bool:
-        """On a grid of one row the corner is the owner, which has a wave of its own."""
-        grid = self._calendar.layout().grid
-        return grid.width < grid.size
+    def __init__(self, calendar: Calendar, network: Network, gap_s: Callable[[], float]) -> None:
+        """With no corner to wait at, a wave may gather for twice as long and be acknowledged as soon."""
+        self._calendar = calendar
+        self.entering = Waves(_Leg(network, Save, self._owners).send, lambda: 2 * gap_s())
 
     def _owners(self, window: Window) -> Sequence[str]:
         return self._calendar.layout(window.slot).owners(window)
-
-    def _corners(self, window: Window) -> Sequence[str]:
-        """Row first, then column first, then straight from here."""
-        layout = self._calendar.layout()
-        here, there = layout.seats.get(self._name, 0), layout.seats.get(self._owners(window)[0], 0)
-        corners = (layout.grid.corner(here, there), layout.grid.corner(there, here), here)
-        return [layout.names[seat] for seat in dict.fromkeys(corners)]
