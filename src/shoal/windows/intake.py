@@ -85,7 +85,7 @@ class Intake:
             if stale := [own for own in pending if own.slot <= closed and moved.get(own, own).slot <= closed]:
                 moved |= {own: self._later(own, closed + 1) for own in stale}
                 continue
-            unsaved = await self._router.entering.submit(_regrouped(pending, moved))
+            unsaved = await self._router.submit(_regrouped(pending, moved))
             pending = {own: some for own, some in pending.items() if moved.get(own, own) in unsaved} if unsaved else {}
             for own in pending:
                 target = moved.get(own, own)

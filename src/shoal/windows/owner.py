@@ -14,10 +14,11 @@ import msgspec
 from shoal.windows.calendar import Calendar
 from shoal.windows.crew import Append
 from shoal.windows.layout import quorum
+from shoal.windows.offers import digest
 from shoal.windows.ports import Call, Handlers, Network
 from shoal.windows.settings import Window
 from shoal.windows.tasks import PASSING, spawn, together
-from shoal.windows.waves import Parcels, Unsaved, Waves
+from shoal.windows.waves import Lacking, Parcels, Unsaved, Waves
 
 MOST_REMEMBERED = 1_000_000
 
@@ -27,16 +28,32 @@ class Save(Call[Unsaved]):
     parcels: Parcels
 
 
+class Offer(Call[Unsaved]):
+    traffic = "ingest"
+    hashes: Parcels
+
+
 class Owner:
     def __init__(self, calendar: Calendar, network: Network, gap_s: Callable[[], float]) -> None:
         self.waves = Waves(self._save_wave, gap_s)
-        self.handlers: Handlers = {Save: lambda call: self.waves.submit(call.parcels)}
+        self.handlers: Handlers = {Save: lambda call: self.waves.submit(call.parcels), Offer: self._answer_offer}
         self._calendar, self._network = calendar, network
         self._saved: dict[Window, set[bytes]] = {}  # only spares the crew a copy: sealing takes a union anyway
+        self._asked: dict[Window, set[bytes]] = {}
+
+    async def _answer_offer(self, call: Offer) -> Unsaved:
+        answer: Unsaved = {}
+        for window, hashes in call.hashes.items():
+            if lacking := set(hashes) - self._saved.get(window, set()):
+                asked = self._asked.setdefault(window, set())
+                answer[window] = Lacking(lacking - asked, lacking & asked)
+                asked |= lacking
+        return answer
 
     async def _save_wave(self, parcels: Parcels) -> Unsaved:
         closed = self._calendar.page.closed
         self._saved = {window: records for window, records in self._saved.items() if window.slot > closed}
+        self._asked = {window: hashes for window, hashes in self._asked.items() if window.slot > closed}
         if sum(map(len, self._saved.values())) > MOST_REMEMBERED:
             self._saved = {}
         outcomes = await together(self._save(window, records) for window, records in parcels.items())
@@ -47,16 +64,17 @@ class Owner:
         if window.slot <= self._calendar.page.closed:
             return "closed"
         saved = self._saved.setdefault(window, set())
-        fresh = set(records) - saved
+        fresh = {key: record for record in records if (key := digest(record)) not in saved}
         if not fresh:
             return "saved"
         crew = self._calendar.layout(window.slot).crews[window.lane]
-        call = Append(window, self._calendar.page.epoch, msgspec.msgpack.encode(list(fresh)))
+        call = Append(window, self._calendar.page.epoch, msgspec.msgpack.encode(list(fresh.values())))
         epochs: list[int | None] = []
         for answer in asyncio.as_completed([spawn(self._network.call(name, call)) for name in crew]):
             with contextlib.suppress(*PASSING):
                 epochs.append(epoch := await answer)
                 if epoch is not None and epochs.count(epoch) >= quorum(crew):
-                    saved |= fresh
+                    saved.update(fresh)
+                    self._asked.get(window, set()).difference_update(fresh)
                     return "saved"
         return "closed" if None in epochs else "unknown"

@@ -7,7 +7,8 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from shoal.windows.calendar import Calendar
-from shoal.windows.owner import Save
+from shoal.windows.offers import offer_then_send, share_out
+from shoal.windows.owner import Offer, Save
 from shoal.windows.ports import Call, Handlers, Network, Unavailable
 from shoal.windows.settings import Window
 from shoal.windows.tasks import together
@@ -19,6 +20,11 @@ MOST_ROUTES = 50_000
 class Forward(Call[Unsaved]):
     traffic = "ingest"
     parcels: Parcels
+
+
+class ForwardOffer(Call[Unsaved]):
+    traffic = "ingest"
+    hashes: Parcels
 
 
 class _Leg:
@@ -52,7 +58,7 @@ class _Leg:
         except Unavailable:
             return await self.send(parcels, turn + 1)
         if again := {window: parcels[window] for window, why in unsaved.items() if why == "unknown"}:
-            closed = {window: why for window, why in unsaved.items() if why == "closed"}
+            closed = {window: why for window, why in unsaved.items() if why != "unknown"}
             return closed | await self.send(again, turn + 1)
         return unsaved
 
@@ -62,7 +68,15 @@ class Router:
         self._name, self._calendar = name, calendar
         self.entering = Waves(_Leg(network, Forward, self._corners).send, gap_s)
         self.passing = Waves(_Leg(network, Save, self._owners).send, lambda: gap_s() if self._has_rows() else 0)
-        self.handlers: Handlers = {Forward: lambda call: self.passing.submit(call.parcels)}
+        self._offers = Waves(_Leg(network, ForwardOffer, self._corners).send, gap_s)
+        passing_offers = Waves(_Leg(network, Offer, self._owners).send, lambda: gap_s() if self._has_rows() else 0)
+        self.handlers: Handlers = {
+            Forward: lambda call: self.passing.submit(call.parcels),
+            ForwardOffer: lambda call: share_out(passing_offers, call.hashes),
+        }
+
+    async def submit(self, parcels: Parcels) -> Unsaved:
+        return await offer_then_send(self._offers, self.entering.submit, parcels)
 
     def _has_rows(self) -> bool:
         """On a grid of one row the corner is the owner, which has a wave of its own."""

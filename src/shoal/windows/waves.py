@@ -4,12 +4,22 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Literal
 
+import msgspec
+
 from shoal.windows.ports import Unavailable
 from shoal.windows.settings import Window
 from shoal.windows.tasks import spawn
 
+
+class Lacking(msgspec.Struct, array_like=True):
+    """The offered hashes that are not saved: those to send, and those that another node was asked for."""
+
+    wanted: set[bytes]
+    promised: set[bytes]
+
+
 Parcels = dict[Window, list[bytes]]
-Unsaved = dict[Window, Literal["closed", "unknown"]]
+Unsaved = dict[Window, Literal["closed", "unknown"] | Lacking]
 
 MOST_RECORDS = 1_000_000
 FULL_WAVE = 10_000
