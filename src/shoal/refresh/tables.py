@@ -1,4 +1,4 @@
-"""Sealed windows as tables of keywords. They are made as each window seals, so a refresh finds most of them ready."""
+"""Sealed windows as tables of keywords. Each is made when a refresh first asks for it."""
 
 import asyncio
 from functools import partial
@@ -40,7 +40,9 @@ class Tables:
         blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
         async with self._one_at_a_time:
             loaded = await asyncio.to_thread(_loaded, blob)
-        if seal.slot >= self._oldest_kept():
+        oldest = self._oldest_kept()
+        self._ready = {window: kept for window, kept in self._ready.items() if window.slot >= oldest}
+        if seal.slot >= oldest:
             self._ready[seal.window] = loaded
         return loaded
 
@@ -49,16 +51,3 @@ class Tables:
         settings = self._keeper.calendar.settings
         span_s = settings.horizon_s + min(settings.every_s, settings.horizon_s)
         return self._keeper.calendar.page.closed + 1 - span_s // settings.window_s
-
-    async def keep_ready(self) -> None:
-        keeper = self._keeper
-        while True:
-            seen, page, oldest = keeper.sealer.sealed.count, keeper.calendar.page, self._oldest_kept()
-            self._ready = {window: loaded for window, loaded in self._ready.items() if window.slot >= oldest}
-            lanes = [lane for lane, crew in enumerate(keeper.calendar.layout().crews) if crew[0] == keeper.name]
-            horizon = page.settings.horizon_s // page.settings.window_s
-            for slot in page.opened_in(page.closed + 1 - horizon, page.closed + 1):
-                for window in (Window(lane, slot) for lane in lanes):
-                    if (seal := keeper.seals.known.get(window)) and seal.records and window not in self._ready:
-                        self._loading.start(window, partial(self._make, seal))
-            await keeper.sealer.sealed.after(seen)
