@@ -6,8 +6,8 @@ only for the one that it is waiting for.
 
 import asyncio
 import threading
-from collections import deque
-from collections.abc import Sequence
+from collections import defaultdict, deque
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -47,12 +47,13 @@ class SeatPost:
         self._loop = asyncio.get_running_loop()
         self.lost: asyncio.Future[str] = self._loop.create_future()
         self._network, self._box, self._attempt, self._seat, self._hosts = network, box, attempt, seat, hosts
-        self._outgoing = deque[tuple[str, bytes]]()
+        self._outgoing = deque[tuple[int, bytes]]()
+        self._log, self._twins = defaultdict[int, list[bytes]](list), dict[int, str]()
         self._collection_due = False
 
     def send(self, seat: int, step: int, payload: bytes) -> None:
         letter = _Letter(self._attempt, self._seat, seat, step, memoryview(payload))
-        self._outgoing.append((self._hosts[seat], _encode(letter)))
+        self._outgoing.append((seat, _encode(letter)))
         if not self._collection_due:
             self._collection_due = True
             self._loop.call_soon_threadsafe(self._collect)
@@ -69,7 +70,19 @@ class SeatPost:
     def _collect(self) -> None:
         self._collection_due = False
         while self._outgoing:
-            self._network.tell(*self._outgoing.popleft(), self.lost)
+            seat, letter = self._outgoing.popleft()
+            self._log[seat].append(letter)
+            self._network.tell(self._hosts[seat], letter, self.lost)
+            if seat in self._twins:
+                self._network.tell(self._twins[seat], letter, self.lost)
+
+    def copy_to(self, twins: Mapping[int, str]) -> None:
+        """A seat's new twin gets all that the seat was sent."""
+        for seat, host in twins.items():
+            if self._twins.get(seat) != host:
+                self._twins[seat] = host
+                for letter in self._log[seat]:
+                    self._network.tell(host, letter, self.lost)
 
 
 class Mail:
@@ -95,7 +108,7 @@ class Mail:
         letter = _decode(note)
         box, key = self._box(letter.attempt, letter.target), (letter.source, letter.step)
         with box.changed:
-            box.letters[key] = letter.payload
+            box.letters.setdefault(key, letter.payload)  # the first of two twins wins
             if key == box.awaited:
                 box.changed.notify()
 

@@ -6,6 +6,7 @@ from typing import Any
 from shoal.refresh.archive import Archive, ResultCatalog
 from shoal.refresh.attempts import Attempts
 from shoal.refresh.lead import Lead
+from shoal.refresh.pace import Pace
 from shoal.refresh.queries import Queries
 from shoal.refresh.reading import Reader
 from shoal.refresh.tables import Tables
@@ -17,10 +18,11 @@ from shoal.windows.ports import Handlers
 class Refresher:
     def __init__(self, keeper: Keeper) -> None:
         self.archive, self.reader, self.tables = Archive(keeper), Reader(keeper), Tables(keeper)
-        attempts = Attempts(keeper)
+        pace, worker = Pace(keeper.network), Worker(keeper, self.reader, self.tables)
+        attempts = Attempts(keeper, worker, pace)
         self.queries = Queries(keeper, self.archive, attempts.run)
         self._lead = Lead(keeper, self.archive, attempts.run)
-        self.handlers: Handlers = self._lead.handlers | Worker(keeper, self.reader, self.tables).handlers
+        self.handlers: Handlers = self._lead.handlers | pace.handlers | worker.handlers
         keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:

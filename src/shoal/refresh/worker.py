@@ -1,16 +1,14 @@
-"""A node's part in an attempt: it passes the plan on, reads its lanes, and runs its seat.
+"""A node's part in a hedged attempt. Seats outlive the calls that start them, so one failure stops no other seat.
 
-The call that brings the plan stays open until the root has the result or something fails. A node that dies or falls
-silent therefore fails its caller, and the end of the lead's call stops every seat.
+When a host fails or stalls, a mate runs a twin of its seat from the start, on the mail that the others have logged.
 """
 
 import asyncio
 import logging
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import chain
 
-import msgspec
+from msgspec.structs import replace
 
 from shoal.analysis.team import Team
 from shoal.refresh.examine import Holdings, examine
@@ -21,87 +19,86 @@ from shoal.refresh.result import Result
 from shoal.refresh.tables import Tables
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Call, Handlers, Unavailable
-from shoal.windows.tasks import PASSING, or_none, together
+from shoal.windows.tasks import PASSING, spawn, together
 
-MOST_QUERIES = 4
+LONGEST_ATTEMPT_S = 600.0
 
 log = logging.getLogger(__name__)
 
 
-class Outcome(msgspec.Struct):
-    """`blamed` is a node that failed the attempt, and `busy` one that has no room for another query."""
-
-    result: Result | None = None
-    blamed: str | None = None
-    busy: str | None = None
-
-
-class Work(Call[Outcome]):
-    """Fill the first of these seats, and pass the plan to the rest."""
+class Work(Call[None]):
+    """Fill this node's seats and twins, or stop them if it is `over`. Pass that on to the rest of `seats`."""
 
     plan: Plan
     seats: list[int]
+    twins: dict[int, str]
+    over: bool = False
 
 
-class RollCall(Call[list[str]]):
-    """Which of these seats' members do not answer. The first is the one being asked."""
-
-    names: list[str]
-    root: int
-    seats: list[int]
+class Trouble(Call[None]):
+    attempt: str
+    host: str
 
 
 class Worker:
     def __init__(self, keeper: Keeper, reader: Reader, tables: Tables) -> None:
         self._keeper, self._reader, self._tables, self._mail = keeper, reader, tables, Mail(keeper.network)
-        self._queries: list[str] = []
-        self.handlers: Handlers = {Work: self._work, RollCall: self._roll_call}
+        self.seats: dict[tuple[str, int], tuple[SeatPost, asyncio.Task[Result | None]]] = {}
+        self.troubles: dict[str, asyncio.Queue[str]] = {}
+        self.handlers: Handlers = {Work: self.work, Trouble: self._note_trouble}
 
-    async def _roll_call(self, call: RollCall) -> list[str]:
-        async def ask(seats: list[int]) -> list[str]:
-            try:
-                return await self._keeper.network.call(call.names[seats[0]], RollCall(call.names, call.root, seats))
-            except Unavailable:
-                return [call.names[seats[0]], *chain.from_iterable(await together(ask([s]) for s in seats[1:]))]
+    async def _note_trouble(self, call: Trouble) -> None:
+        if call.attempt in self.troubles:
+            self.troubles[call.attempt].put_nowait(call.host)
 
-        return list(chain.from_iterable(await together(map(ask, branches(len(call.names), call.root, call.seats)))))
+    def _report(self, plan: Plan, host: str) -> None:
+        spawn(self._keeper.network.call(plan.hosts[plan.root], Trouble(plan.attempt, host)))
 
-    async def _work(self, call: Work) -> Outcome:
-        plan, seat = call.plan, call.seats[0]
-        others = branches(len(plan.hosts), plan.root, call.seats)
-        queries = self._queries if plan.job.is_query else []
-        if len({*queries, plan.attempt}) > MOST_QUERIES:
-            return Outcome(busy=self._keeper.name)
-        queries.append(plan.attempt)
-        post = self._mail.open(plan.attempt, seat, plan.hosts)
-        works = [self._fill(plan, seat, post), self._lose_mail(post), *(self._delegate(plan, some) for some in others)]
-        tasks = [asyncio.ensure_future(work) for work in works]
+    async def work(self, call: Work) -> None:
+        plan = call.plan
+        for seat in (seat for seat, host in [*enumerate(plan.hosts), *call.twins.items()] if host == self._keeper.name):
+            key = plan.attempt, seat
+            if call.over:
+                self._stop(key)
+                continue
+            if key not in self.seats:
+                post = self._mail.open(plan.attempt, seat, plan.hosts)
+                self.seats[key] = post, spawn(self._fill(plan, seat, post))
+                self._watch_mail(plan, post, None)
+                asyncio.get_running_loop().call_later(LONGEST_ATTEMPT_S, self._stop, key)
+            self.seats[key][0].copy_to(call.twins)
+        for seats in branches(len(plan.hosts), plan.root, call.seats):
+            spawn(self.delegate(replace(call, seats=seats)))
+
+    def _stop(self, key: tuple[str, int]) -> None:
+        if key in self.seats:
+            self.seats.pop(key)[1].cancel()
+            self._mail.close(*key)
+
+    def _watch_mail(self, plan: Plan, post: SeatPost, reported: str | None) -> None:
+        def lose(lost: asyncio.Future[str]) -> None:
+            if lost.result() != reported:
+                self._report(plan, lost.result())
+            post.lost = lost.get_loop().create_future()
+            self._watch_mail(plan, post, lost.result())
+
+        post.lost.add_done_callback(lose)
+
+    async def delegate(self, call: Work) -> None:
+        host = call.plan.hosts[call.seats[0]]
         try:
-            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            return next(task.result() for task in tasks if task in done)
-        finally:
-            for task in tasks:
-                task.cancel()
-            self._mail.close(plan.attempt, seat)
-            queries.remove(plan.attempt)
+            await self._keeper.network.call(host, call)
+        except Unavailable:
+            self._report(call.plan, host)
+            await together(self.delegate(replace(call, seats=[seat])) for seat in call.seats[1:])
 
-    @staticmethod
-    async def _lose_mail(post: SeatPost) -> Outcome:
-        return Outcome(blamed=await post.lost)
-
-    async def _delegate(self, plan: Plan, seats: list[int]) -> Outcome:
-        host = plan.hosts[seats[0]]
-        return await or_none(self._keeper.network.call(host, Work(plan, seats))) or Outcome(blamed=host)
-
-    async def _fill(self, plan: Plan, seat: int, post: SeatPost) -> Outcome:
+    async def _fill(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
         try:
-            result = await self._run_seat(plan, seat, post)
+            return await self._run_seat(plan, seat, post)
         except Exception as error:
             log.warning("Seat %d failed: %s", seat, error, exc_info=not isinstance(error, PASSING))
-            return Outcome(blamed=self._keeper.name)
-        if seat != plan.root:
-            await asyncio.Future()  # its last payload may yet be lost, and only the root can know that it was not
-        return Outcome(result)
+            self._report(plan, self._keeper.name)
+            raise Unavailable(f"seat {seat} failed") from error
 
     async def _run_seat(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
         job, started = plan.job, time.perf_counter()
