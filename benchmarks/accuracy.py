@@ -128,7 +128,7 @@ def floor(pool: ProcessPoolExecutor, seeds: range, users: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("suite", choices=("presets", "floor"))
-    parser.add_argument("--first-seed", type=int, default=100)
+    parser.add_argument("--first-seed", type=int, default=200)
     parser.add_argument("--seeds", type=int, default=10)
     parser.add_argument("--seats", type=int, default=7, help="the team that must agree with the central run")
     parser.add_argument("--users", type=int, default=10_000, help="the network's size, for the floor")

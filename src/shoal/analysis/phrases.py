@@ -32,16 +32,14 @@ def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array
     """For tokens in order of word: whether each is half of a pair that more users repeat than chance allows."""
     at = np.flatnonzero(repeated)
     at = np.sort(message[at] << 32 | at) & 0xFFFFFFFF
-    said = message[at]
-    lefts = [np.flatnonzero(said[gap:] == said[: max(len(said) - gap, 0)]) for gap in range(1, NEIGHBOURS + 1)]
-    left = at[np.concatenate(lefts)]
-    right = at[np.concatenate([places + gap for gap, places in enumerate(lefts, 1)])]
+    said, word = message[at], word[at]
+    gaps = range(1, NEIGHBOURS + 1)
+    lefts = [np.flatnonzero(said[gap:] == said[: max(len(said) - gap, 0)]) for gap in gaps]
+    left, right = np.concatenate(lefts), np.concatenate([places + gap for gap, places in zip(gaps, lefts, strict=True)])
 
     pair = (word[left] * _MIX + word[right]) * _MIX >> _USER_BITS << _USER_BITS
-    key = pair ^ index.user[message[left]].astype(np.uint64)
-    order = np.argsort(key)
-    lengths = runs(key[order])[1]
-    twice = order[np.repeat(lengths >= 2, lengths)]
+    key = pair ^ index.user[said].astype(np.uint64)[left]
+    twice = _repeated(key)
     left, right = left[twice], right[twice]
     users = team.keyed_sum(pair[twice], firsts(key[twice]))
 
@@ -50,6 +48,18 @@ def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array
     together = index.uses_of(word[left]) / totals.messages * index.uses_of(word[right]) / totals.users
     chance = np.minimum(np.square(4 * together), 0.25)
     shared = sigmas(users[some] - 1, totals.users, chance + 0.002 / totals.users) > PHRASE_SIGMAS
-    result = np.zeros(len(word), bool)
-    result[left[shared]] = result[right[shared]] = True
+    result = np.zeros(len(repeated), bool)
+    result[at[left[shared]]] = result[at[right[shared]]] = True
     return result
+
+
+def _repeated(keys: Array) -> Array:
+    """The places of the keys that occur more than once, in order of key. A table of hashes rules most others out."""
+    ordered = np.sort(keys)
+    bits = len(keys).bit_length() + 1
+    maybe = np.zeros(1 << bits, bool)
+    maybe[ordered[~firsts(ordered)] * _MIX >> np.uint64(64 - bits)] = True
+    at = np.flatnonzero(maybe[keys * _MIX >> np.uint64(64 - bits)])
+    at = at[np.argsort(keys[at])]
+    lengths = runs(keys[at])[1]
+    return np.asarray(at[np.repeat(lengths >= 2, lengths)])

@@ -57,11 +57,12 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     """The entries, and for each of the index's tokens, whether it is its room's own talk."""
     place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
     copy = copied(index, team)
-    parts = [_marked(index, tokens, place, copy, team) for tokens in sliced(index.tokens, index.totals.slices)]
+    facts = np.stack([index.user, place, index.room_size, copy], 1, dtype=np.int32, casting="unsafe")
+    parts = [_marked(index, tokens, facts, team) for tokens in sliced(index.tokens, index.totals.slices)]
     talk = np.concatenate([_has(mark, Mark.TALK) for mark, _ in parts])
     at = np.flatnonzero(np.concatenate([wanted for _, wanted in parts]))
     mark = np.concatenate([mark[wanted] for mark, wanted in parts])
-    del parts
+    del parts, facts
     word, message = word_of(index.tokens[at]), message_of(index.tokens[at])
 
     habit = _has(mark, _HABIT) & _has(mark, Mark.SHARED_HABIT)
@@ -106,8 +107,8 @@ def _has(mark: Array, flags: int | np.uint8) -> Array:
     return np.asarray(mark & np.uint8(flags) > 0)
 
 
-def _marked(index: Index, all_tokens: Array, places_of_messages: Array, copy: Array, team: Team) -> tuple[Array, Array]:
-    """Each token's marks, and whether it might be kept."""
+def _marked(index: Index, all_tokens: Array, facts: Array, team: Team) -> tuple[Array, Array]:
+    """Each token's marks, and whether it might be kept. A message's `facts` lie together, to be fetched at once."""
     word = word_of(all_tokens)
     starts, lengths = runs(word)
     uses = index.uses_of(word[starts])
@@ -115,7 +116,8 @@ def _marked(index: Index, all_tokens: Array, places_of_messages: Array, copy: Ar
     tokens, uses = all_tokens[enough], np.repeat(uses, lengths * (uses >= FEWEST_USERS))
     message = message_of(tokens)
     word_part = tokens ^ message.view(np.uint64)
-    user, place = index.user.take(message), places_of_messages.take(message)
+    user, place, room_size, copy = facts.take(message, axis=0).T
+    place = place.astype(np.uint32)
 
     new_user = firsts(word_part) | firsts(user)
     repeated, habit, devoted = _repeats(index, new_user, message, user, uses)
@@ -123,9 +125,7 @@ def _marked(index: Index, all_tokens: Array, places_of_messages: Array, copy: Ar
     role[devoted] *= np.uint8(Role.DEVOTED)
     role[habit] = np.maximum(role[habit], new_user[habit] * np.uint8(Role.HABIT))
     counted = new_user | firsts(place)
-    frequent = np.flatnonzero(uses > FREQUENT)
-    pooled = np.zeros(len(tokens), bool)
-    pooled[frequent] = index.room_size.take(message[frequent]) < 30 * np.sqrt(uses[frequent], dtype=np.float32)
+    pooled = (uses > FREQUENT) & (room_size < 30 * np.sqrt(uses, dtype=np.float32))
     pooled[habit] = False
     place = np.where(pooled, without_room(place), place)
 
@@ -136,7 +136,7 @@ def _marked(index: Index, all_tokens: Array, places_of_messages: Array, copy: Ar
     all_marks, wanted = np.zeros(len(all_tokens), np.uint8), np.zeros(len(all_tokens), bool)
     all_marks[enough] = mark
     own_repeat = _has(mark, _REPEAT) & ~_has(mark, Mark.TALK)
-    wanted[enough] = own_repeat | _has(mark, Mark.BURST | Mark.ANY_BURST) | copy.take(message)
+    wanted[enough] = own_repeat | _has(mark, Mark.BURST | Mark.ANY_BURST) | (copy > 0)
     return all_marks, wanted
 
 

@@ -52,7 +52,7 @@ def setting_of(profile: Profile) -> Setting:
     crowded |= 2 * rooms.acts > sums.sampled_acts
     scale, chat = sums.acts / sums.sampled_acts, sums.messages - sums.acts
     chat_there = rooms.chat[crowded].sum() * scale
-    visitors = chat >= sums.members and chat_there <= 0.3 * chat
+    visitors = chat >= sums.members and chat_there <= min(0.3 * chat, sums.acts)
     gathered = 2 * rooms.acts[crowded].sum() > sums.sampled_acts
     return Setting(gathered and not visitors, chat_there / max((rooms.size - rooms.acts * scale)[crowded].sum(), 1))
 
