@@ -3,10 +3,14 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.refresh.archive import Replaced
 from shoal.refresh.memory import Memory
+from shoal.refresh.publishing import Publisher
 from shoal.refresh.queries import NotRetained, NotSealed
+from shoal.refresh.review import Review
+from shoal.windows.ports import Unavailable
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
 from tests.simulation.world import EPOCH
@@ -17,13 +21,13 @@ async def refreshed(stage, slots):
     await asyncio.sleep(20)
 
 
-async def refusal(stage, error, allow_missing=False):
+async def refusal(stage, error, allow_missing=False, through=None):
     async def ask(node):
         with pytest.raises(error) as refused:
             await node.queries.answer(EPOCH, EPOCH + 10, None, allow_missing)
         return str(refused.value)
 
-    return await stage.on(stage.a, ask)
+    return await stage.on(through or stage.a, ask)
 
 
 def test_a_late_record_reissues_its_range_and_leaves_latest_alone():
@@ -100,10 +104,57 @@ def test_a_lead_that_has_been_replaced_publishes_nothing():
 
         async def publish(node):
             with pytest.raises(Replaced):
-                await node.archive.publish(head, result, Memory())
+                await Publisher(node.keeper, node.archive).publish(head, result, Memory())
             return True
 
         assert await stage.on(stage.a, publish)
         assert stage.history.head.version == 2
 
     perform(script)
+
+
+def test_a_range_whose_windows_are_back_is_reissued_before_one_with_late_records():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        await refreshed(stage, 2)
+        head = replace(stage.history.head, stale=(EPOCH + 20,), gapped=(EPOCH + 10,))
+
+        async def back(end):
+            return [True]
+
+        async def stale(node):
+            review = Review(node.keeper, node.archive)
+            review.recovered = back
+            return (await review.after_refresh(head)).stale
+
+        assert await stage.on(stage.a, stale) == (EPOCH + 10, EPOCH + 20)
+
+    perform(script)
+
+
+def test_a_node_that_is_cut_off_does_not_answer_without_the_late_records_that_it_cannot_reach():
+    async def script(stage):
+        await refreshed(stage, 1)
+        assert await stage.clients.send(stage.b.node, [stage.clients.line(EPOCH + 1.0)])
+        with stage.cut_off(stage.outsider):
+            await refreshed(stage, 2)
+            assert "cut off" in await refusal(stage, Unavailable, through=stage.outsider)
+
+    perform(script)
+
+
+def test_a_roster_is_deleted_once_no_retained_slot_uses_it():
+    async def script(stage):
+        def rosters():
+            return list(stage.world.book.scan("roster/", "roster0"))
+
+        await stage.change_roster(lambda roster: roster.joined_by(replace(stage.c.member, zone="east")))
+        await refreshed(stage, 1)
+        assert rosters() == ["roster/00000000", "roster/00000001"]
+        await refreshed(stage, 5)
+        assert rosters() == ["roster/00000001"]
+        await stage.restart(stage.a)
+        assert await stage.clients.send(stage.a.node, [stage.clients.line(stage.clients.now())])
+        await refreshed(stage, 6)
+
+    perform(script, retain_s=10)

@@ -34,6 +34,7 @@ async def _until_whole(world, complaints, pause_s):
             world.fail(STUCK, complaint)
     world.promises.faulty.clear()
     world.promises.spoiled.clear()
+    world.promises.unlinked.clear()
 
 
 def _weaknesses(world):

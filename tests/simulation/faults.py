@@ -60,6 +60,8 @@ class Faults:
             self._promises.faulty.add(machine.name)
         if spoils:
             self._promises.spoiled.add(machine.name)
+        if kind in (self.partition, self.storm, self.starve):
+            self._promises.unlinked.add(machine.name)
         self._world.tell(f"{kind.__name__} {machine}")
         await kind(machine)
         self._world.tell(f"end of {kind.__name__} {machine}")

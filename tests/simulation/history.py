@@ -6,7 +6,7 @@ import msgspec
 import zstandard
 
 from shoal.records.record import Alias, Message, decode, encode
-from shoal.refresh.archive import Head, Published
+from shoal.refresh.entries import Head, Published
 from shoal.refresh.result import Result
 from shoal.windows.sealed import unpack
 

@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.records.record import HEARD_PREFIX, decode
-from shoal.refresh.archive import Head, Pointer
+from shoal.refresh.entries import Head, Pointer
 from shoal.windows.calendar import Page
 from shoal.windows.crew import decode_batch
 from shoal.windows.layout import Roster
@@ -24,10 +24,13 @@ UNSEALED = "an unsealed window was answered for"
 
 
 class Promises:
-    """`faulty` names whatever has failed since the cluster was last whole; `spoiled`, the nodes whose disks have."""
+    """`faulty` names whatever has failed since the cluster was last whole.
+
+    `spoiled` are the nodes whose disks have, and `unlinked` those whose links have.
+    """
 
     def __init__(self, world):
-        self.history, self.faulty, self.spoiled = History(world.settings), set(), set()
+        self.history, self.faulty, self.spoiled, self.unlinked = History(world.settings), set(), set(), set()
         self._world, self._settings = world, world.settings
 
     def _check(self, holds, promise, *details):
@@ -55,7 +58,7 @@ class Promises:
     def _acknowledged(self, window, records):
         self.history.acknowledged[window].update(records)
         self._check_seal_is_whole(window)
-        for record in () if window in self.history.seals else records:
+        for record in records:
             self._check(len(self.history.synced[window, record]) >= 2, NOT_SYNCED, window, decode(record))
 
     def receipted(self, records):
@@ -108,7 +111,9 @@ class Promises:
         }
         kind, *numbers = key.split("/")
         if value is None:
-            floors = {"seal": self.history.page.alias_floor, "result": self.history.head.oldest}
+            page = self.history.page
+            oldest_roster = min([page.roster, *(span.roster for span in page.opened)])
+            floors = {"seal": page.alias_floor, "result": self.history.head.oldest, "roster": oldest_roster}
             self._check(kind == "range" or int(numbers[-1]) < floors[kind], WENT_BACK, key, "was deleted")
         elif kind in kinds:
             self._world.tell(f"    {key} = {value.decode().rpartition('},')[2]}")
@@ -178,8 +183,8 @@ class Promises:
             self._check(result == self.history.results[result.version], WENT_BACK, "a version changed")
 
     def query_answered(self, node, result, allow_missing):
-        """A node that is itself cut off cannot tell that from everybody else being dead."""
-        self._check_coverage(result, may_miss=len(self.faulty) > 1 or node.name in self.faulty)
+        """`allow_missing` asks for whatever the node can reach, which may be little if its own links have failed."""
+        self._check_coverage(result, may_miss=len(self.faulty) > 1 or (allow_missing and node.name in self.unlinked))
         own = self._settings.slots(result.start, result.end)
         missing = [window for window in self._windows(result, "missing") if window.slot in own]
         self._check(allow_missing or not missing, UNSEALED, missing)

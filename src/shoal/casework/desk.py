@@ -12,7 +12,6 @@ from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search
 from shoal.casework.sightings import Sightings
 from shoal.casework.witness import Witness
-from shoal.refresh.archive import missing_from
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
 from shoal.windows.keeper import Keeper
@@ -30,7 +29,7 @@ class Desk:
         self.history = History(refresher.archive, self._search)
         self.decisions = Decisions(keeper.ledger, wall)
         self.handlers: Handlers = witness.handlers | self._search.handlers | self.sightings.handlers
-        self._keeper, self._refresher = keeper, refresher
+        self._refresher = refresher
         self._answers = OrderedDict[Hashable, Result]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
@@ -48,7 +47,7 @@ class Desk:
         if key in self._answers:
             return self._answers[key]
         result = await queries.answer(start, end, rooms, allow_missing)
-        if not missing_from(result, self._keeper.calendar.settings.window_s):
+        if not result.coverage.unread:
             self._answers[key] = result
             if len(self._answers) > MOST_QUERIES_KEPT:
                 self._answers.popitem(last=False)

@@ -91,7 +91,7 @@ def _of_group(report: Report, group: Group) -> Facts:
 
 
 def _of_report(report: Report) -> Facts:
-    missing = sum(window.state == "missing" for window in report.coverage.windows)
+    missing = len(report.coverage.missing)
     return {
         "version": "query" if report.version is None else report.version,
         "from": _utc(report.start),

@@ -84,8 +84,7 @@ class Inquiry:
         return sorted(samples, key=lambda s: (s.ts, s.user, s.id)), {relay for sent in relays for relay in sent}
 
     def _missing(self, result: Result, group: Group) -> list[MissingWindow]:
-        missing = [(gap.lane, gap.start) for gap in result.coverage.alias_gaps]
-        missing += [(window.lane, window.start) for window in result.coverage.windows if window.state == "missing"]
+        missing = result.coverage.unread
         members = Counter(
             lane
             for person in (group.members if missing else ())

@@ -16,7 +16,8 @@ from numpy.typing import NDArray
 from shoal.casework.everyone import Route, ask_the_rest
 from shoal.records.keywords import keywords
 from shoal.records.record import fold, stable_hash, stable_hashes
-from shoal.refresh.archive import Archive, Pointer
+from shoal.refresh.archive import Archive
+from shoal.refresh.entries import Pointer
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Call, Copy, Handlers
 from shoal.windows.tasks import Once, or_none, together

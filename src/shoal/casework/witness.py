@@ -14,7 +14,6 @@ from shoal.analysis.people import counted
 from shoal.analysis.team import Team
 from shoal.records.record import MESSAGE_PREFIX, Alias, encode, stable_hash
 from shoal.records.table import Table
-from shoal.refresh.archive import missing_from
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.reading import Reader, Scope
 from shoal.refresh.result import Result
@@ -82,7 +81,7 @@ class Witness:
         by_lane, unread = defaultdict[int, list[str]](list), defaultdict[int, list[int]](list)
         for name in names:
             by_lane[stable_hash(name) % settings.lanes].append(name)
-        for window in missing_from(result, settings.window_s):
+        for window in result.coverage.unread_windows(settings):
             unread[window.lane].append(window.slot)
         calls = (ReadNames(lane, scope, unread[lane], some, with_messages) for lane, some in by_lane.items())
         return await together(map(self._ask_crew, calls))

@@ -9,7 +9,7 @@ from shoal.node.api_records import Epoch
 from shoal.node.parts import parts_of
 from shoal.node.web import Refusal, allow, json, read_json, read_parameters
 from shoal.refresh import export
-from shoal.refresh.archive import Published
+from shoal.refresh.entries import Published
 from shoal.windows.tasks import PASSING, together
 
 routes = web.RouteTableDef()

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain
-from typing import Any
 
 import msgspec
 import xxhash
@@ -105,8 +104,7 @@ def _merged_reports(encoded: list[bytes]) -> bytes:
 
 
 def _signature(people: Counted, coverage: Coverage) -> str:
-    missing = [(window.lane, window.start) for window in coverage.windows if window.state == "missing"]
-    parts: list[Any] = [people.fingerprint, [slot.heard for slot in coverage.relays], missing, coverage.alias_gaps]
+    parts = people.fingerprint, [slot.heard for slot in coverage.relays], coverage.missing, coverage.alias_gaps
     return xxhash.xxh3_64_hexdigest(msgspec.json.encode(parts))
 
 

@@ -12,19 +12,21 @@ from msgspec.structs import replace
 
 from shoal.analysis.findings import Question
 from shoal.refresh import schedule
-from shoal.refresh.archive import Archive, Head, Replaced, missing_from
+from shoal.refresh.archive import Archive, Replaced
+from shoal.refresh.entries import Head
 from shoal.refresh.memory import RESULTS_OUTLIVE_MESSAGES
 from shoal.refresh.plan import Job
+from shoal.refresh.publishing import Publisher
+from shoal.refresh.reading import doubt_gaps
 from shoal.refresh.result import Result
 from shoal.refresh.review import Review
 from shoal.windows.keeper import Keeper
-from shoal.windows.ports import Call, Handlers, Unavailable
+from shoal.windows.ports import Call, Handlers
 from shoal.windows.tasks import PASSING, first_done, or_none, together
 
 TURN_S = 0.5
 RECOVERY_POLL_S = 1.0
 LONGEST_REST_S = 10.0
-WARM_UP_S = 6.0
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +39,7 @@ class Lead:
     def __init__(self, keeper: Keeper, archive: Archive, run_job: Callable[[Job], Awaitable[Result | None]]) -> None:
         self.handlers: Handlers = {IsLeading: self._is_leading}
         self._keeper, self._calendar, self._archive, self._run_job = keeper, keeper.calendar, archive, run_job
-        self._review = Review(keeper, archive)
+        self._review, self._publisher = Review(keeper, archive), Publisher(keeper, archive)
         self._term: int | None = None
 
     async def _is_leading(self, call: IsLeading) -> bool:
@@ -112,24 +114,21 @@ class Lead:
                 head = await self._await_recovery(head)
 
     async def _examine(self, end: int, read_through: int, unless: str | None = None) -> Result | None:
-        """To a node that has just started or been cut off, every window looks missing, so its word is not taken."""
-        settings, loop = self._calendar.settings, asyncio.get_running_loop()
-        question, started = Question(end - settings.horizon_s, end, merge=settings.merge), loop.time()
+        settings, started = self._calendar.settings, asyncio.get_running_loop().time()
+        question = Question(end - settings.horizon_s, end, merge=settings.merge)
         result = await self._run_job(Job(question, read_through, unless=unless))
-        settled = self._keeper.steward.company_s >= loop.time() - started + WARM_UP_S
-        if result and not settled and missing_from(result, settings.window_s):
-            raise Unavailable("windows are missing, but this node has only just started or been cut off")
+        if result:
+            doubt_gaps(self._keeper, result.coverage, started)
         return result
 
     async def _refresh(self, head: Head, end: int) -> Head:
         settings, remembering = self._calendar.settings, asyncio.ensure_future(self._archive.memory(head))
         result, *_ = await together([self._examine(end, end), remembering])
         assert isinstance(result, Result)
-        head = await self._archive.publish(head, result, remembering.result())
+        head = await self._publisher.publish(head, result, remembering.result())
         log.info("Published version %d, for the range that ends at %d.", head.version, end)
-        floor = settings.slot(end - settings.retain_s)
-        await self._calendar.update(lambda page: page.forgetting_below(floor))
-        return await self._archive.expire(head, end - RESULTS_OUTLIVE_MESSAGES * settings.retain_s)
+        await self._calendar.forget_below(settings.slot(end - settings.retain_s))
+        return await self._publisher.expire(head, end - RESULTS_OUTLIVE_MESSAGES * settings.retain_s)
 
     async def _reissue(self, head: Head, end: int) -> Head:
         """Publishes the range again only if it has changed, and counts every window that it counted before."""
@@ -138,10 +137,10 @@ class Lead:
         result = await self._examine(end, head.done, last.signature) if last else None
         if last is None or result is None or settings.slot(last.start) < (await self._calendar.refresh()).floor:
             return await self._archive.advance(head, rest)
-        newly_missing = set(missing_from(result, settings.window_s)).difference(last.missing)
+        newly_missing = set(result.coverage.unread_windows(settings)).difference(last.missing)
         if any(window.slot < settings.slot(last.read_through) for window in newly_missing):
             return await self._archive.advance(head, replace(rest, deferred=tuple({*head.deferred, end})))
-        head = await self._archive.publish(head, result, await self._archive.memory(head))
+        head = await self._publisher.publish(head, result, await self._archive.memory(head))
         log.info("Reissued the range that ends at %d as version %d.", end, head.version)
         return head
 

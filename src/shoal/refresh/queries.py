@@ -1,12 +1,13 @@
 """Answers for any retained range whose slots have closed."""
 
+import asyncio
 import math
 from collections.abc import Awaitable, Callable
 
 from shoal.analysis.findings import Question
 from shoal.refresh.archive import Archive
 from shoal.refresh.plan import Job
-from shoal.refresh.reading import Scope
+from shoal.refresh.reading import Scope, doubt_gaps
 from shoal.refresh.result import Result
 from shoal.windows.keeper import Keeper
 
@@ -28,12 +29,14 @@ class Queries:
         self._keeper, self._archive, self._run_job = keeper, archive, run_job
 
     async def answer(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
-        scope = await self.scope(start, end)
+        scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
         question = Question(start, end, rooms, self._keeper.calendar.settings.merge)
         result = await self._run_job(Job(question, scope.read_through, is_query=True))
         assert result is not None
-        missing = sum(window.state == "missing" and window.start < end for window in result.coverage.windows)
+        missing = sum(window_start < end for _, window_start in result.coverage.missing)
         await self.confirm(scope, 0 if allow_missing else missing)
+        if not allow_missing:
+            doubt_gaps(self._keeper, result.coverage, started)
         (await self._archive.memory(await self._archive.fresh_head())).apply_to(result)
         return result
 

@@ -9,7 +9,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from shoal.records.record import Alias
-from shoal.refresh.result import AliasGap, CoveredWindow
+from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Unavailable
 from shoal.windows.sealed import unpack
@@ -22,6 +22,7 @@ T = TypeVar("T")
 MISSING_AFTER_S = 5.0
 GAP_AFTER_S = 1.0
 RETRY_PAUSE_S = 0.25
+WARM_UP_S = 6.0
 MOST_AT_ONCE = 16
 
 
@@ -41,6 +42,15 @@ class Reading(Generic[T]):
     aliases: list[Alias] = field(default_factory=list)
     windows: list[CoveredWindow] = field(default_factory=list)
     alias_gaps: list[AliasGap] = field(default_factory=list)
+
+
+def doubt_gaps(keeper: Keeper, coverage: Coverage, started: float) -> None:
+    """To a node that has just started or been cut off, every window looks missing, so its word is not taken.
+
+    `started` is the loop's time when the reading began.
+    """
+    if coverage.unread and keeper.steward.company_s < asyncio.get_running_loop().time() - started + WARM_UP_S:
+        raise Unavailable("windows are missing, but this node has only just started or been cut off")
 
 
 class Reader:

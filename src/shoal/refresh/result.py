@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from shoal.analysis.findings import Group
+from shoal.windows.settings import Settings, Window
 
 
 class CoveredWindow(msgspec.Struct, frozen=True, gc=False):
@@ -36,6 +37,19 @@ class Coverage(msgspec.Struct):
     windows: list[CoveredWindow]
     relays: list[CoveredRelays]
     alias_gaps: list[AliasGap] = []
+
+    @property
+    def missing(self) -> list[tuple[int, int]]:
+        """The lane and start of each listed window that is missing."""
+        return [(window.lane, window.start) for window in self.windows if window.state == "missing"]
+
+    @property
+    def unread(self) -> list[tuple[int, int]]:
+        """The same for the alias gaps, and then the missing windows."""
+        return [(gap.lane, gap.start) for gap in self.alias_gaps] + self.missing
+
+    def unread_windows(self, settings: Settings) -> tuple[Window, ...]:
+        return tuple(Window(lane, settings.slot(start)) for lane, start in self.unread)
 
 
 class Cost(msgspec.Struct):

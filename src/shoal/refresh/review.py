@@ -4,7 +4,8 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from shoal.refresh.archive import Archive, Head, Pointer
+from shoal.refresh.archive import Archive
+from shoal.refresh.entries import Head, Pointer
 from shoal.windows.keeper import Keeper
 from shoal.windows.seals import Seal
 from shoal.windows.settings import Window
@@ -33,11 +34,13 @@ class Review:
 
         gapped = retained(head.gapped)
         mending = [end for end in gapped if any(await self.recovered(end))]
+        stale = retained([*head.stale, *head.deferred, *mending, *await self._touched_by(seals, head)])
+        unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: window.slot)
         return replace(
             head,
             reviewed=head.done,
-            unsealed=tuple(sorted(windows - {seal.window for seal in seals}, key=lambda w: w.slot)[-MOST_UNSEALED:]),
-            stale=retained([*head.stale, *head.deferred, *mending, *await self._touched_by(seals, head)]),
+            unsealed=tuple(unsealed[-MOST_UNSEALED:]),
+            stale=tuple(sorted(stale, key=lambda end: end not in mending)),  # a gap matters more than late records
             deferred=(),
             gapped=gapped,
         )

@@ -58,6 +58,11 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         """Aliases outlive messages, since the oldest retained message needs the aliases before it."""
         return self.floor - len(self.settings.slots(0, self.settings.alias_life_s))
 
+    @property
+    def oldest_roster(self) -> int:
+        """It never falls, since a slot is opened with the newest."""
+        return min((span.roster for span in self.opened), default=self.roster)
+
     def span(self, slot: int) -> Span | None:
         index = bisect.bisect_left(self.opened, slot, key=lambda span: span.last)
         return self.opened[index] if index < len(self.opened) and self.opened[index].first <= slot else None
@@ -173,6 +178,12 @@ class Calendar:
                 return self.page
             await asyncio.sleep(0.01)
 
+    async def forget_below(self, floor: int) -> None:
+        """Also deletes the rosters that no slot uses. A node that needs one for an old page reads a newer page."""
+        page = await self.update(lambda page: page.forgetting_below(floor))
+        if page.oldest_roster:
+            await self._ledger.delete(_roster_key(0), _roster_key(page.oldest_roster))
+
     async def update_roster(self, change: Callable[[Roster], Roster]) -> None:
         while True:
             page = await self.refresh()
@@ -201,6 +212,8 @@ class Calendar:
             self._rosters[number] = msgspec.json.decode(roster.value, type=Roster)
         if entry.revision > self._revision:
             self.page, self._revision = page, entry.revision
+            oldest = page.oldest_roster
+            self._rosters = {number: roster for number, roster in self._rosters.items() if number >= oldest}
             self._layouts = {key: layout for key, layout in self._layouts.items() if key in in_use}
             self.urls = {member.name: member.url for member in self._rosters[page.roster].members}
             self.changed.fire()

@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from functools import partial
 
 from shoal.windows.calendar import Calendar, Page
+from shoal.windows.catalog import Catalog
 from shoal.windows.ports import Disk
-from shoal.windows.repair import Catalog
 from shoal.windows.seals import Seals
 from shoal.windows.tasks import keep_trying
 
