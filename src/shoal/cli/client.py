@@ -25,6 +25,7 @@ Params = Mapping[str, str | int | float | Sequence[str]]
 
 PATIENCE_S = 20.0
 QUIET_S = 1.0  # a node that has said nothing for this long is asked whether it is alive
+NAP_S = 0.05
 SHUN_S = 10.0
 RETRY_S = 0.25
 WARN_EVERY_S = 15.0
@@ -62,6 +63,7 @@ class _Node:
     url: str
     heard_at: float = -math.inf
     shunned_until: float = 0.0
+    probe: asyncio.Task[None] | None = None
 
 
 class Cluster:
@@ -73,6 +75,7 @@ class Cluster:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._nodes = [_Node(url.rstrip("/")) for url in urls]
         self._warned_at = -math.inf
+        self._probe_patience = QUIET_S, time.monotonic()
 
     @classmethod
     @contextlib.asynccontextmanager
@@ -91,7 +94,13 @@ class Cluster:
     async def connect(cls, urls: Sequence[str], token: str, ca: Path | None = None) -> AsyncIterator["Cluster"]:
         connector = aiohttp.TCPConnector(limit=0, ssl=True if ca is None else ssl.create_default_context(cafile=ca))
         async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
-            yield cls(session, urls, token)
+            cluster = cls(session, urls, token)
+            try:
+                yield cluster
+            finally:
+                for node in cluster._nodes:
+                    if node.probe:
+                        node.probe.cancel()
 
     async def save(self, body: bytes, prefer: int | None = None, patience_s: float = math.inf) -> Receipt:
         """Sends JSON Lines until each line is saved or rejected."""
@@ -119,7 +128,6 @@ class Cluster:
         data = body if json is None else msgspec.json.encode(json)
         first = random.randrange(len(self._nodes)) if prefer is None else prefer
         started = time.monotonic()
-        probe_s = QUIET_S
         tried: set[str] = set()
         while True:
             node = self._choose(first, tried)
@@ -128,7 +136,7 @@ class Cluster:
                 await asyncio.sleep(RETRY_S)
             tried.add(node.url)
             try:
-                return await self._while_alive(node, probe_s, self._ask(node, method, path, params, data))
+                return await self._while_alive(node, self._ask(node, method, path, params, data))
             except Refused as refusal:
                 if refusal.status not in (408, 429, 502, 503, 504):
                     raise
@@ -141,8 +149,6 @@ class Cluster:
             except (aiohttp.ClientError, OSError) as error:
                 node.shunned_until = time.monotonic() + SHUN_S
                 trouble = str(error) or "it does not answer"
-                if isinstance(error, TimeoutError):
-                    probe_s = min(2 * probe_s, SHUN_S)  # every node may be slow, and repeats would slow them more
             self._note_failure(time.monotonic() - started, patience_s, f"{node.url}: {trouble}")
 
     def _choose(self, first: int, tried: set[str]) -> _Node:
@@ -159,10 +165,10 @@ class Cluster:
             self._warned_at = time.monotonic()
             note(f"still trying after {waited_s:.0f} s; {trouble}")
 
-    async def _while_alive(self, node: _Node, probe_s: float, asking: Coroutine[None, None, bytes]) -> bytes:
+    async def _while_alive(self, node: _Node, asking: Coroutine[None, None, bytes]) -> bytes:
         """A paused node accepts connections and never answers. Only its silent /healthz tells it from a busy one."""
         answer = asyncio.create_task(asking)
-        watch = asyncio.create_task(self._watch(node, probe_s))
+        watch = asyncio.create_task(self._watch(node))
         try:
             await asyncio.wait((answer, watch), return_when=asyncio.FIRST_COMPLETED)
             return (answer if answer.done() else watch).result()
@@ -171,14 +177,34 @@ class Cluster:
             watch.cancel()
             await asyncio.gather(answer, watch, return_exceptions=True)
 
-    async def _watch(self, node: _Node, probe_s: float) -> bytes:
-        """Ends only by raising, once the node is silent."""
+    async def _watch(self, node: _Node) -> bytes:
+        """Ends only by raising, once the node is silent. Naps are counted, since this process may be the slow one."""
         while True:
             await asyncio.sleep(QUIET_S)
-            if time.monotonic() - node.heard_at >= QUIET_S:
-                async with asyncio.timeout(probe_s), self._session.get(f"{node.url}/healthz") as response:
-                    await response.read()
-                node.heard_at = time.monotonic()
+            if (asked_at := time.monotonic()) - node.heard_at < QUIET_S:
+                continue
+            if node.probe is None or node.probe.done():
+                node.probe = asyncio.create_task(self._probe(node))
+            naps = 0
+            while node.heard_at < asked_at:
+                if naps * NAP_S >= self._probe_patience_s():
+                    raise TimeoutError
+                await asyncio.sleep(NAP_S)
+                naps += 1
+
+    async def _probe(self, node: _Node) -> None:
+        """It outlasts the requests that wait on it, because a late answer shows how slow a live node can be."""
+        asked_at = time.monotonic()
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with asyncio.timeout(SHUN_S), self._session.get(f"{node.url}/healthz") as response:
+                await response.read()
+            node.heard_at = time.monotonic()
+            self._probe_patience = max(self._probe_patience_s(), 4 * (node.heard_at - asked_at)), node.heard_at
+
+    def _probe_patience_s(self) -> float:
+        """Leaving a node that is only busy repeats its work elsewhere, which would bring a busy cluster to a halt."""
+        patience_s, set_at = self._probe_patience
+        return max(QUIET_S, min(patience_s, SHUN_S) * math.exp2((set_at - time.monotonic()) / SHUN_S))
 
     async def _ask(self, node: _Node, method: str, path: str, params: Params | None, body: bytes | None) -> bytes:
         url, data = node.url + path, None if body is None else io.BytesIO(body)

@@ -1,6 +1,7 @@
 """What a ready node is made of, as its HTTP handlers see it."""
 
-from dataclasses import dataclass
+import asyncio
+from dataclasses import dataclass, field
 
 from aiohttp import web
 
@@ -19,6 +20,7 @@ class Parts:
     switchboard: Switchboard
     gauges: Gauges
     desk: Desk
+    parsing_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 @dataclass
