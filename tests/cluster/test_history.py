@@ -42,6 +42,8 @@ def test_a_late_record_is_counted_once_in_a_higher_version():
         assert cluster.latest()["to"] == END + 900 and cluster.latest()["messages"] == 0
         assert cluster.query(START, END)["messages"] == len(records) + 1
         shoal("verify", "--cluster", cluster.directory, "--version", second["version"])
+        versions = cluster.call("GET", "/v1/results").json()["versions"]
+        assert [(each["version"], each["to"]) for each in versions] == [(3, END), (2, END + 900), (1, END)]
 
 
 def test_an_alias_joins_two_names_in_later_periods_too():
@@ -56,6 +58,15 @@ def test_an_alias_joins_two_names_in_later_periods_too():
         result = cluster.latest(lambda result: result["to"] == END + 900)
         assert (result["messages"], result["users"]) == (2, 1)
         assert {message["user"] for message in cluster.messages(END, END + 900)} == {"alice"}
+
+
+def test_the_list_of_messages_has_the_smallest_copy_for_each_person_and_id():
+    copies = [sighting("m", START + 2, "ann"), sighting("m", START + 1, "ann"), sighting("m", START + 3, "bob")]
+    with rig(1, clock=START) as cluster:
+        cluster.save([*copies, sighting("alone", START + 4, "ann"), sighting("after", START + 5, "ann")])
+        cluster.close_through(END)
+        listed = [(each["user"], each["id"], each["ts"] - START) for each in cluster.messages(START, START + 4.5)]
+        assert sorted(listed) == [("ann", "alone", 4), ("ann", "m", 1), ("bob", "m", 3)]
 
 
 def test_the_clock_never_goes_back():

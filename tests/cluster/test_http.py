@@ -46,6 +46,8 @@ def test_a_body_at_the_limit_is_taken_and_one_past_it_is_refused(idle):
         ("POST", "/v1/queries", {"from": "soon", "to": END}),
         ("POST", "/v1/queries", {"from": START, "to": END, "rooms": "#docks"}),
         ("POST", "/v1/queries", {"from": 0, "to": 1e300}),
+        ("GET", f"/v1/report?from={END}&to={START}", None),
+        ("GET", f"/v1/evidence?group=g-1&from={END}&to={START}", None),
         ("GET", "/v1/messages", None),
         ("GET", "/v1/messages?from=nan&to=inf", None),
         ("GET", "/v1/results/newest", None),
@@ -99,3 +101,12 @@ def test_only_readiness_needs_no_token(idle):
 def test_metrics_are_in_the_prometheus_format(idle):
     answer = idle.call("GET", "/metrics")
     assert answer.status == 200 and b"# TYPE shoal_" in answer.body
+
+
+def test_a_query_takes_an_integer_room_and_refuses_a_misspelt_field():
+    with rig(1, clock=START) as cluster:
+        cluster.save([sighting("a", START) | {"room": 5}, sighting("b", START)])
+        cluster.close_through(END)
+        assert cluster.query(START, END, rooms=[5])["messages"] == 1
+        answer = cluster.call("POST", "/v1/queries", {"from": START, "to": END, "room": ["5"]})
+        assert answer.status == 400 and "room" in answer.json()["error"]

@@ -45,7 +45,7 @@ class Source(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if (self.start is None) != (self.end is None) or (self.room and self.start is None):
             raise ValueError("a query needs both `from` and `to`")
-        if self.version and self.range:
+        if self.range and self.version:  # making the range also checks it
             raise ValueError("give a `version` or a range, not both")
 
     @property

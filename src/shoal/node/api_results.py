@@ -15,7 +15,7 @@ from shoal.windows.tasks import PASSING, together
 routes = web.RouteTableDef()
 
 
-class Range(msgspec.Struct):
+class Range(msgspec.Struct, forbid_unknown_fields=True):
     """Fractions of a second widen to whole seconds."""
 
     start: Epoch = msgspec.field(name="from")
@@ -31,7 +31,9 @@ class Range(msgspec.Struct):
 
 
 class Query(Range):
-    rooms: tuple[str, ...] | None = None
+    """No `rooms` means every room. An integer is read as its digits, as in a record."""
+
+    rooms: tuple[str | int, ...] | None = None
     allow_missing: bool = False
 
 
@@ -58,7 +60,8 @@ async def read_result(request: web.Request) -> web.Response:
 @allow("analyst", "admin")
 async def run_query(request: web.Request) -> web.Response:
     queries, query = parts_of(request).refresher.queries, await read_json(request, Query)
-    return json(await queries.answer(*query.seconds, query.rooms or None, query.allow_missing))
+    rooms = tuple(map(str, query.rooms)) if query.rooms else None
+    return json(await queries.answer(*query.seconds, rooms, query.allow_missing))
 
 
 @routes.get("/v1/messages")
@@ -73,9 +76,8 @@ async def list_messages(request: web.Request) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
     await response.prepare(request)
     try:
-        async for messages in export.messages(parts.keeper, scope, lanes):
-            lines = [msgspec.structs.asdict(message) for message in messages if asked.start <= message.ts < asked.end]
-            await response.write(msgspec.json.Encoder().encode_lines(lines))
+        async for lines in export.lines(parts.keeper, scope, lanes, asked.start, asked.end):
+            await response.write(lines)
     except (*PASSING, ConnectionError):
         if request.transport:
             request.transport.abort()  # the status has gone out, so only a broken body can say that the list is short

@@ -25,9 +25,11 @@ _ERRORS = {
     401: "There is no valid token",
     403: "The token's role may not make this call",
     404: "There is no such thing",
+    408: "The body stopped arriving",
     409: "A window of the range is open, or is missing and `allow_missing` is not set. See `Retry-After`",
     410: "The messages are no longer retained",
     413: "The body is too large",
+    415: "The body's `Content-Encoding` is neither `identity` nor `gzip`",
     503: "This node cannot answer now, or the outcome is unknown. It is safe to send the call again, to any node",
 }
 
@@ -70,8 +72,6 @@ def document() -> Json:
 
 def _operation(each: Operation, content: Callable[[Any], Json]) -> Json:
     parameters = list(_parameters(each))
-    errors = {*each.errors, *((401, 403, 503) if each.roles else ())}
-    errors |= {*((400,) if each.query else ()), *((400, 413) if each.body else ())}
     answers: Json = content(each.answer) | {kind: {} for kind in each.also_answers}
     return {
         "operationId": each.id,
@@ -80,8 +80,19 @@ def _operation(each: Operation, content: Callable[[Any], Json]) -> Json:
         **({"parameters": parameters} if parameters else {}),
         **({"requestBody": {"required": True, "content": content(each.body)}} if each.body else {}),
         "responses": {"200": {"description": "Done", "content": answers}}
-        | {str(code): {"$ref": f"#/components/responses/{code}"} for code in sorted(errors)},
+        | {str(code): {"$ref": f"#/components/responses/{code}"} for code in sorted(_errors(each))},
     }
+
+
+def _errors(each: Operation) -> set[int]:
+    errors = set(each.errors)
+    if each.roles:
+        errors |= {401, 403, 503}
+    if each.query:
+        errors.add(400)
+    if each.body:
+        errors |= {400, 408, 413, 415}
+    return errors
 
 
 def _parameters(each: Operation) -> Iterator[Json]:

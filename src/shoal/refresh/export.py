@@ -1,20 +1,24 @@
 """Lists each counted message of a range once, a lane at a time."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Sequence
 
-from msgspec.structs import replace
+import msgspec
+from msgspec.structs import asdict, replace
 
 from shoal.analysis.findings import Question
 from shoal.analysis.people import counted
 from shoal.analysis.team import Team
-from shoal.records.record import Alias, Message
+from shoal.records.record import Alias, Message, encode
 from shoal.records.table import Table
 from shoal.refresh.reading import Reader, Reading, Scope
 from shoal.windows.keeper import Keeper
 from shoal.windows.sealed import unpack
 from shoal.windows.seals import Seal
 from shoal.windows.tasks import together
+
+_decode = msgspec.msgpack.Decoder(Message).decode
 
 
 async def survey(keeper: Keeper, reader: Reader, scope: Scope) -> list[Reading[Seal]]:
@@ -27,25 +31,39 @@ async def survey(keeper: Keeper, reader: Reader, scope: Scope) -> list[Reading[S
     return await together(reader.lane(lane, scope, readable) for lane in range(keeper.calendar.settings.lanes))
 
 
-async def messages(keeper: Keeper, scope: Scope, lanes: Sequence[Reading[Seal]]) -> AsyncIterator[list[Message]]:
-    """Only a name in an alias can have a copy in another lane, so only those wait until every lane has been read."""
+async def lines(
+    keeper: Keeper, scope: Scope, lanes: Sequence[Reading[Seal]], start: float, end: float
+) -> AsyncIterator[bytes]:
+    """The scope's messages with `start <= ts < end`, as JSON Lines.
+
+    Only a name in an alias can have a copy in another lane, so only those wait until every lane has been read.
+    """
     aliases = [alias for lane in lanes for alias in lane.aliases]
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
     question, life_s = Question(scope.start, scope.end), keeper.calendar.settings.alias_life_s
-    waiting: list[Table] = []
+    waiting: list[Message] = []
 
-    def count(tables: list[Table], known: list[Alias]) -> list[Message]:
-        table = counted(tables, known, question, life_s, Team.solo()).table
+    def count(messages: list[Message], known: list[Alias]) -> list[Message]:
+        table = counted([Table.of(list(map(encode, messages)))], known, question, life_s, Team.solo()).table
         people = table.user.tolist()
         return [replace(table.message(row), user=table.names[person]) for row, person in enumerate(people)]
 
-    def count_lane(blobs: list[bytes]) -> list[Message]:
-        table = Table.of([record for blob in blobs for record in unpack(blob).messages])
-        waits = [table.names[person] in aliased for person in table.user.tolist()]
-        waiting.append(Table.of([table.record(row) for row, wait in enumerate(waits) if wait]))
-        return count([table.take([row for row, wait in enumerate(waits) if not wait])], [])
+    def written(messages: list[Message]) -> bytes:
+        return msgspec.json.Encoder().encode_lines(asdict(each) for each in messages if start <= each.ts < end)
+
+    def of_lane(blobs: list[bytes]) -> bytes:
+        messages = [_decode(record) for blob in blobs for record in unpack(blob).messages]
+        waiting.extend(each for each in messages if each.user in aliased)
+        alone, rivals = _by_rivalry([each for each in messages if each.user not in aliased])
+        return written(alone + count(rivals, []))
 
     for lane in lanes:
         blobs = [await keeper.objects.fetch(seal.digest, seal.holders, seal.lane) for seal in lane.parts]
-        yield await asyncio.to_thread(count_lane, blobs)
-    yield await asyncio.to_thread(count, waiting, aliases)
+        yield await asyncio.to_thread(of_lane, blobs)
+    yield await asyncio.to_thread(lambda: written(count(waiting, aliases)))
+
+
+def _by_rivalry(messages: list[Message]) -> tuple[list[Message], list[Message]]:
+    """Those that share their id with no other, and the rest. Only the rest need a table, which is slow to make."""
+    uses = Counter(each.id for each in messages)
+    return [each for each in messages if uses[each.id] == 1], [each for each in messages if uses[each.id] > 1]
