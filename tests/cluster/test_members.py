@@ -47,6 +47,20 @@ def test_a_drained_node_can_go_and_one_more_can_fail():
         run_period(cluster, 3)
 
 
+def test_a_dead_node_can_be_drained_and_then_two_more_can_fail():
+    with rig(4, clock=START) as cluster:
+        assert "n3" in owners(run_period(cluster, 0))
+        cluster.kill("n3")
+        cluster.request("DELETE", "/v1/nodes/n3")
+        run_period(cluster, 1)
+        wait_for(lambda: "n3" not in [node["name"] for node in cluster.status()["nodes"]], "n3 to be taken off")
+        wait_for(lambda: cluster.status()["healthy"], "the cluster to be healthy")
+        for name in ("n1", "n2"):
+            cluster.kill(name)
+        assert_whole(cluster.query(START, START + PERIOD_S))
+        assert_whole(cluster.call("GET", "/v1/results/1").json())
+
+
 def test_a_replacement_is_filled_with_its_predecessors_data():
     with rig(3, clock=START) as cluster:
         run_period(cluster, 0)

@@ -84,7 +84,8 @@ def test_heavy_outages_bring_chains_of_names_backlogs_silence_resends_and_disord
     assert len({(r["id"], r["user"]) for _, r in messages}) > 1.01 * len({r["id"] for _, r in messages})
     assert np.mean([due - record["ts"] > 10 for due, record in messages]) > 0.05
     assert len({(record["relay"], record["ts"] // 150) for _, record in sent}) < 12 * 6
-    assert 0.01 < 1 - len({(r["id"], r["relay"]) for _, r in messages}) / len(messages) < 0.03
+    sightings = len({(r["id"], r["relay"]) for _, r in messages})
+    assert (len(messages) - sightings) / sightings == pytest.approx(0.02, abs=0.002)
     times = [record["ts"] for due, record in messages if record["relay"] == "r000" and due - record["ts"] < 2]
     assert np.mean(np.diff(times) < 0) > 0.05
 
