@@ -10,7 +10,7 @@ import subprocess
 from tests.promises.machines import NODES, SETTINGS, Machine, Site
 from tests.promises.readback import SHOAL
 
-ADDRESSES = {f"n{number}": f"10.77.0.{number + 1}" for number in range(NODES)}
+ADDRESSES = {f"n{number}": f"192.168.77.{number + 1}" for number in range(NODES)}
 
 
 def _run(command, **options):
@@ -42,7 +42,7 @@ def networked_site(folder, etcd):
 def _wire():
     _run("mount --mkdir -t tmpfs tmpfs /run/netns")
     _run("ip link add name hub type bridge")
-    _run("ip address add 10.77.0.254/24 dev hub")
+    _run("ip address add 192.168.77.254/24 dev hub")
     _run("ip link set dev hub up")
     for name, address in ADDRESSES.items():
         _run(f"ip netns add {name}")
