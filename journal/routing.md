@@ -62,3 +62,9 @@ cut there. Sending less often is what works:
 
 Fewer, busier nodes are cheaper still: 8 nodes at 25,000 a second each reached 64,000 a core-second on the busy machine,
 and 25 nodes at 30,000 passed 105,000 on the quiet one.
+
+The 400 ms gap looked like a free quarter of the CPU, and I nearly took it. Then I ran it with sealing and refreshes:
+`python -m benchmarks.refresh --nodes 64 --window 12 --horizon 24 --refreshes 2 --no-verify`, three runs of each in turn.
+The slowest acknowledgement went from 1.5 to 1.7 s up to 2.4 to 2.5 s, past the target of 2 s. That benchmark's bound on
+the 99th percentile was the same figure. So the longest gap stays at 250 ms. One run on each side held just under 99% of
+its 24 seconds' messages (98.97% and 98.82%), and I did not trace why.
