@@ -23,8 +23,9 @@ the seed did not choose. A test replays seeds under two hash orders, and compare
 "One fault never makes a window missing" needs a meaning for one. A round of faults has one of three shapes: anything,
 any number of times, to one node; anything to any nodes, but bad disks on only one; or each node in turn, with a lost
 disk allowed as soon as the last has recovered. A missing window is a violation unless two things have failed since
-the cluster was last whole. A query that is asked of the faulty node is the one exception: a node that is cut off
-cannot tell that from everybody else being dead.
+the cluster was last whole. The one exception is a query with `allow_missing`, asked of a node whose own links have
+failed: it cannot tell that from everybody else being dead. At first any query of any faulty node was excused. That hid
+a cut-off node answering an ordinary query without the late records that it could not reach; it now answers 503.
 
 ## Bugs found
 
