@@ -6,6 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.records.record import mixed
+
 Bits = NDArray[np.uint64]
 Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
@@ -37,14 +39,8 @@ class About(IntEnum):
 
 
 def mix(values: NDArray[Any]) -> Bits:
-    """Scrambles 64-bit integers one to one (the SplitMix64 finaliser)."""
-    bits: Bits = values.view(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
-    bits ^= bits >> np.uint64(30)
-    bits *= np.uint64(0xBF58476D1CE4E5B9)
-    bits ^= bits >> np.uint64(27)
-    bits *= np.uint64(0x94D049BB133111EB)
-    bits ^= bits >> np.uint64(31)
-    return bits
+    """Scrambles 64-bit integers one to one. The odd factor first spreads out those that are consecutive."""
+    return mixed(values.view(np.uint64) * np.uint64(0x9E3779B97F4A7C15))
 
 
 def pair(high: Ints, low: Ints | int) -> Ints:
