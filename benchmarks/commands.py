@@ -23,7 +23,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from shoal.analysis.agreement import compare
-from shoal.cli import local
+from shoal.cli.machine import local
 from shoal.refresh.result import Result
 
 START, END = 1_767_225_600, 1_767_226_500

@@ -16,8 +16,8 @@ import time
 from collections import Counter
 
 from benchmarks.refresh import relays_feeding, reports
-from shoal.cli import local
-from shoal.cli.client import Cluster
+from shoal.cli.client.cluster import Cluster
+from shoal.cli.machine import local
 from shoal.node.status import Status
 from shoal.traffic.report import Report, merge
 

@@ -18,9 +18,9 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from shoal.cli.children import Children, raise_open_file_limit
-from shoal.cli.etcd_local import PORTS_NEEDED, client_tls, local_members
-from shoal.cli.ports import Ports
+from shoal.cli.machine.children import Children, raise_open_file_limit
+from shoal.cli.machine.etcd_local import PORTS_NEEDED, client_tls, local_members
+from shoal.cli.machine.ports import Ports
 from shoal.ledger.etcd import EtcdLedger
 from shoal.ledger.interface import LedgerUnavailable
 from shoal.ledger.sqlite import SqliteLedger

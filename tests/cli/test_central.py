@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shoal.cli.central import MOST_SLOTS, central_result, replay_plan
+from shoal.cli.machine.central import MOST_SLOTS, central_result, replay_plan
 
 START = 1767225600
 

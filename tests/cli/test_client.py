@@ -9,9 +9,9 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from shoal.cli.client import Cluster, Refused, Unavailable
+from shoal.cli.client.cluster import Cluster, Refused, Unavailable
+from shoal.cli.client.sender import send_chunks
 from shoal.cli.errors import CommandError
-from shoal.cli.sender import send_chunks
 from shoal.records.files import BadFile, Chunk
 
 SAVED = {"saved": 1, "late": 0, "rejected": []}

@@ -4,7 +4,7 @@ import pytest
 
 from shoal.cli import options
 from shoal.cli.errors import CommandError
-from shoal.cli.ports import Ports
+from shoal.cli.machine.ports import Ports
 
 
 def settings(flags, nodes=3):

@@ -9,7 +9,7 @@ from urllib.parse import parse_qs, urlsplit
 import msgspec
 import pytest
 
-from shoal.cli.central import central_result
+from shoal.cli.machine.central import central_result
 from shoal.records.parse import parse
 from shoal.windows.sealed import digest_of, pack
 from shoal.windows.settings import Settings, Window

@@ -10,11 +10,11 @@ import msgspec
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from shoal.cli import local
-from shoal.cli.layout import Layout
-from shoal.cli.manifest import write_private
+from shoal.cli.client.manifest import write_private
+from shoal.cli.machine import local
+from shoal.cli.machine.layout import Layout
+from shoal.cli.machine.ports import Ports
 from shoal.cli.options import settings_for
-from shoal.cli.ports import Ports
 from shoal.windows.settings import Member
 from tests.support.cluster import Rig, json_lines, rig, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists

@@ -14,10 +14,10 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from shoal.cli import local
-from shoal.cli.client import Cluster
-from shoal.cli.layout import url_of
-from shoal.cli.manifest import write_private
+from shoal.cli.client.cluster import Cluster
+from shoal.cli.client.manifest import write_private
+from shoal.cli.machine import local
+from shoal.cli.machine.layout import url_of
 
 SHOAL = [sys.executable, "-m", "shoal"]
 PATIENCE_S = 120

@@ -12,10 +12,10 @@ import aiohttp
 import psutil
 import pytest
 
+from shoal.cli.deploy.etcd_config import etcd_program
 from shoal.cli.errors import CommandError
-from shoal.cli.etcd_config import etcd_program
-from shoal.cli.etcd_local import client_tls, local_members
-from shoal.cli.ports import Ports
+from shoal.cli.machine.etcd_local import client_tls, local_members
+from shoal.cli.machine.ports import Ports
 from shoal.ledger.etcd import EtcdLedger
 from shoal.ledger.interface import LedgerUnavailable
 from shoal.node.tls import client_context

@@ -1,1 +1,1 @@
-"""The commands, and the local cluster."""
+"""The command line. What every command shares is here: flags, errors, and text for a terminal."""

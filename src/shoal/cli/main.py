@@ -40,7 +40,7 @@ def main() -> None:
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary)
         if sys.argv[1:2] == [name]:  # importing only the chosen command keeps start-up short
-            module = importlib.import_module(f"shoal.cli.{name}")
+            module = importlib.import_module(f"shoal.cli.commands.{name}")
             module.add_arguments(command)
             command.set_defaults(run=module.run)
     arguments = parser.parse_args()

@@ -1,0 +1,104 @@
+"""Pools the saved data behind a result, trusting nothing of the cluster's but digests and the bytes that match them."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from shoal.cli.client.cluster import Cluster
+from shoal.cli.errors import CommandError
+from shoal.cli.terminal import moment, progress
+from shoal.records.record import Alias, decode
+from shoal.records.table import Table
+from shoal.records.workers import Parcel, Workers
+from shoal.refresh.examine import Holdings
+from shoal.refresh.result import Result
+from shoal.windows.sealed import digest_of, unpack
+from shoal.windows.settings import Settings
+
+FETCHES_AT_ONCE = 8
+_UNPACKED_PER_BYTE = 3  # about what compression saves
+
+
+class SavedObject(NamedTuple):
+    lane: int
+    start: int
+    digest: str
+    holders: list[str]
+
+
+class _Seal(msgspec.Struct):
+    lane: int
+    start: int
+    aliases: str | None
+    holders: list[str]
+
+
+async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -> list[SavedObject]:
+    """The windows that the result lists, and every alias that could apply, but for those it lists as missing."""
+    windows = result.coverage.windows
+    listed = sorted((window.start, window.lane) for window in windows)
+    slots = settings.slots(result.start, result.read_through)
+    if listed != [(slot * settings.window_s, lane) for slot in slots for lane in range(settings.lanes)]:
+        raise CommandError(f"version {result.version} does not list each window of its range exactly once")
+
+    earliest = max(0, settings.slot(result.start - settings.alias_life_s) * settings.window_s)
+    seals = await cluster.get("/v1/seals", list[_Seal], {"from": earliest, "to": result.read_through})
+    unread = {(window.lane, window.start) for window in windows if window.state == "missing"}
+    unread |= {(gap.lane, gap.start) for gap in result.coverage.alias_gaps}
+    return [SavedObject(w.lane, w.start, w.digest, w.holders) for w in windows if w.digest and w.records] + [
+        SavedObject(seal.lane, seal.start, seal.aliases, seal.holders)
+        for seal in seals
+        if seal.aliases and (seal.lane, seal.start) not in unread
+    ]
+
+
+async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path) -> list[list[Path]]:
+    """Checks each object against its digest and saves it. Returns the files of each lane."""
+    files: dict[int, list[Path]] = defaultdict(list)
+
+    async def keep_fetching(queue: Iterator[tuple[int, SavedObject]]) -> None:
+        for number, saved in queue:
+            params = {"holders": ",".join(saved.holders)}
+            blob = await cluster.request("GET", f"/v1/objects/{saved.digest}", params=params)
+            if digest_of(blob) != saved.digest:
+                raise CommandError(
+                    f"lane {saved.lane} at {moment(saved.start)} does not match its digest {saved.digest}"
+                )
+            files[saved.lane].append(path := folder / f"{number}.sealed")
+            path.write_bytes(blob)
+            bar.update()
+
+    with progress("fetching", len(objects), " objects") as bar:
+        queue = enumerate(objects)
+        await asyncio.gather(*(keep_fetching(queue) for _ in range(FETCHES_AT_ONCE)))
+    return list(files.values())
+
+
+def pool(lanes: list[list[Path]], result: Result, workers: Workers) -> Holdings:
+    tables, aliases = [], []
+    with progress("reading", len(lanes), " lanes") as bar:
+        for parcel, their_aliases in workers.map(partial(_read_lane, result.start, result.end), lanes, _size_bytes):
+            tables.append(parcel.open())
+            aliases += their_aliases
+            bar.update()
+    return Holdings(tables=tables, aliases=aliases, heard=[])
+
+
+def _size_bytes(files: list[Path]) -> int:
+    return _UNPACKED_PER_BYTE * sum(file.stat().st_size for file in files)
+
+
+def _read_lane(start: int, end: int, files: list[Path]) -> tuple[Parcel[Table], list[Alias]]:
+    messages: dict[bytes, None] = {}  # a late copy repeats a record of an earlier window
+    aliases: list[Alias] = []
+    for file in files:
+        contents = unpack(file.read_bytes())
+        file.unlink()
+        messages.update(dict.fromkeys(record for record in contents.messages if start <= decode(record).ts < end))
+        aliases += contents.aliases
+    return Parcel.of(Table.of(list(messages)), files[0].with_suffix(".table")), aliases

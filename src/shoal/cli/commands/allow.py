@@ -1,0 +1,36 @@
+"""`shoal allow`: changes or lists the allowlist of known bots."""
+
+import argparse
+
+import msgspec
+
+from shoal.casework.decisions import Allowlist
+from shoal.cli import options
+from shoal.cli.client.sources import ask
+from shoal.cli.errors import CommandError
+from shoal.cli.render import print_json
+from shoal.cli.terminal import moment, table
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("names", nargs="*", metavar="NAME", help="users to leave out of results; with none, the allowlist is listed")
+    add("--reason", default="", metavar="TEXT", help="why; adding needs one")
+    add("--by", default="", metavar="NAME", help="who decided")
+    add("--remove", action="store_true", help="take these names off the allowlist")
+    options.add_cluster(parser)
+    options.add_json(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    if bool(arguments.names) != bool(arguments.reason or arguments.remove):
+        raise CommandError("names go with --reason to add them, or with --remove")
+    change = {"remove" if arguments.remove else "add": arguments.names, "reason": arguments.reason, "by": arguments.by}
+    method, body = ("PATCH", change) if arguments.names else ("GET", None)
+    allowlist = msgspec.json.decode(ask(arguments.cluster, method, "/v1/allowlist", json=body), type=Allowlist)
+    rows = [[user, moment(entry.at), entry.by, entry.reason] for entry in allowlist.entries for user in entry.users]
+    if arguments.json:
+        print_json(allowlist)
+    else:
+        print(table(["USER", "AT", "BY", "REASON"], rows) if rows else "The allowlist is empty.")
+    return 0

@@ -1,0 +1,111 @@
+"""`shoal analyze`: one result for a set of files, from a temporary cluster or from one process."""
+
+import argparse
+import contextlib
+import dataclasses
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator, Sequence
+from typing import IO
+
+import msgspec
+
+from shoal.analysis.findings import Merge
+from shoal.cli import options, render
+from shoal.cli.client.cluster import Cluster
+from shoal.cli.client.sender import CHUNK_BYTES, send_chunks
+from shoal.cli.errors import CommandError
+from shoal.cli.machine import local
+from shoal.cli.machine.central import central_result, surveyed_plan
+from shoal.cli.machine.replay import drive, is_one_refresh, whole_result
+from shoal.cli.rejects import Rejects
+from shoal.cli.signals import stop_on_signals
+from shoal.cli.terminal import counted, note, progress
+from shoal.records.files import BadFile, Chunk, chunks
+from shoal.refresh.result import Result
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_files(parser)
+    where = parser.add_mutually_exclusive_group()
+    where.add_argument(
+        "--nodes",
+        type=options.node_count,
+        metavar="N",
+        help=f"replay through a temporary cluster of this many nodes (default: {local.DEFAULT_NODES})",
+    )
+    where.add_argument("--central", action="store_true", help="pool the files, with no cluster")
+    options.add_merge(parser)
+    render.add_arguments(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    stop_on_signals()
+    if arguments.central:
+        result, rejected = _centrally(arguments.files, arguments.merge)
+    else:
+        with contextlib.ExitStack() as stack:
+            inputs = [stack.enter_context(_rereadable(path)) for path in arguments.files]
+            result, rejected = _on_cluster(inputs, arguments.nodes or local.DEFAULT_NODES, arguments.merge)
+    if rejected:
+        note(f"{counted(rejected, 'line')} rejected")
+    render.print_result(msgspec.json.encode(result), arguments)
+    return int(rejected > 0 and result.messages == 0)
+
+
+def _centrally(paths: Sequence[str], merge: Merge) -> tuple[Result, int]:
+    rejects = Rejects()
+    with progress("reading and analysing", unit="B") as bar:
+        return central_result(paths, merge, rejects.report, bar.update), rejects.count
+
+
+@dataclasses.dataclass(frozen=True)
+class _Input:
+    """`name` is what the user knows it as. `copy` is the open file behind `path`, if it came from a pipe."""
+
+    name: str
+    path: str
+    copy: IO[bytes] | None = None
+
+    def rewound(self) -> str:
+        if self.copy:
+            os.lseek(self.copy.fileno(), 0, os.SEEK_SET)  # outside Linux, opening /dev/fd shares this position
+        return self.path
+
+    def chunks(self) -> Iterator[Chunk]:
+        return (dataclasses.replace(chunk, source=self.name) for chunk in chunks(self.rewound(), CHUNK_BYTES))
+
+
+@contextlib.contextmanager
+def _rereadable(path: str) -> Iterator[_Input]:
+    """The cluster's settings depend on the records' times, so a pipe is copied to a file and read twice."""
+    if path != "-" and (os.path.isfile(path) or not os.path.exists(path)):
+        yield _Input(path, path)
+        return
+    name = "standard input" if path == "-" else path
+    with tempfile.TemporaryFile() as copy:  # nameless, so that not even SIGKILL leaves it behind
+        with open(0 if path == "-" else path, "rb", closefd=path != "-") as pipe:
+            shutil.copyfileobj(pipe, copy)
+        copy.flush()
+        reopened = f"/dev/fd/{copy.fileno()}"
+        try:
+            yield _Input(name, reopened, copy)
+        except BadFile as error:
+            raise CommandError(str(error).replace(reopened, name)) from None
+
+
+def _on_cluster(inputs: Sequence[_Input], nodes: int, merge: Merge) -> tuple[Result, int]:
+    with progress("finding the files' first and last times"):
+        settings, start, end = surveyed_plan([each.rewound() for each in inputs])
+    settings = msgspec.structs.replace(settings, merge=merge, lanes=max(settings.lanes, nodes))
+    if not is_one_refresh(settings, start, end):
+        # A query will answer, so no refresh may fall due and do the work again.
+        settings = msgspec.structs.replace(settings, every_s=2 * end)
+
+    async def replay(cluster: Cluster) -> tuple[Result, int]:
+        sent = await send_chunks(cluster, (chunk for each in inputs for chunk in each.chunks()))
+        return await whole_result(cluster, settings, start, end), sent.rejected
+
+    with local.temporary(nodes, **msgspec.structs.asdict(settings)) as running:
+        return drive(running, replay)

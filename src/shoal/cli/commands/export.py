@@ -1,0 +1,34 @@
+"""`shoal export`: a result or one group, with its version and coverage, for another program."""
+
+import argparse
+import sys
+from pathlib import Path
+
+import msgspec
+
+from shoal.cli.client import sources
+from shoal.cli.render import print_json
+
+FORMATS = ("json", "csv", "graphml")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    sources.add_arguments(parser)
+    parser.add_argument("--group", metavar="ID", help="only this group")
+    parser.add_argument("--format", choices=FORMATS, help="default: the ending of --out, or else json")
+    parser.add_argument("--out", type=Path, metavar="FILE", help="default: standard output")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    ending = arguments.out.suffix[1:].lower() if arguments.out else ""
+    kind = arguments.format or (ending if ending in FORMATS else "json")
+    asked = sources.parameters(arguments, group=arguments.group, format=kind)
+    body = sources.ask(arguments.cluster, "GET", "/v1/report", asked)
+    if arguments.out:
+        arguments.out.write_bytes(body)
+    elif kind == "json":
+        print_json(msgspec.Raw(body))
+    else:
+        sys.stdout.buffer.write(body)
+        sys.stdout.buffer.flush()
+    return 0

@@ -1,0 +1,101 @@
+"""`shoal generate`: the synthetic network, to files with their truth, or live into a cluster."""
+
+import argparse
+import os
+from dataclasses import fields, replace
+from pathlib import Path
+
+from shoal.cli import options
+from shoal.cli.errors import CommandError
+from shoal.cli.terminal import counted, moment, progress
+from shoal.traffic.files import write_files, write_truth
+from shoal.traffic.network import Network
+from shoal.traffic.scenario import DEFAULT_START, OUTAGES, PRESETS, Scenario
+from shoal.traffic.styles import KINDS
+from shoal.traffic.truth import truth
+
+
+def relay_range(text: str) -> range:
+    first, dash, last = text.partition("-")
+    if not first.isdecimal() or (dash and not (last.isdecimal() and int(first) <= int(last))):
+        raise argparse.ArgumentTypeError(f"{text!r} is not a relay's number, or a range such as 0-49")
+    return range(int(first), int(last or first) + 1)
+
+
+def kinds(text: str) -> tuple[str, ...]:
+    return tuple(text.split(","))
+
+
+def sizes(text: str) -> tuple[int, ...]:
+    return tuple(map(options.positive, text.split(",")))
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    target = parser.add_mutually_exclusive_group(required=True).add_argument
+    target("--out", type=Path, metavar="DIR", help="write relay-NNN.jsonl and truth.json here")
+    target("--cluster", type=Path, metavar="D", help="send to the cluster whose cluster.json is here")
+    target("--truth", type=Path, metavar="FILE", help="write only the truth, making no text")
+
+    add = parser.add_argument_group("the network (each flag overrides the preset)").add_argument
+    add("--preset", choices=PRESETS, default="default", help="a ready-made network")
+    add("--users", type=options.positive, metavar="N", help=f"default: {Scenario.users}")
+    add("--relays", type=options.positive, metavar="N", help=f"default: {Scenario.relays}")
+    add("--rooms", type=options.positive, metavar="N", help="default: one for every 50 users")
+    add("--seed", type=int, metavar="N", help="default: 0")
+    add("--messages", type=float, metavar="N", help=f"a user's mean in 15 minutes (default: {Scenario.messages})")
+    add("--groups", type=int, metavar="N", help="planted groups (default: one for every 100 users, up to 36)")
+    add("--kinds", type=kinds, metavar="A,B", help=f"their kinds, taken in turn: {', '.join(KINDS)}")
+    add("--sizes", type=sizes, metavar="N,N", help="their sizes, taken in turn")
+    add("--decoys", action=argparse.BooleanOptionalAction, help="innocent crowds (default: yes)")
+    add("--outages", choices=OUTAGES, help="netsplits, renames and silenced relays (default: usual)")
+
+    add = parser.add_argument_group("the part to make").add_argument
+    add("--relay", type=relay_range, metavar="I[-J]", help="only these relays, J included (default: all)")
+    add("--start", type=options.epoch, metavar="EPOCH", help=f"default: {DEFAULT_START}, or the cluster's time")
+    add("--seconds", type=options.positive, metavar="S", help="default: the preset's 900, or endless when live")
+    add(
+        "--workers",
+        type=options.positive,
+        default=min(8, os.cpu_count() or 1),
+        metavar="N",
+        help="cores for large files and their truth (default: %(default)s)",
+    )
+
+    add = parser.add_argument_group("with --cluster").add_argument
+    add("--backfill", type=options.positive, default=0, metavar="S", help="first send the S seconds before the start")
+    add("--report", type=Path, metavar="FILE", help="keep counts, acknowledgement times and the backlog here, as JSON")
+    add("--wall-clock", action="store_true", help="follow the wall clock without asking for the cluster's status")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    preset = PRESETS[arguments.preset]
+    given = {field.name: value for field in fields(Scenario) if (value := getattr(arguments, field.name)) is not None}
+    try:
+        scenario = replace(preset.scenario, **given)
+        relays = arguments.relay or range(scenario.relays)
+        if arguments.cluster:
+            from shoal.cli.client.feeding import feed_cluster  # files need no HTTP client, which is slow to import
+
+            return feed_cluster(Network(scenario), relays, preset.seconds, arguments)
+        _write(scenario, relays, arguments.seconds or preset.seconds, arguments)
+    except ValueError as error:
+        raise CommandError(str(error)) from None
+    return 0
+
+
+def _write(scenario: Scenario, relays: range, seconds: int, arguments: argparse.Namespace) -> None:
+    if arguments.backfill or arguments.report or arguments.wall_clock:
+        raise CommandError("--backfill, --report and --wall-clock need --cluster")
+    start = DEFAULT_START if arguments.start is None else int(arguments.start)
+    if arguments.truth:
+        facts = truth(Network(scenario), start, start + seconds, arguments.workers)
+        write_truth(arguments.truth, facts)
+    else:
+        with progress("generating", seconds, " s of traffic") as bar:
+            facts = write_files(
+                scenario, arguments.out, start, seconds, relays=relays, workers=arguments.workers, progress=bar.update
+            )
+    print(
+        f"{moment(facts.start)} to {moment(facts.end)}: {counted(facts.unique_messages, 'message')} from "
+        f"{counted(facts.users, 'user')}, with {counted(len(facts.groups), 'planted group')}"
+    )

@@ -1,0 +1,114 @@
+"""`shoal group`: the evidence for one group."""
+
+import argparse
+import asyncio
+from collections.abc import Iterator
+from http import HTTPStatus
+
+from shoal.analysis.findings import Group
+from shoal.casework.evidence import Evidence
+from shoal.casework.report import Report
+from shoal.cli import annotations, options, render
+from shoal.cli.client import sources
+from shoal.cli.client.cluster import Cluster, Refused
+from shoal.cli.terminal import counted, harmless, moment, some, table
+
+MOST_MEMBERS = 20
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("group", metavar="ID", help="the group's id, as `shoal groups` shows it")
+    sources.add_arguments(parser)
+    parser.add_argument("--member", metavar="NAME", help="take the sample messages from this member only")
+    parser.add_argument("--full", action="store_true", help=f"list every member, not only the first {MOST_MEMBERS}")
+    options.add_json(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    report, evidence = asyncio.run(_read(arguments))
+    if arguments.json:
+        render.print_json({"report": report, "evidence": evidence})
+    else:
+        print("\n\n".join(_describe(report, evidence, None if arguments.full else MOST_MEMBERS)))
+    return 0
+
+
+async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | None]:
+    """There is no evidence once the messages have expired, or for a group that the allowlist hides."""
+    async with Cluster.open(arguments.cluster) as cluster:
+        report = await cluster.get("/v1/report", Report, sources.parameters(arguments, group=arguments.group))
+        arguments.version = report.version
+        asked = sources.parameters(arguments, group=arguments.group, member=arguments.member)
+        try:
+            return report, await cluster.get("/v1/evidence", Evidence, asked) if report.groups else None
+        except Refused as refusal:
+            if refusal.status != HTTPStatus.GONE:
+                raise
+            return report, None
+
+
+def _describe(report: Report, evidence: Evidence | None, most_members: int | None) -> Iterator[str]:
+    if not report.groups:
+        yield from annotations.hidden_lines(report)
+        return
+    if evidence is None:
+        yield from (render.describe(report, full=True), "The group's messages are no longer retained.")
+        return
+    (group,) = report.groups
+    version = f"version {report.version}" if report.version else "a query"
+    lines = [
+        f"{group.id} in {version}, {moment(report.start)} to {moment(report.end)}",
+        f"{counted(len(group.members), 'member')}, score {group.score:,.1f}, {group.pattern}",
+        harmless(f"Busiest rooms: {some(group.rooms, 10)}"),
+    ]
+    yield "\n".join(
+        [*lines, *annotations.about(group.id, report), *annotations.hidden_lines(report), *_notes(evidence)]
+    )
+    yield _keywords(group, evidence)
+    yield _samples(evidence)
+    yield _members(evidence, most_members)
+
+
+def _notes(evidence: Evidence) -> Iterator[str]:
+    yield f"The members wrote {counted(evidence.messages, 'message')}, {evidence.with_keywords:,} with the keywords."
+    if evidence.missing:
+        own = sum(bool(window.members) for window in evidence.missing)
+        yield f"MISSING: {counted(len(evidence.missing), 'window')}, {own:,} of them in its members' lanes."
+    if carriers := [each.relay for each in evidence.silent if each.carries_members]:
+        yield harmless(f"Relays that carry its members were silent for a time: {some(carriers, 10)}.")
+    if evidence.renamed:
+        yield f"{counted(evidence.renamed, 'member')} also spoke under other names, as after a netsplit."
+
+
+def _keywords(group: Group, evidence: Evidence) -> str:
+    others = {rate.keyword: f"{rate.background:.3%}" for rate in group.rates}
+    rows: list[list[str | int]] = [
+        [k.keyword, k.messages, k.members, f"{k.messages / max(evidence.messages, 1):.1%}", others.get(k.keyword, "-")]
+        for k in evidence.keywords
+    ]
+    header = ["KEYWORD", "MESSAGES", "MEMBERS", "MEMBERS' RATE", "EVERYONE ELSE'S"]
+    return table(header, rows) if rows else "The group has no keywords of its own."
+
+
+def _samples(evidence: Evidence) -> str:
+    rows = [
+        [
+            moment(each.ts),
+            each.user if each.name == each.user else f"{each.user} (as {each.name})",
+            some([each.room], 1),
+            some(each.relays, 3) or "not known",
+            each.text if len(each.text) <= 200 else each.text[:197] + "...",
+        ]
+        for each in evidence.samples
+    ]
+    return table(["TIME", "USER", "ROOM", "RELAYS", "TEXT"], rows)
+
+
+def _members(evidence: Evidence, most: int | None) -> str:
+    rows: list[list[str | int]] = [
+        [m.name, m.messages, m.with_keywords, m.in_bursts, some(m.keywords, 5), some(m.other_names, 5)]
+        for m in evidence.members[:most]
+    ]
+    listing = table(["MEMBER", "MESSAGES", "WITH KEYWORDS", "IN BURSTS", "KEYWORDS USED", "OTHER NAMES"], rows)
+    rest = len(evidence.members) - len(rows)
+    return f"{listing}\n... and {rest:,} more; --full lists them." if rest else listing

@@ -1,0 +1,54 @@
+"""`shoal lookup`: a user, a keyword or a group, across the retained versions."""
+
+import argparse
+import asyncio
+from pathlib import Path
+
+from shoal.casework.history import Match, Matches
+from shoal.cli import options
+from shoal.cli.client.cluster import Cluster, Params
+from shoal.cli.commands.versions import remarks
+from shoal.cli.errors import CommandError
+from shoal.cli.render import print_json
+from shoal.cli.terminal import counted, moment, some, table
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    term = parser.add_mutually_exclusive_group(required=True).add_argument
+    term("--user", metavar="NAME", help="a member's name, or another that they spoke under")
+    term("--keyword", metavar="TEXT", help="a word, hashtag or link; a group must have all that are given")
+    term("--group", metavar="ID", help="a group's id")
+    options.add_cluster(parser)
+    options.add_json(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    asked = {kind: text for kind in ("user", "keyword", "group") if (text := getattr(arguments, kind)) is not None}
+    found = asyncio.run(_search(arguments.cluster, asked))
+    if arguments.json:
+        print_json(found)
+    else:
+        groups = len({match.group for match in found.matches})
+        print(f"{counted(groups, 'group')} in the {counted(found.searched, 'retained version')} searched.")
+        if found.matches:
+            header = ["VERSION", "TO", "GROUP", "HISTORY", "SCORE", "SIZE", "KEYWORDS", "REMARKS"]
+            print(f"\n{table(header, list(map(_row, found.matches)))}")
+    if found.unreadable:
+        raise CommandError(f"these versions could not be searched: {some(list(map(str, found.unreadable)), 20)}")
+    return 0
+
+
+async def _search(directory: Path, asked: Params) -> Matches:
+    async with Cluster.open(directory) as cluster:
+        found = await cluster.get("/v1/lookup", Matches, asked)
+        while found.next:
+            page = await cluster.get("/v1/lookup", Matches, {**asked, "before": found.next})
+            matches, unreadable = found.matches + page.matches, found.unreadable + page.unreadable
+            found = Matches(matches, found.searched + page.searched, unreadable, page.next)
+        return found
+
+
+def _row(match: Match) -> list[str | int | float]:
+    notes = [*([f"as {match.member}"] if match.member else []), *remarks(match.result)]
+    place: list[str | int | float] = [match.result.version, moment(match.result.end), match.group, match.status]
+    return [*place, match.score, match.size, some(match.keywords, 5), "; ".join(notes)]

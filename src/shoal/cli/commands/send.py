@@ -1,0 +1,49 @@
+"""`shoal send`: files or standard input into a running cluster."""
+
+import argparse
+import asyncio
+import math
+import os
+from pathlib import Path
+
+from shoal.cli import options
+from shoal.cli.client.cluster import Cluster
+from shoal.cli.client.sender import CHUNK_BYTES, Sent, send_chunks
+from shoal.cli.errors import CommandError
+from shoal.cli.render import print_json
+from shoal.records.files import chunks
+
+FIRST_CONTACT_S = 30.0
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_files(parser)
+    options.add_cluster(parser)
+    parser.add_argument(
+        "--timeout",
+        type=options.seconds,
+        default=math.inf,
+        metavar="S",
+        help="give up when a batch cannot be saved for this long (default: keep trying)",
+    )
+    parser.add_argument("--strict", action="store_true", help="exit with 1 if any line is rejected")
+    options.add_json(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    for path in arguments.files:
+        if path != "-" and (os.path.isdir(path) or not os.access(path, os.R_OK)):
+            raise CommandError(f"{path} is not a file that can be read; nothing was sent")
+    sent = asyncio.run(_send(arguments.cluster, arguments.files, arguments.timeout))
+    if arguments.json:
+        print_json(sent)
+    else:
+        print(f"{sent.saved:,} saved ({sent.late:,} late), {sent.rejected:,} rejected")
+    return int(sent.rejected > 0 and (arguments.strict or sent.saved == 0))
+
+
+async def _send(directory: Path, paths: list[str], patience_s: float) -> Sent:
+    async with Cluster.open(directory) as cluster:
+        await cluster.save(b"", patience_s=min(patience_s, FIRST_CONTACT_S))
+        every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES))
+        return await send_chunks(cluster, every_chunk, patience_s=patience_s)

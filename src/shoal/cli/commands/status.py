@@ -1,0 +1,102 @@
+"""`shoal status`: the cluster's health."""
+
+import argparse
+import asyncio
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from shoal.cli import options
+from shoal.cli.client.cluster import Cluster
+from shoal.cli.render import print_json
+from shoal.cli.terminal import harmless, moment, size, table
+from shoal.windows.settings import Settings
+
+PATIENCE_S = 8.0
+MOST_REASONS = 5
+
+
+class NodeStatus(msgspec.Struct):
+    """A node that is down has no figures."""
+
+    name: str
+    url: str
+    state: str
+    copies_short: int | None = None
+    backlog: int | None = None
+    saved: int = 0
+    late: int = 0
+    rejections: dict[str, int] = {}
+    bytes_received: dict[str, int] | None = None
+    cpu_s: float | None = None
+    memory_bytes: int | None = None
+
+
+class Status(msgspec.Struct):
+    healthy: bool
+    summary: str
+    now: float
+    closed_through: float
+    latest_version: int | None
+    next_refresh: float
+    settings: Settings
+    nodes: list[NodeStatus]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_cluster(parser)
+    options.add_json(parser)
+    parser.add_argument("--check", action="store_true", help="exit with 1 unless the cluster is healthy")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    encoded = asyncio.run(_read(arguments.cluster))
+    status = msgspec.json.decode(encoded, type=Status)
+    if arguments.json:
+        print_json(msgspec.Raw(encoded))
+    else:
+        print(describe(status))
+    return int(arguments.check and not status.healthy)
+
+
+async def _read(directory: Path) -> bytes:
+    async with Cluster.open(directory) as cluster:
+        return await cluster.request("GET", "/v1/status", patience_s=PATIENCE_S)
+
+
+def describe(status: Status) -> str:
+    settings = status.settings
+    clock = "wall clock" if settings.clock is None else "replay clock"
+    header = ["NODE", "STATE", "URL", "BACKLOG", "COPIES SHORT", "CPU S", "MEMORY", "RECEIVED"]
+    return "\n".join(
+        [
+            harmless(f"{'Healthy' if status.healthy else 'NOT HEALTHY'}. {status.summary}"),
+            "",
+            f"Time      {moment(status.now)} ({clock}); windows are closed through {moment(status.closed_through)}",
+            f"Results   {f'version {status.latest_version} is the latest' if status.latest_version else 'none yet'}; "
+            f"the next refresh is at {moment(status.next_refresh)}",
+            *_records(status.nodes),
+            f"Settings  {settings.lanes} lanes, {settings.window_s} s windows, a result every {settings.every_s} s "
+            f"over {settings.horizon_s} s, data kept {settings.retain_s} s",
+            "",
+            table(header, [_row(node) for node in status.nodes]),
+        ]
+    )
+
+
+def _records(nodes: list[NodeStatus]) -> Iterator[str]:
+    """As counted by the nodes that are up, since each started."""
+    reasons = sum((Counter(node.rejections) for node in nodes), Counter[str]())
+    saved, late = sum(node.saved for node in nodes), sum(node.late for node in nodes)
+    yield f"Records   {saved:,} saved, {late:,} of them late; {reasons.total():,} rejected"
+    for reason, count in reasons.most_common(MOST_REASONS):
+        yield harmless(f"{'':10}{count:,}: {reason}")
+
+
+def _row(node: NodeStatus) -> list[str | int | float]:
+    memory = size(node.memory_bytes) if node.memory_bytes else None
+    received = size(sum(node.bytes_received.values())) if node.bytes_received else None
+    figures = [node.backlog, node.copies_short, node.cpu_s, memory, received]
+    return [node.name, node.state, node.url, *("-" if figure is None else figure for figure in figures)]

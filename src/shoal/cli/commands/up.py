@@ -1,0 +1,44 @@
+"""`shoal up`: a cluster on this machine, in the foreground."""
+
+import argparse
+import contextlib
+import time
+from pathlib import Path
+from typing import NoReturn
+
+from shoal.cli import options
+from shoal.cli.machine import local
+from shoal.cli.signals import Stopped, stop_on_signals
+from shoal.cli.terminal import counted, note
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--nodes", type=options.node_count, metavar="N", help=f"how many nodes (default: {local.DEFAULT_NODES})"
+    )
+    parser.add_argument("--dir", type=Path, required=True, metavar="D", help="the cluster's folder, new or to resume")
+    parser.add_argument("--etcd", action="store_true", help="keep the ledger in three etcd members, not in SQLite")
+    options.add_settings(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    stop_on_signals()
+    given = options.given_settings(arguments)
+    with (
+        contextlib.suppress(Stopped),
+        local.running(arguments.dir, arguments.nodes, given, etcd=arguments.etcd) as cluster,
+    ):
+        note(f"Ready: {counted(len(cluster.urls), 'node')}. Ctrl-C stops the cluster.")
+        note(f"  console  {cluster.urls[0]}/")
+        note(f"  tokens   {cluster.directory / 'cluster.json'}")
+        watch(cluster)
+    return 0
+
+
+def watch(cluster: local.LocalCluster) -> NoReturn:
+    """Reports nodes that die, until a signal ends the command."""
+    while True:
+        for name, status in cluster.newly_dead().items():
+            with contextlib.suppress(OSError):  # a closed terminal is no reason to stop the other nodes
+                note(f"{name} stopped with status {status}, and is not restarted; see {cluster.layout.log(name)}")
+        time.sleep(0.1)

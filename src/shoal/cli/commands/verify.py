@@ -1,0 +1,124 @@
+"""`shoal verify`: runs the analysis centrally on a result's saved data, and compares."""
+
+import argparse
+import asyncio
+from pathlib import Path
+
+import msgspec
+
+from shoal.analysis.agreement import FIT_TOLERANCE, LEAST_F1, TOLERANCE, Agreement, compare
+from shoal.analysis.findings import Group, Question
+from shoal.cli import options
+from shoal.cli.client import audit
+from shoal.cli.client.cluster import Cluster
+from shoal.cli.client.results import published
+from shoal.cli.machine.central import examined_centrally
+from shoal.cli.machine.children import scratch_folder
+from shoal.cli.signals import stop_on_signals
+from shoal.cli.terminal import counted, harmless, moment, progress, some, table
+from shoal.records.workers import Workers
+from shoal.refresh.result import Result
+from shoal.windows.settings import Settings
+
+
+class _Status(msgspec.Struct):
+    settings: Settings
+
+
+class Totals(msgspec.Struct):
+    messages: int
+    users: int
+    groups: int
+    fit: float
+
+    @classmethod
+    def of(cls, result: Result) -> "Totals":
+        return cls(result.messages, result.users, len(result.groups), result.fit)
+
+
+class Report(msgspec.Struct, kw_only=True):
+    """`ok` means that the groups and the fit are within the tolerance, and the counts are equal."""
+
+    ok: bool
+    version: int | None
+    start: int = msgspec.field(name="from")
+    end: int = msgspec.field(name="to")
+    tolerance: dict[str, float]
+    sealed_windows: int
+    missing_windows: int
+    result: Totals
+    central: Totals
+    agreement: Agreement
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_cluster(parser)
+    parser.add_argument("--version", type=options.positive, metavar="V", help="the version to check (default: latest)")
+    options.add_json(parser)
+    parser.epilog = f"Exits 0 only if messages and users are equal, {TOLERANCE}."
+
+
+def run(arguments: argparse.Namespace) -> int:
+    stop_on_signals()
+    with scratch_folder() as folder, Workers(folder) as workers:
+        result, settings, lanes = asyncio.run(_fetch(arguments.cluster, arguments.version, folder))
+        holdings = audit.pool(lanes, result, workers)
+    with progress("running centrally"):
+        central = examined_centrally(holdings, Question(result.start, result.end), settings)
+    report = _report(result, central)
+    print(msgspec.json.encode(report).decode() if arguments.json else _text(report, result, central))
+    return 0 if report.ok else 1
+
+
+async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
+    async with Cluster.open(directory) as cluster:
+        result = msgspec.json.decode(await published(cluster, version, wait_s=0), type=Result)
+        settings = (await cluster.get("/v1/status", _Status)).settings
+        objects = await audit.objects_behind(result, settings, cluster)
+        return result, settings, await audit.fetch(objects, cluster, folder)
+
+
+def _report(result: Result, central: Result) -> Report:
+    agreement = compare(result.groups, result.fit, central.groups, central.fit)
+    missing = sum(window.state == "missing" for window in result.coverage.windows)
+    return Report(
+        ok=agreement.agrees and (result.messages, result.users) == (central.messages, central.users),
+        version=result.version,
+        start=result.start,
+        end=result.end,
+        tolerance={"member_f1": LEAST_F1, "fit": FIT_TOLERANCE},
+        sealed_windows=len(result.coverage.windows) - missing,
+        missing_windows=missing,
+        result=Totals.of(result),
+        central=Totals.of(central),
+        agreement=agreement,
+    )
+
+
+def _text(report: Report, result: Result, central: Result) -> str:
+    sides = (("cluster", report.result), ("central", report.central))
+    rows: list[list[str | int]] = [[name, t.messages, t.users, t.groups, f"{t.fit:.6f}"] for name, t in sides]
+    missing = f", {report.missing_windows:,} missing and left out of both runs" if report.missing_windows else ""
+    return "\n".join(
+        [
+            f"Version {report.version}, {moment(report.start)} to {moment(report.end)}: "
+            f"{counted(report.sealed_windows, 'sealed window')}{missing}.",
+            "",
+            table(["", "messages", "users", "groups", "fit"], rows),
+            "",
+            *_differences(report.agreement, result.groups, central.groups),
+            f"Tolerance: messages and users are equal, {TOLERANCE}.",
+            f"{'Within' if report.ok else 'OUTSIDE'} the tolerance: {report.agreement.summary}.",
+        ]
+    )
+
+
+def _differences(agreement: Agreement, ours: list[Group], theirs: list[Group]) -> list[str]:
+    def described(group: Group) -> str:
+        return harmless(f"{counted(len(group.members), 'member')} saying {some(group.keywords, 4)}")
+
+    return [
+        *(f"Only in the cluster's result: {described(ours[place])}" for place in agreement.only_in_result),
+        *(f"Only in the central run: {described(theirs[place])}" for place in agreement.only_in_central),
+        *(f"Member F1 {p.f1:.3f}: {described(ours[p.result])}" for p in agreement.pairs if p.f1 < LEAST_F1),
+    ]

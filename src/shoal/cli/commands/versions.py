@@ -1,0 +1,42 @@
+"""`shoal versions`: the retained versions, newest first."""
+
+import argparse
+import asyncio
+from collections.abc import Iterator
+from pathlib import Path
+
+from shoal.casework.history import Version, Versions
+from shoal.cli import options
+from shoal.cli.client.cluster import Cluster
+from shoal.cli.render import print_json
+from shoal.cli.terminal import counted, moment, table
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_cluster(parser)
+    options.add_json(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    versions = asyncio.run(_read(arguments.cluster))
+    rows: list[list[str | int]] = [[v.version, moment(v.start), moment(v.end), "; ".join(remarks(v))] for v in versions]
+    if arguments.json:
+        print_json(versions)
+    else:
+        print(table(["VERSION", "FROM", "TO", "REMARKS"], rows) if rows else "No result has been published yet.")
+    return 0
+
+
+async def _read(directory: Path) -> list[Version]:
+    async with Cluster.open(directory) as cluster:
+        pages = [await cluster.get("/v1/results", Versions)]
+        while before := pages[-1].next:
+            pages.append(await cluster.get("/v1/results", Versions, {"before": before}))
+        return [version for page in pages for version in page.versions]
+
+
+def remarks(version: Version) -> Iterator[str]:
+    if version.missing:
+        yield f"{counted(version.missing, 'window')} missing"
+    if version.superseded_by:
+        yield f"reissued as version {version.superseded_by}"

@@ -1,0 +1,1 @@
+"""What a cluster on real machines needs: folders, certificates and etcd members."""
