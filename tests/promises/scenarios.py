@@ -18,6 +18,7 @@ class Scenario:
     site: Callable = local_site
     ledgers: tuple = ("sqlite", "etcd")
     soak_only: bool = False
+    on_one_core: bool = False  # so that queries compete with the refresh
 
     @property
     def needs_root(self):
@@ -40,6 +41,7 @@ SCENARIOS = {
     "etcd-members-paused": Scenario(single_faults.etcd_members_paused, ledgers=ETCD, soak_only=True),
     "etcd-member-wiped": Scenario(single_faults.etcd_member_wiped, ledgers=ETCD),
     "full-disk": Scenario(single_faults.full_disk, site=small_disks),
+    "short-of-cpu": Scenario(single_faults.full_disk, site=small_disks, ledgers=ETCD, on_one_core=True),
     "long-pause": Scenario(single_faults.long_pause),
     "stutter": Scenario(single_faults.stutter, soak_only=True),
     "crash-loop": Scenario(single_faults.crash_loop, soak_only=True),

@@ -10,6 +10,8 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+import psutil
+
 from tests.promises.checker import figures, report, violations
 from tests.promises.history import History
 from tests.promises.recorder import RATE, recording
@@ -69,6 +71,8 @@ def _main(name, ledger, seed, folder, rate):
     if scenario.needs_root:
         assert os.getpid() == 1, "this scenario mounts and wires things, and runs only in namespaces of its own"
         subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
+    if scenario.on_one_core and psutil.LINUX:
+        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
     with scenario.site(Path(folder), ledger == "etcd") as site:
         asyncio.run(_play(scenario, site, int(seed), Path(folder), float(rate)))
 
