@@ -54,9 +54,8 @@ async def test_a_paused_node_is_passed_over_and_then_avoided(serve, unserved):
     paused.setblocking(False)
     async with Cluster.connect([url, await serve(saves)], "t") as cluster:
         assert (await cluster.save(b"{}", prefer=0)).saved == 1
-        for _ in ("the save", "the health check"):
-            paused.accept()[0].close()
-        assert (await cluster.save(b"{}", prefer=0)).saved == 1
+        with paused.accept()[0], paused.accept()[0]:  # the save and the health check, which a hang-up would repeat
+            assert (await cluster.save(b"{}", prefer=0)).saved == 1
         with pytest.raises(BlockingIOError):
             paused.accept()
 
