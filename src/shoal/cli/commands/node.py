@@ -1,8 +1,10 @@
 """`shoal node`: runs one node."""
 
 import argparse
+import ctypes
 import gc
 import logging
+import platform
 import resource
 import sys
 from pathlib import Path
@@ -19,6 +21,7 @@ from shoal.windows.settings import Member
 
 SWITCH_INTERVAL_S = 0.0005
 COLLECT_AFTER_ALLOCATIONS = 50_000
+M_ARENA_MAX = -8  # from glibc's malloc.h
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -59,6 +62,8 @@ def _read(path: Path) -> NodeConfig:
 
 def _tune_process() -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)  # the event loop waits this long for the GIL after every system call
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)  # or each thread that ever ran a seat keeps that seat's peak
     gc.freeze()
     gc.set_threshold(COLLECT_AFTER_ALLOCATIONS)
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
