@@ -85,8 +85,11 @@ class Disk:
     def copies(self):
         return self._copies
 
+    def is_full(self):
+        return self._machine.full > 0
+
     def _need_room(self):
-        if self._machine.full:
+        if self.is_full():
             raise Unavailable("the disk is full")
 
     def _request(self, work):

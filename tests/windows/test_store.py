@@ -9,6 +9,7 @@ import sqlite3
 import subprocess
 import sys
 import textwrap
+import threading
 
 import pytest
 
@@ -126,6 +127,8 @@ async def test_a_nearly_full_disk_refuses_batches_but_still_takes_seals(tmp_path
         with pytest.raises(Unavailable, match="full"):
             await store.append(WINDOW, b"two")
         await store.put(COPY, b"sealed")
+        assert store.is_full()
+    assert not store.is_full()
     await store.append(WINDOW, b"three")
     assert await store.read(WINDOW) == ([b"one", b"three"], True)
 
@@ -172,6 +175,29 @@ async def test_an_object_that_cannot_be_synced_is_not_held(tmp_path, restart, mo
         await store.put(COPY, b"sealed")
     assert not store.copies()
     assert not [*(tmp_path / "objects").iterdir(), *(tmp_path / "unfinished").iterdir()]
+
+
+async def test_a_put_whose_caller_gives_up_is_still_listed(restart, monkeypatch):
+    store, begun, may_end, sync = restart(), threading.Event(), threading.Event(), os.fsync
+    monkeypatch.setattr(os, "fsync", lambda descriptor: (begun.set(), may_end.wait(), sync(descriptor)))
+    putting = asyncio.ensure_future(store.put(COPY, b"sealed"))
+    await asyncio.to_thread(begun.wait)
+    putting.cancel()
+    await asyncio.wait([putting])
+    may_end.set()
+    async with asyncio.timeout(30):
+        while not store.copies():
+            await asyncio.sleep(0.01)
+    assert await store.get(COPY.digest) == b"sealed"
+
+
+async def test_a_put_that_crosses_a_removal_leaves_the_listing_true(tmp_path, restart):
+    store = restart()
+    await store.put(COPY, b"sealed")
+    await asyncio.gather(store.remove(COPY.digest), store.put(COPY, b"sealed"))
+    assert await store.get(COPY.digest) == b"sealed"
+    await asyncio.gather(store.put(COPY, b"sealed"), store.remove(COPY.digest))
+    assert not store.copies() and not list((tmp_path / "objects").iterdir())
 
 
 async def test_an_object_whose_file_is_gone_is_unknown_and_then_not_held(tmp_path, restart):

@@ -53,7 +53,7 @@ class Appends:
     def __init__(self, folder: Path) -> None:
         self._path, self._loop = folder / FILE_NAME, asyncio.get_running_loop()
         self._requests = queue.SimpleQueue[_Request | None]()
-        self._queued_bytes, self._is_full = 0, False
+        self._queued_bytes = self._refused_bytes = 0
         self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
         self._written = Counter[Window]()  # since the node started; touched only by the thread
         self._uncommitted: list[Window] = []
@@ -71,8 +71,9 @@ class Appends:
 
         if self._queued_bytes > MOST_QUEUED_BYTES:
             raise Unavailable("the disk is too far behind")
-        was_full, self._is_full = self._is_full, not self._has_room(self._queued_bytes + len(batch))
-        if self._is_full:
+        was_full, size = self._refused_bytes > 0, self._queued_bytes + len(batch)
+        self._refused_bytes = 0 if self._has_room(size) else size
+        if self._refused_bytes:
             if not was_full:
                 log.warning("The disk under %s is nearly full, so records are refused.", self._path.parent)
             self._request(self._shrink).cancel()  # it still runs
@@ -98,6 +99,10 @@ class Appends:
         self.windows.discard(window)
         if not self._has_room(0):
             self._request(self._shrink).cancel()
+
+    def is_full(self) -> bool:
+        """Looks afresh, since there may have been no batch since room was made or taken."""
+        return not self._has_room(self._refused_bytes)
 
     def close(self) -> None:
         self._requests.put(None)

@@ -73,3 +73,6 @@ class Disk(Protocol):
 
     def copies(self) -> dict[str, Copy]:
         """By digest."""
+
+    def is_full(self) -> bool:
+        """Whether batches are being refused for want of room."""

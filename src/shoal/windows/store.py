@@ -8,10 +8,12 @@ import tempfile
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 from shoal.windows.appends import Appends
 from shoal.windows.ports import Copy, Unavailable
 from shoal.windows.settings import Window
+from shoal.windows.tasks import spawn
 
 _OBJECT_NAME = re.compile(r"([a-z]+)-(\d+)-(\d+)-([0-9a-f]+)")
 T = TypeVar("T")
@@ -38,6 +40,7 @@ class Store:
         _sync_folder(folder.parent)
         names = filter(None, map(_OBJECT_NAME.fullmatch, os.listdir(self._objects)))
         self._copies = {name[4]: Copy(name[1], int(name[2]), int(name[3]), name[4]) for name in names}
+        self._turns = WeakValueDictionary[str, asyncio.Lock]()
 
     def append(self, window: Window, batch: bytes) -> Awaitable[None]:
         return self._appends.append(window, batch)
@@ -55,8 +58,11 @@ class Store:
         return self._copies
 
     async def put(self, copy: Copy, blob: bytes) -> None:
-        await self._in_thread(lambda: self._write(self._path(copy), blob))
-        self._copies[copy.digest] = copy
+        async def write() -> None:
+            await self._in_thread(lambda: self._write(self._path(copy), blob))
+            self._copies[copy.digest] = copy
+
+        await self._change(copy, write)
 
     async def get(self, digest: str) -> bytes | None:
         if (copy := self._copies.get(digest)) is None:
@@ -68,11 +74,29 @@ class Store:
             raise
 
     async def remove(self, digest: str) -> None:
-        if copy := self._copies.pop(digest, None):
+        if (copy := self._copies.pop(digest, None)) is None:
+            return
+
+        async def unlink() -> None:
+            self._copies.pop(digest, None)  # a write that went first has listed it again
             await self._in_thread(lambda: self._path(copy).unlink(missing_ok=True))
+
+        await self._change(copy, unlink)
+
+    def is_full(self) -> bool:
+        return self._appends.is_full()
 
     def close(self) -> None:
         self._appends.close()
+
+    async def _change(self, copy: Copy, change: Callable[[], Awaitable[None]]) -> None:
+        """Changes to one object take turns, and outlive a cancelled caller, so the listing always matches the files."""
+
+        async def in_turn() -> None:
+            async with self._turns.setdefault(copy.digest, asyncio.Lock()):
+                await change()
+
+        await asyncio.shield(spawn(in_turn()))
 
     def _path(self, copy: Copy) -> Path:
         name = "-".join(map(str, copy))
