@@ -18,6 +18,13 @@ CREWS = [("n0", "n1", "n2"), ("n1", "n2", "n3")]
         ({2: {"state": "draining"}}, 0, 0, "All 4 nodes are up (n2 is draining), and nothing is missing."),
         ({}, 0, 95, "The refresh is 95 s overdue."),
         ({1: {"backlog": 900_000}}, 0, 0, "n1 is falling behind on saving."),
+        ({3: {"disk_full": True}}, 0, 0, "n3 is out of disk space."),
+        (
+            {0: {"disk_full": True}, 1: {"disk_full": True}},
+            0,
+            0,
+            "n0, n1 are out of disk space, and 1 lane is short of the two nodes that saving needs.",
+        ),
         (
             {3: {"state": "down"}, 0: {"copies_short": 1}},
             0,
@@ -68,6 +75,7 @@ def test_status_and_metrics_follow_what_happens():
             "shoal_backlog_records": 0,
             "shoal_missing_windows": 0,
             "shoal_copies_short": 0,
+            "shoal_disk_full": 0,
             "shoal_records_late_total": 1,
             "shoal_records_rejected_total": 1,
         }

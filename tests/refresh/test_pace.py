@@ -27,7 +27,7 @@ class Mates:
     async def call(self, host, _):
         if (share := self.shares.get(host, 0.0)) is None:
             raise Unavailable(f"{host} is silent")
-        return {host: share}
+        return [(host, share)]
 
 
 @pytest.mark.parametrize(
@@ -39,7 +39,7 @@ async def test_only_a_host_that_stands_out_is_named(monkeypatch, no_reason):
     mates = Mates([no_reason, {"c": 0.8}])
     monkeypatch.setattr(pace, "CHECK_EVERY_S", 0)
     monkeypatch.setattr(pace, "_stalled_share", mates.own_share)
-    assert await pace.Pace(mates).straggler(PLAN, list(range(5))) == "c"
+    assert await pace.Pace(mates).straggler(PLAN) == "c"
     assert not mates.left
 
 

@@ -6,7 +6,8 @@ import msgspec
 import xxhash
 
 from shoal.records.record import decode
-from shoal.refresh.archive import Archive, ResultCatalog
+from shoal.refresh.archive import Archive
+from shoal.refresh.catalog import ResultCatalog
 from shoal.refresh.lead import Lead
 from shoal.refresh.queries import Queries
 from shoal.refresh.reading import Reader

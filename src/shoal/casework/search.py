@@ -13,11 +13,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.casework.everyone import Route, ask_the_rest
 from shoal.records.keywords import keywords
 from shoal.records.record import fold, stable_hash, stable_hashes
 from shoal.refresh.archive import Archive
 from shoal.refresh.entries import Pointer
+from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Call, Copy, Handlers
 from shoal.windows.tasks import Once, or_none, together
@@ -161,7 +161,8 @@ class Search:
             return SearchResults(route, call.term, call.first, call.last)
 
         own = self._search(call.term, [(copy, ()) for copy in self._share(call.first, call.last)])
-        mine, theirs = await asyncio.gather(own, ask_the_rest(self._keeper, call.route, onward))
+        rest = ask_the_rest(self._keeper.network, call.route, onward, self._keeper.calendar.page.away)
+        mine, theirs = await asyncio.gather(own, rest)
         return [*mine.items(), *theirs]
 
     async def _search(self, term: Term, results: Sequence[tuple[Copy, Sequence[str]]]) -> dict[str, Hits]:

@@ -18,9 +18,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.casework.everyone import Route, ask_the_rest
 from shoal.records.parse import Parsed, Rejected
 from shoal.records.record import mixed
+from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Call, Handlers
 
@@ -109,7 +109,10 @@ class Sightings:
             await self._flush()
             return await asyncio.to_thread(self._search, call.spans, np.array(call.keys, np.uint64))
 
-        rest = ask_the_rest(self._keeper, call.route, lambda route: WhoSighted(route, call.spans, call.keys))
+        def onward(route: Route) -> WhoSighted:
+            return WhoSighted(route, call.spans, call.keys)
+
+        rest = ask_the_rest(self._keeper.network, call.route, onward, self._keeper.calendar.page.away)
         mine, theirs = await asyncio.gather(own(), rest)
         return list({*mine, *theirs})
 

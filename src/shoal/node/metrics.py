@@ -49,6 +49,7 @@ class _Figures:
             ("result_version", "The latest version", head.latest),
             ("missing_windows", "Windows that the newest version of a retained range could not read", self.missing),
             ("backlog_records", "Records on their way through this node", node.backlog),
+            ("disk_full", "1 while this node refuses records for want of disk space", int(node.disk_full)),
             ("copies_short", "Objects that this node should hold and does not", node.copies_short),
             ("nodes_away", "Nodes that new windows avoid", len(keeper.calendar.page.away)),
             ("peak_memory_bytes", "The most memory that this process has used", node.memory_bytes),

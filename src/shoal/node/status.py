@@ -8,9 +8,9 @@ from typing import Literal
 
 import msgspec
 
-from shoal.casework.everyone import Route, ask_the_rest
 from shoal.node.parts import Parts
 from shoal.refresh import schedule
+from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.windows.ports import Call, Handlers
 from shoal.windows.settings import Settings, Window
 from shoal.windows.tasks import together
@@ -27,6 +27,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     name: str
     url: str
     state: Literal["up", "down", "draining"]
+    disk_full: bool = False
     copies_short: int = 0
     backlog: int = 0
     saved: int = 0
@@ -81,6 +82,7 @@ def own_status(parts: Parts) -> NodeStatus:
         name=keeper.name,
         url=keeper.me.url,
         state="draining" if keeper.name in keeper.calendar.layout().roster.draining else "up",
+        disk_full=keeper.disk.is_full(),
         copies_short=keeper.repair.copies_short,
         backlog=keeper.backlog,
         saved=gauges.saved,
@@ -97,7 +99,8 @@ def own_status(parts: Parts) -> NodeStatus:
 def handlers(parts: Parts) -> Handlers:
     async def answer(call: AskStatus) -> list[_Answer]:
         keeper, slots = parts.keeper, (call.first_slot, call.stop_slot)
-        others = await ask_the_rest(keeper, call.route, lambda route: AskStatus(route, *slots))
+        away = keeper.calendar.page.away
+        others = await ask_the_rest(keeper.network, call.route, lambda route: AskStatus(route, *slots), away)
         sealed = [window for window in keeper.calendar.crewed_by(keeper.name, *slots) if window in keeper.seals.known]
         return [_Answer(own_status(parts), sealed), *others]
 
@@ -157,10 +160,13 @@ def troubles(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], missing: i
     clauses = []
     if down := [node.name for node in nodes if node.state == "down"]:
         clauses.append(f"{len(down)} of {len(nodes)} nodes {_is(len(down))} down ({_some(down)})")
-    if stuck := sum(len(set(down).intersection(crew)) > 1 for crew in crews):
+    if full := [node.name for node in nodes if node.disk_full]:
+        clauses.append(f"{_some(full)} {_is(len(full))} out of disk space")
+    unable = {*down, *full}
+    if stuck := sum(len(unable.intersection(crew)) > 1 for crew in crews):
         clauses.append(f"{_count(stuck, 'lane', 'lanes')} short of the two nodes that saving needs")
-    if full := [node.name for node in nodes if node.backlog > MOST_RECORDS // 2]:
-        clauses.append(f"{_some(full)} {_is(len(full))} falling behind on saving")
+    if behind := [node.name for node in nodes if node.backlog > MOST_RECORDS // 2]:
+        clauses.append(f"{_some(behind)} {_is(len(behind))} falling behind on saving")
     if late_s > OVERDUE_AFTER_S:
         clauses.append(f"the refresh is {late_s:,.0f} s overdue")
     if missing:

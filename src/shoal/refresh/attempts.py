@@ -4,9 +4,11 @@ import asyncio
 import itertools
 import logging
 import time
+from collections.abc import Awaitable
 
 from msgspec.structs import replace
 
+from shoal.refresh.everyone import Route
 from shoal.refresh.pace import Pace
 from shoal.refresh.plan import Job, Plan
 from shoal.refresh.result import Result
@@ -30,34 +32,31 @@ class Attempts:
         layout = calendar.layout()
         if name not in layout.seats:
             raise Unavailable(f"{name} has left the cluster")
-        root = layout.seats[name]
-        seats = [root, *(seat for seat in range(len(layout.names)) if seat != root)]
+        route = Route.everywhere(self._keeper)
         absent, blamed = set(calendar.page.away), set[str]()
         for number in range(1, MOST_ATTEMPTS + 1):
             plan = Plan.made(next(self._ids), job, layout, name, absent | blamed)
-            outcome = await (self._unless_slow(plan, seats) if number == 1 else network.call(name, Work(plan, seats)))
+            working = network.call(name, Work(plan, route.seats))
+            outcome = await (self._unless_slow(plan, working) if number == 1 else working)
             if outcome.busy:
                 raise Unavailable(f"{outcome.busy} is busy with other queries")
             if outcome.blamed is None:
-                result = outcome.result
-                if result and result.cost:
-                    result.read_through, result.cost = (
-                        job.read_through,
-                        replace(result.cost, lead=name, attempts=number),
-                    )
+                if (result := outcome.result) and result.cost:
+                    result.read_through = job.read_through
+                    result.cost = replace(result.cost, lead=name, attempts=number)
                 return result
             log.warning("%s failed attempt %d at the range that ends at %d.", outcome.blamed, number, job.question.end)
             if outcome.blamed == name:
                 break
             blamed.add(outcome.blamed)
             if number > 1:  # one failure is the usual case, and needs no roll call
-                absent = set(await network.call(name, RollCall(layout.names, root, seats)))
+                absent = set(layout.names).difference(await network.call(name, RollCall(route)))
         raise Unavailable("too many nodes failed during the analysis")
 
-    async def _unless_slow(self, plan: Plan, seats: list[int]) -> Outcome:
+    async def _unless_slow(self, plan: Plan, working: Awaitable[Outcome]) -> Outcome:
         """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""
-        work = asyncio.ensure_future(self._keeper.network.call(self._keeper.name, Work(plan, seats)))
-        straggler = asyncio.ensure_future(self._pace.straggler(plan, seats))
+        work = asyncio.ensure_future(working)
+        straggler = asyncio.ensure_future(self._pace.straggler(plan))
         try:
             done, _ = await asyncio.wait([work, straggler], return_when=asyncio.FIRST_COMPLETED)
         finally:

@@ -4,9 +4,9 @@ import asyncio
 import statistics
 import time
 
-from shoal.refresh.plan import Plan, branches
+from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.refresh.plan import Plan
 from shoal.windows.ports import Call, Handlers, Network
-from shoal.windows.tasks import or_none, together
 
 CHECK_EVERY_S = 0.5
 SAMPLE_S = 0.5
@@ -15,12 +15,10 @@ SLOW_SHARE = 0.5
 USUAL_SHARE = 0.1
 
 
-class AskStalls(Call[dict[str, float]]):
-    """The share of the next moment in which each of these seats' hosts cannot run. The first is the one being asked."""
+class AskStalls(Call[list[tuple[str, float]]]):
+    """Each of the route's nodes that answers, with the share of the next moment in which it cannot run."""
 
-    hosts: list[str]
-    root: int
-    seats: list[int]
+    route: Route
 
 
 async def _stalled_share() -> float:
@@ -39,22 +37,15 @@ class Pace:
         self.handlers: Handlers = {AskStalls: self._stalls}
         self._network = network
 
-    async def _stalls(self, call: AskStalls) -> dict[str, float]:
-        async def own() -> dict[str, float]:
-            return {call.hosts[call.seats[0]]: await _stalled_share()}
+    async def _stalls(self, call: AskStalls) -> list[tuple[str, float]]:
+        own, theirs = await asyncio.gather(_stalled_share(), ask_the_rest(self._network, call.route, AskStalls))
+        return [(call.route.asked, own), *theirs]
 
-        async def ask(seats: list[int]) -> dict[str, float]:
-            asking = self._network.call(call.hosts[seats[0]], AskStalls(call.hosts, call.root, seats))
-            return await or_none(asking) or {}
-
-        answers = await together([own(), *map(ask, branches(len(call.hosts), call.root, call.seats))])
-        return {host: share for answer in answers for host, share in answer.items()}
-
-    async def straggler(self, plan: Plan, seats: list[int]) -> str:
+    async def straggler(self, plan: Plan) -> str:
         """Waits until a host other than the lead stalls while most do not. When all are starved, none is better."""
         while True:
             await asyncio.sleep(CHECK_EVERY_S)
-            shares = await self._stalls(AskStalls(plan.hosts, plan.root, seats))
+            shares = dict(await self._stalls(AskStalls(Route.from_root(plan.hosts, plan.root))))
             worst = max(shares, key=shares.__getitem__)
             stands_out = shares[worst] > SLOW_SHARE and statistics.median(shares.values()) < USUAL_SHARE
             if stands_out and worst != plan.hosts[plan.root]:

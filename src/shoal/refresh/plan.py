@@ -6,7 +6,6 @@ from collections.abc import Collection
 import msgspec
 
 from shoal.analysis.findings import Question
-from shoal.analysis.grid import Grid
 from shoal.refresh.reading import Scope
 from shoal.windows.layout import Layout
 
@@ -47,17 +46,3 @@ class Plan(msgspec.Struct, frozen=True):
             hosts.append(name if name == lead or name not in absent else host)
             seats_filled[hosts[-1]] += hosts[-1] != name
         return cls(attempt, job, hosts, [layout.seats[home] for home in layout.roster.homes], layout.seats[lead])
-
-
-def branches(size: int, root: int, seats: list[int]) -> list[list[int]]:
-    """How the first of these seats passes word to the rest: each branch's first seat passes it on in turn.
-
-    The root tells one seat in each column, and each of those tells its column.
-    """
-    grid, (first, *rest) = Grid.of(size), seats
-    columns: dict[int, list[int]] = {}
-    for seat in rest:
-        columns.setdefault(seat % grid.width, []).append(seat)
-    own = columns.pop(first % grid.width, [])
-    others = [sorted(column, key=lambda seat: seat != grid.corner(root, seat)) for column in columns.values()]
-    return [*others, *([seat] for seat in own)]

@@ -3,8 +3,9 @@
 from collections.abc import Coroutine
 from typing import Any
 
-from shoal.refresh.archive import Archive, ResultCatalog
+from shoal.refresh.archive import Archive
 from shoal.refresh.attempts import Attempts
+from shoal.refresh.catalog import ResultCatalog
 from shoal.refresh.lead import Lead
 from shoal.refresh.pace import Pace
 from shoal.refresh.queries import Queries

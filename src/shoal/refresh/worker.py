@@ -8,20 +8,20 @@ import asyncio
 import logging
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import chain
 
 import msgspec
 
 from shoal.analysis.team import Team
+from shoal.refresh.everyone import Route, ask_the_rest, branches
 from shoal.refresh.examine import Holdings, examine
 from shoal.refresh.mail import Mail, SeatPost
-from shoal.refresh.plan import Plan, branches
+from shoal.refresh.plan import Plan
 from shoal.refresh.reading import Reader
 from shoal.refresh.result import Result
 from shoal.refresh.right_of_way import RightOfWay
 from shoal.refresh.tables import Tables
 from shoal.windows.keeper import Keeper
-from shoal.windows.ports import Call, Handlers, Unavailable
+from shoal.windows.ports import Call, Handlers
 from shoal.windows.tasks import PASSING, or_none, together
 
 log = logging.getLogger(__name__)
@@ -43,11 +43,9 @@ class Work(Call[Outcome]):
 
 
 class RollCall(Call[list[str]]):
-    """Which of these seats' members do not answer. The first is the one being asked."""
+    """The route's nodes that answer."""
 
-    names: list[str]
-    root: int
-    seats: list[int]
+    route: Route
 
 
 class Worker:
@@ -57,13 +55,7 @@ class Worker:
         self.handlers: Handlers = {Work: self._work, RollCall: self._roll_call}
 
     async def _roll_call(self, call: RollCall) -> list[str]:
-        async def ask(seats: list[int]) -> list[str]:
-            try:
-                return await self._keeper.network.call(call.names[seats[0]], RollCall(call.names, call.root, seats))
-            except Unavailable:
-                return [call.names[seats[0]], *chain.from_iterable(await together(ask([s]) for s in seats[1:]))]
-
-        return list(chain.from_iterable(await together(map(ask, branches(len(call.names), call.root, call.seats)))))
+        return [self._keeper.name, *await ask_the_rest(self._keeper.network, call.route, RollCall)]
 
     async def _work(self, call: Work) -> Outcome:
         plan, seat = call.plan, call.seats[0]

@@ -1,0 +1,74 @@
+"""Asks every node a question, passing it along the grid so that no node makes more than a few dozen calls."""
+
+import asyncio
+from collections.abc import Callable, Collection, Iterable
+from itertools import chain
+from typing import TypeVar
+
+import msgspec
+
+from shoal.analysis.grid import Grid
+from shoal.windows.keeper import Keeper
+from shoal.windows.ports import Call, Network, Unavailable
+from shoal.windows.tasks import together
+
+T = TypeVar("T")
+
+AWAY_PATIENCE_S = 0.25
+
+
+def branches(size: int, root: int, seats: list[int]) -> list[list[int]]:
+    """How the first of these seats passes word to the rest: each branch's first seat passes it on in turn.
+
+    The root tells one seat in each column, and each of those tells its column.
+    """
+    grid, (first, *rest) = Grid.of(size), seats
+    columns: dict[int, list[int]] = {}
+    for seat in rest:
+        columns.setdefault(seat % grid.width, []).append(seat)
+    own = columns.pop(first % grid.width, [])
+    others = [sorted(column, key=lambda seat: seat != grid.corner(root, seat)) for column in columns.values()]
+    return [*others, *([seat] for seat in own)]
+
+
+class Route(msgspec.Struct, array_like=True):
+    """The seats that a question has still to reach, and the node in each. The first seat is the one being asked."""
+
+    names: list[str]
+    root: int
+    seats: list[int]
+
+    @classmethod
+    def from_root(cls, names: list[str], root: int) -> "Route":
+        return cls(names, root, [root, *(seat for seat in range(len(names)) if seat != root)])
+
+    @classmethod
+    def everywhere(cls, keeper: Keeper) -> "Route":
+        layout = keeper.calendar.layout()
+        return cls.from_root(layout.names, layout.seats.get(keeper.name, 0))
+
+    @property
+    def asked(self) -> str:
+        return self.names[self.seats[0]]
+
+
+async def ask_the_rest(
+    network: Network, route: Route, question: Callable[[Route], Call[list[T]]], away: Collection[str] = ()
+) -> list[T]:
+    """The answers of the route's other seats, less those that give none. A node in `away` holds nobody up."""
+
+    async def ask_each(parts: Iterable[list[int]]) -> list[T]:
+        return list(chain.from_iterable(await together(map(ask, parts))))
+
+    async def ask(seats: list[int]) -> list[T]:
+        onward = Route(route.names, route.root, seats)
+        is_away = onward.asked in away
+        if is_away and seats[1:]:
+            return await ask_each([seats[:1], seats[1:]])
+        try:
+            async with asyncio.timeout(AWAY_PATIENCE_S if is_away else None):
+                return await network.call(onward.asked, question(onward))
+        except (Unavailable, TimeoutError):
+            return await ask_each([seat] for seat in seats[1:])  # all at once, since more of them may be silent
+
+    return await ask_each(branches(len(route.names), route.root, route.seats))
