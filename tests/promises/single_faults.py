@@ -133,6 +133,7 @@ async def full_disk(stage):
     stage.note(f"filled the disk of {node.name}")
     await stage.carries_on()
     await stage.carries_on()
+    await stage.unhealthy(f"{node.name} is out of disk space")
     node.free_disk()
     stage.note("freed it")
 

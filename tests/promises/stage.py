@@ -64,6 +64,14 @@ class Stage:
                     await asyncio.sleep(0.3)
         self.note("healthy")
 
+    async def unhealthy(self, reason):
+        async with _patiently(f"the status to say that {reason}"):
+            while True:
+                call = await self.client.status(self.nodes[0].name)
+                if call["status"] == 200 and not call["answer"]["healthy"] and reason in call["answer"]["summary"]:
+                    return
+                await asyncio.sleep(0.3)
+
 
 @contextlib.asynccontextmanager
 async def _patiently(what):
