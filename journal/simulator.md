@@ -72,6 +72,9 @@ Two needed restating, because the protocol is not quite the study's.
 - **A fenced member confirming what it holds** is harmless if "holds" means its batches: two members' batches are in
   any seal. It loses data once a rival sealer's object counts as held, so the variant looks there too.
 
+For a while the check that two nodes had synced an acknowledged record skipped windows that were already sealed. The real
+code never needed that. With the check whole again, 119 seeds of 1,000 catch `fenced-member-confirms`.
+
 ## Wrong guesses
 
 - I expected seeds to find what review had. They found neither loss in 800 seeds: each needs a bad disk, a member that
