@@ -36,7 +36,7 @@ class Mates:
     ids=["all run", "a short stall", "a silent host", "the lead itself", "all starved"],
 )
 async def test_only_a_host_that_stands_out_is_named(monkeypatch, no_reason):
-    mates = Mates([no_reason, {"c": 0.8}])
+    mates = Mates([*[no_reason] * 3, {"b": 0.9}, {"b": 0.9}, {}, {"b": 0.9}, *[{"c": 0.8}] * 3])
     monkeypatch.setattr(pace, "CHECK_EVERY_S", 0)
     monkeypatch.setattr(pace, "_stalled_share", mates.own_share)
     assert await pace.Pace(mates).straggler(PLAN) == "c"

@@ -8,10 +8,11 @@ from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.plan import Plan
 from shoal.windows.ports import Call, Handlers, Network
 
-CHECK_EVERY_S = 0.5
+CHECK_EVERY_S = 1.0
 SAMPLE_S = 0.5
-NAP_S = 0.01
+NAP_S = 0.02
 SLOW_SHARE = 0.5
+SAMPLES_IN_A_ROW = 3
 USUAL_SHARE = 0.1
 
 
@@ -42,11 +43,16 @@ class Pace:
         return [(call.route.asked, own), *theirs]
 
     async def straggler(self, plan: Plan) -> str:
-        """Waits until a host other than the lead stalls while most do not. When all are starved, none is better."""
-        while True:
-            await asyncio.sleep(CHECK_EVERY_S)
+        """Waits until a host other than the lead stalls while most do not. When all are starved, none is better.
+
+        Among hundreds of machines one is often stalled for a moment, so the same host must stand out several times.
+        """
+        suspects: list[str] = []
+        while len(suspects) < SAMPLES_IN_A_ROW:
+            await asyncio.sleep(0 if suspects else CHECK_EVERY_S)
             shares = dict(await self._stalls(AskStalls(Route.from_root(plan.hosts, plan.root))))
             worst = max(shares, key=shares.__getitem__)
             stands_out = shares[worst] > SLOW_SHARE and statistics.median(shares.values()) < USUAL_SHARE
-            if stands_out and worst != plan.hosts[plan.root]:
-                return worst
+            is_suspect = stands_out and worst != plan.hosts[plan.root]
+            suspects = [name for name in (*suspects, worst) if is_suspect and name == worst]
+        return suspects[0]

@@ -21,7 +21,7 @@ from shoal.windows.settings import Member
 
 SWITCH_INTERVAL_S = 0.0005
 COLLECT_AFTER_ALLOCATIONS = 50_000
-M_ARENA_MAX = -8  # from glibc's malloc.h
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8  # from glibc's malloc.h
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -63,7 +63,10 @@ def _read(path: Path) -> NodeConfig:
 def _tune_process() -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)  # the event loop waits this long for the GIL after every system call
     if platform.libc_ver()[0] == "glibc":
-        ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)  # or each thread that ever ran a seat keeps that seat's peak
+        mallopt = ctypes.CDLL(None).mallopt
+        mallopt(M_ARENA_MAX, 1)  # or each thread that ever ran a seat keeps that seat's peak
+        mallopt(M_MMAP_THRESHOLD, 32 << 20)  # these two reuse arrays' pages, which are slow to fault in on a VM
+        mallopt(M_TRIM_THRESHOLD, 512 << 20)
     gc.freeze()
     gc.set_threshold(COLLECT_AFTER_ALLOCATIONS)
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
