@@ -15,6 +15,7 @@ from aiohttp.http import HttpProcessingError
 
 from shoal.ledger.interface import LedgerWentBack
 from shoal.refresh.queries import NotRetained, NotSealed
+from shoal.refresh.tables import TooLarge
 from shoal.windows.tasks import PASSING
 
 T = TypeVar("T")
@@ -142,6 +143,8 @@ async def errors_as_json(request: web.Request, handler: Handler) -> web.StreamRe
         return json({"error": str(error)}, error.status, error.headers)
     except NotSealed as error:
         return json({"error": str(error)}, 409, {"Retry-After": str(error.retry_after_s)})
+    except TooLarge as error:
+        return json({"error": str(error)}, 400)
     except NotRetained as error:
         return json({"error": str(error)}, 410)
     except (*PASSING, LedgerWentBack) as error:

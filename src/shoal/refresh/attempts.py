@@ -12,6 +12,7 @@ from shoal.refresh.everyone import Route
 from shoal.refresh.pace import Pace
 from shoal.refresh.plan import Job, Plan
 from shoal.refresh.result import Result
+from shoal.refresh.tables import TooLarge
 from shoal.refresh.worker import Outcome, RollCall, Work
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Unavailable
@@ -38,6 +39,8 @@ class Attempts:
             plan = Plan.made(next(self._ids), job, layout, name, absent | blamed)
             working = network.call(name, Work(plan, route.seats))
             outcome = await (self._unless_slow(plan, working) if number == 1 else working)
+            if outcome.too_large:
+                raise TooLarge(outcome.too_large)
             if outcome.busy:
                 raise Unavailable(f"{outcome.busy} is busy with other queries")
             if outcome.blamed is None:

@@ -1,6 +1,8 @@
 """Sealed windows as tables of keywords. They are made as each window seals, so a refresh finds most of them ready."""
 
 import asyncio
+import os
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -11,6 +13,13 @@ from shoal.windows.sealed import unpack
 from shoal.windows.seals import Seal
 from shoal.windows.settings import Window
 from shoal.windows.tasks import Once
+
+QUERY_BYTES_A_RECORD = 2048  # about four times what the analysis needs, since a node has other work
+MOST_QUERY_RECORDS = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // QUERY_BYTES_A_RECORD
+
+
+class TooLarge(Exception):
+    """A query's range holds more than a node has memory for."""
 
 
 class Loaded(NamedTuple):
@@ -35,6 +44,18 @@ class Tables:
 
     async def load(self, seal: Seal) -> Loaded:
         return self._ready.get(seal.window) or await self._loading.run(seal.window, partial(self._make, seal))
+
+    def load_within_memory(self) -> Callable[[Seal], Awaitable[Loaded]]:
+        """A `load` for one query, whose range is the asker's choice."""
+        records: dict[Window, int] = {}
+
+        async def load(seal: Seal) -> Loaded:
+            records[seal.window] = seal.records
+            if sum(records.values()) > MOST_QUERY_RECORDS:
+                raise TooLarge(f"has memory for {MOST_QUERY_RECORDS:,} messages of one query; ask for a shorter range")
+            return await self.load(seal)
+
+        return load
 
     async def _make(self, seal: Seal) -> Loaded:
         blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)

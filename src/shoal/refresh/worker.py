@@ -19,7 +19,7 @@ from shoal.refresh.plan import Plan
 from shoal.refresh.reading import Reader
 from shoal.refresh.result import Result
 from shoal.refresh.right_of_way import RightOfWay
-from shoal.refresh.tables import Tables
+from shoal.refresh.tables import Tables, TooLarge
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Call, Handlers
 from shoal.windows.tasks import PASSING, or_none, together
@@ -28,11 +28,15 @@ log = logging.getLogger(__name__)
 
 
 class Outcome(msgspec.Struct):
-    """`blamed` is a node that failed the attempt, and `busy` one that has no room for another query."""
+    """`blamed` is a node that failed the attempt, and `busy` one that has no room for another query.
+
+    `too_large` says why the query does not fit in a node's memory.
+    """
 
     result: Result | None = None
     blamed: str | None = None
     busy: str | None = None
+    too_large: str | None = None
 
 
 class Work(Call[Outcome]):
@@ -86,6 +90,8 @@ class Worker:
     async def _fill(self, plan: Plan, seat: int, post: SeatPost) -> Outcome:
         try:
             result = await self._run_seat(plan, seat, post)
+        except TooLarge as error:
+            return Outcome(too_large=f"{self._keeper.name} {error}")
         except Exception as error:
             log.warning("Seat %d failed: %s", seat, error, exc_info=not isinstance(error, PASSING))
             return Outcome(blamed=self._keeper.name)
@@ -96,7 +102,8 @@ class Worker:
     async def _run_seat(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
         job, started = plan.job, time.perf_counter()
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
-        readings = await together(self._reader.lane(lane, job.scope, self._tables.load) for lane in lanes)
+        load = self._tables.load_within_memory() if job.is_query else self._tables.load
+        readings = await together(self._reader.lane(lane, job.scope, load) for lane in lanes)
         holdings = Holdings(
             tables=[part.table for reading in readings for part in reading.parts],
             aliases=[alias for reading in readings for alias in reading.aliases],

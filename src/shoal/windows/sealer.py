@@ -54,6 +54,7 @@ class Sealer:
         windows = self._calendar.crewed_by(self._name, first, page.closed + 1)
         if self._tended_through is None:
             await self._seals.catch_up_on(windows)
+            self.sealed.fire()
         for window in windows:
             if window not in self._seals.known:
                 self._tending.start(window, partial(self._tend, window))
