@@ -1,7 +1,11 @@
+import msgspec
 import pytest
 
+from shoal.records.record import Heard, Message, encode
 from shoal.refresh import tables
+from shoal.windows.sealed import pack
 from shoal.windows.seals import Seal
+from shoal.windows.settings import Settings, Window
 
 
 async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
@@ -17,3 +21,15 @@ async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
     assert [await load(seal(slot)) for slot in (1, 2, 2)] == [1, 2, 2]  # a second try is not more data
     with pytest.raises(tables.TooLarge, match="shorter range"):
         await load(seal(3))
+
+
+@pytest.mark.parametrize("early", [[], [0, 1], [0, 1, 2], [0, 9]], ids=["none", "some", "all", "one never sealed"])
+def test_a_head_start_changes_no_table(early):
+    def records(numbers):
+        return [encode(Message(f"user{n % 2}", str(n), float(n), "#room", f"word{n}")) for n in numbers]
+
+    sealed = pack(Window(0, 0), records([0, 1, 2]), Settings(lanes=1)).main
+    batch = msgspec.msgpack.encode([*records(early), encode(Heard("relay", 0.0))])
+    table = tables._loaded(sealed, tables._head_start([batch, batch])).table
+    assert sorted(map(table.record, range(len(table)))) == sorted(records([0, 1, 2]))
+    assert [table.names[user] for user in table.user] == [table.message(row).user for row in range(3)]

@@ -29,4 +29,4 @@ class Refresher:
         keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self.archive.follow(), self.tables.keep_ready(), self._lead.run()]
+        return [self.archive.follow(), self.tables.keep_ready(), self.tables.start_early(), self._lead.run()]

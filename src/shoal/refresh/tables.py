@@ -6,14 +6,16 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
 
-from shoal.records.record import Heard
+from shoal.records.record import MESSAGE_PREFIX, Heard
 from shoal.records.table import Table
+from shoal.windows.crew import decode_batch
 from shoal.windows.keeper import Keeper
 from shoal.windows.sealed import unpack
 from shoal.windows.seals import Seal
 from shoal.windows.settings import Window
-from shoal.windows.tasks import Once
+from shoal.windows.tasks import Once, or_none
 
+HEAD_START_S = 4.0
 QUERY_BYTES_A_RECORD = 2048  # about four times what the analysis needs, since a node has other work
 MOST_QUERY_RECORDS = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // QUERY_BYTES_A_RECORD
 
@@ -27,8 +29,25 @@ class Loaded(NamedTuple):
     heard: list[Heard]
 
 
-def _loaded(blob: bytes) -> Loaded:
+class _HeadStart(NamedTuple):
+    """The messages that an open window had shortly before its end."""
+
+    messages: set[bytes]
+    table: Table
+
+
+def _head_start(batches: list[bytes]) -> _HeadStart:
+    messages = {record for batch in batches for record in decode_batch(batch) if record.startswith(MESSAGE_PREFIX)}
+    return _HeadStart(messages, Table.of(list(messages)))
+
+
+def _loaded(blob: bytes, head_start: _HeadStart | None) -> Loaded:
+    """A head start is used only if all of it was sealed, which a record that was never acknowledged need not be."""
     contents = unpack(blob)
+    if head_start:
+        rest = [message for message in contents.messages if message not in head_start.messages]
+        if len(rest) + len(head_start.messages) == len(contents.messages):
+            return Loaded(Table.concat([head_start.table, Table.of(rest)]), contents.heard)
     return Loaded(Table.of(contents.messages), contents.heard)
 
 
@@ -36,6 +55,7 @@ class Tables:
     def __init__(self, keeper: Keeper) -> None:
         self._keeper = keeper
         self._ready: dict[Window, Loaded] = {}
+        self._head_starts: dict[Window, _HeadStart] = {}
         self._loading = Once[Window, Loaded]()
         self._one_at_a_time = asyncio.Lock()  # more threads would only take turns with the event loop
 
@@ -60,7 +80,7 @@ class Tables:
     async def _make(self, seal: Seal) -> Loaded:
         blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
         async with self._one_at_a_time:
-            loaded = await asyncio.to_thread(_loaded, blob)
+            loaded = await asyncio.to_thread(_loaded, blob, self._head_starts.pop(seal.window, None))
         if seal.slot >= self._oldest_kept():
             self._ready[seal.window] = loaded
         return loaded
@@ -71,12 +91,29 @@ class Tables:
         span_s = settings.horizon_s + min(settings.every_s, settings.horizon_s)
         return self._keeper.calendar.page.closed + 1 - span_s // settings.window_s
 
+    def _own_lanes(self) -> list[int]:
+        return [lane for lane, crew in enumerate(self._keeper.calendar.layout().crews) if crew[0] == self._keeper.name]
+
+    async def start_early(self) -> None:
+        """Makes most of a period's last tables just before it ends, while nobody is waiting for them."""
+        keeper, settings = self._keeper, self._keeper.calendar.settings
+        if settings.clock is not None or settings.window_s <= 2 * HEAD_START_S:
+            await asyncio.Future()
+        while True:
+            await asyncio.sleep(settings.every_s - (keeper.steward.now() + HEAD_START_S) % settings.every_s)
+            self._head_starts = {}
+            for window in (Window(lane, settings.slot(keeper.steward.now())) for lane in self._own_lanes()):
+                if held := await or_none(keeper.disk.read(window)):
+                    async with self._one_at_a_time:
+                        self._head_starts[window] = await asyncio.to_thread(_head_start, held[0])
+            await asyncio.sleep(HEAD_START_S)
+
     async def keep_ready(self) -> None:
         keeper = self._keeper
         while True:
             seen, page, oldest = keeper.sealer.sealed.count, keeper.calendar.page, self._oldest_kept()
             self._ready = {window: loaded for window, loaded in self._ready.items() if window.slot >= oldest}
-            lanes = [lane for lane, crew in enumerate(keeper.calendar.layout().crews) if crew[0] == keeper.name]
+            lanes = self._own_lanes()
             horizon = page.settings.horizon_s // page.settings.window_s
             for slot in page.opened_in(page.closed + 1 - horizon, page.closed + 1):
                 for window in (Window(lane, slot) for lane in lanes):
