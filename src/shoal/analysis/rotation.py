@@ -23,11 +23,15 @@ def rotate(model: Model, team: Team) -> Model:
     turn = team.broadcast(_turn(model) if team.is_root else None)
     users = model.users @ turn
 
-    def signed(skews: list[Array]) -> tuple[Array, Array]:
-        signs = _signs(skews[0] + EVEN)
+    def signed(skew: Array) -> tuple[Array, Array]:
+        signs = _signs(skew + EVEN)
         return signs, np.tensordot((turn * signs).T, model.core, 1)
 
-    signs, core = team.sum_large([(users * users * users).sum(0, np.float64)], signed)
+    cubes = (users * users * users).sum(0, np.float64)
+    if team.trial_tree:  # TRIAL
+        signs, core = team.sum(cubes, signed)
+    else:
+        signs, core = team.sum_large([cubes], lambda totals: signed(totals[0]))
     return dataclasses.replace(model, users=users * signs, core=core)
 
 

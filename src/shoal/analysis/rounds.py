@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shoal.analysis.team import Team
+from shoal.analysis.team import Team, add
 from shoal.analysis.tensor import Array, Model, Ranks, Shard
 
 SEED = 0
@@ -68,6 +68,56 @@ def seeded_start(keywords: int, bins: int, ranks: Ranks) -> Start:
 
 
 def in_rounds(shard: Shard, start: Start, team: Team, sweeps: int = SWEEPS) -> Model:
+    # TRIAL: two forms of one iteration, to be timed on one cluster. Only the quicker will stay.
+    return (_by_tree if team.trial_tree else _by_key)(shard, start, team, sweeps)
+
+
+def _by_tree(shard: Shard, start: Start, team: Team, sweeps: int) -> Model:
+    keywords, weights, time = start
+    for sweeps_left in reversed(range(sweeps)):
+        used_rows = keywords[shard.used]
+        scores = shard.scores(used_rows, weights)
+        said = shard.said_by(scores)
+        part = [shard.core(used_rows, said), gram(scores), np.array(shard.energy)]
+        step, finished = _next_step(part, keywords, time, team, last=not sweeps_left)
+        if finished is not None:
+            keywords = finished
+            break
+        time, weights = step.time, np.tensordot(step.time, step.core.T, 1)
+        energy = np.square(step.core).sum((0, 2))
+        keywords = _next_keywords(shard, shard.keyword_rows(said, weights @ step.user_mix.T / energy[:, None]), team)
+    return Model(scores @ step.user_mix, keywords, step.time, step.core, step.fit)
+
+
+def _next_step(part: list[Array], keywords: Array, time: Array, team: Team, last: bool) -> tuple[_Step, Array | None]:
+    """The sweep's model and, if no sweep follows, its orthonormal keyword factor."""
+
+    def solve(totals: list[Array]) -> tuple[_Step, Array | None]:
+        core, user_gram, energy = totals
+        step = _solve(_Sums(core, user_gram, gram(keywords), energy), time, FAINT if last else ROUNDING)
+        return step, keywords @ step.keyword_mix if last or not step.core.size else None
+
+    step, finished = team.combine(part, lambda parts: [add(list(each)) for each in zip(*parts, strict=True)], solve)
+    return _Step(*step), finished
+
+
+def _next_keywords(shard: Shard, rows: Array, team: Team) -> Array:
+    """Only the rows in use go up the tree, and the whole factor comes down."""
+
+    def whole(*parts: tuple[Array, Array]) -> Array:
+        total = np.zeros((shard.keywords, rows.shape[1]), np.float32)
+        for used, their_rows in parts:
+            total[used] += their_rows
+        return total
+
+    def merge(parts: list[tuple[Array, Array]]) -> tuple[Array, Array]:
+        used = np.unique(np.concatenate([used for used, _ in parts]))
+        return used, whole(*parts)[used]
+
+    return team.combine((shard.used, rows), merge, whole)
+
+
+def _by_key(shard: Shard, start: Start, team: Team, sweeps: int) -> Model:
     _, weights, time = start
     own = np.arange(team.seat, shard.keywords, team.size, dtype=np.uint64)
     factor = _KeywordFactor(start.keywords[shard.used], own, start.keywords[own])

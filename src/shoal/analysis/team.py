@@ -34,6 +34,7 @@ class Team:
         self.seat, self.lanes, self.size, self.root = seat, tuple(lanes), size, root
         self.is_root = seat == root
         self.seconds: dict[str, float] = {}
+        self.trial_tree = False  # TRIAL: Tucker3's sums climb the tree, in place of stripes and keyed sums.
         grid = Grid.of(size)
         self._wire = Wire(post, seat)
         self._branch = Branch.of(grid, root, seat)
