@@ -7,12 +7,14 @@ doubles its stride each round.
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import chain, count
 from operator import attrgetter
 from typing import Any
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from shoal.analysis.team import Team
 from shoal.records.record import Alias, stable_hashes
@@ -61,8 +63,18 @@ class Aliases:
                 history.sort(key=attrgetter("same_as"), reverse=True)  # of a tie, the smallest name comes last
                 history.sort(key=_time_of)
 
-    def __contains__(self, name: str) -> bool:
-        return name in self._by_name
+    def of_names(self, numbers: Mapping[str, int]) -> list[Alias]:
+        """The aliases of these names, by the name's number and then in the order that they take effect."""
+        names = sorted(self._by_name.keys() & numbers.keys(), key=numbers.__getitem__)
+        return [alias for name in names for alias in self._by_name[name]]
+
+    def applying(
+        self, aliases: list[Alias], owners: NDArray[np.int32], user: NDArray[np.int32], ts: NDArray[np.float64]
+    ) -> NDArray[np.intp]:
+        """`in_force` for many rows, as places in `aliases` (from `of_names`, their names numbered `owners`), or -1."""
+        begins = np.fromiter(map(_time_of, aliases), np.float64, len(aliases))
+        latest = np.searchsorted(owners + 1j * begins, user + 1j * ts, side="right") - 1  # by real part, then imaginary
+        return np.where((owners[latest] == user) & (ts < begins[latest] + self._retain_s), latest, -1)
 
     def in_force(self, name: str, ts: float) -> Alias | None:
         history = self._by_name.get(name, [])

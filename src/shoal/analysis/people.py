@@ -3,17 +3,19 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import groupby
-from operator import itemgetter
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.analysis.aliases import Aliases
 from shoal.analysis.findings import Question
 from shoal.analysis.team import Team
-from shoal.records.record import Alias, mixed, stable_hash, stable_hashes
-from shoal.records.table import Table
+from shoal.records.record import Alias, Message, mixed, stable_hashes
+from shoal.records.table import Stack, Table
+
+_decode = msgspec.msgpack.Decoder(Message).decode
+_BLOCK = 8192  # rows hashed at once: few enough that the temporaries reuse their memory
 
 
 @dataclass(frozen=True)
@@ -32,14 +34,16 @@ def counted(
 ) -> Counted:
     """Each seat passes the messages and aliases of its own lanes. A collective operation."""
     with team.phase("people", "aliases"):
-        table = Table.concat([part.take((part.ts >= question.start) & (part.ts < question.end)) for part in tables])
+        stack = Stack(tables)
+        keep = stack.each(lambda part: (part.ts >= question.start) & (part.ts < question.end))
         earliest = question.start - retain_s
         known = Aliases((alias for alias in aliases if earliest <= alias.ts < question.end), retain_s)
-        table, other_names = _under_people(table, known, team)
-        keep = _first_copies(table)
+        keep, other_names = _under_people(stack, keep, known, team)
+        keep[_spare_copies(stack, keep)] = False
         if question.rooms is not None:
-            keep &= np.isin(table.room, stable_hashes(question.rooms))
-        table = table.take(keep)
+            rooms = stable_hashes(question.rooms)
+            keep &= stack.each(lambda part: np.isin(part.room, rooms))
+        table = stack.take(keep)
         messages, users, fingerprint = team.sum(np.array([len(table), len(table.names), _hash(table)], np.uint64))
     present = other_names.keys() & table.names
     return Counted(
@@ -47,80 +51,103 @@ def counted(
     )
 
 
-def _under_people(table: Table, aliases: Aliases, team: Team) -> tuple[Table, dict[str, set[str]]]:
-    """The rows of this seat's people, wherever they were saved, and the other names that they spoke under."""
-    rows, in_force = _aliased_rows(table, aliases)
-    person_of = aliases.people(set(in_force), team)
+def _under_people(
+    stack: Stack, keep: NDArray[np.bool_], aliases: Aliases, team: Team
+) -> tuple[NDArray[np.bool_], dict[str, set[str]]]:
+    """Renames rows and adds other seats'. Returns the rows of this seat's people, and their other names."""
+    rows, which, in_force = _aliased_rows(stack, keep, aliases)
+    person_of = aliases.people(in_force, team)
     other_names: dict[str, set[str]] = defaultdict(set)
     if person_of is None:
-        return table, other_names
+        return keep, other_names
 
-    seat_of = {person: team.seat_of(stable_hash(person)) for person in set(person_of.values())}
     people = [person_of[alias] for alias in in_force]
-    stays = np.ones(len(table), np.bool_)
-    leaving: dict[int, list[tuple[str, str, bytes]]] = defaultdict(list)
-    for row, alias, person in zip(rows, in_force, people, strict=True):
-        if seat_of[person] != team.seat:
-            stays[row] = False
-            leaving[seat_of[person]].append((person, alias.user, table.record(row)))
+    seats = team.seats_of(stable_hashes(people))
+    stack.user[rows] = stack.numbered(people)[which]
+    leaves = seats[which] != team.seat
+    keep[rows[leaves]] = False
+    records: dict[int, list[bytes]] = defaultdict(list)
+    for number, record in zip(which[leaves].tolist(), stack.records(rows[leaves]), strict=True):
+        records[number].append(record)
+    leaving: dict[int, list[tuple[str, str, list[bytes]]]] = defaultdict(list)
+    for number, (alias, person, seat) in enumerate(zip(in_force, people, seats.tolist(), strict=True)):
+        if seat != team.seat:
+            leaving[seat].append((person, alias.user, records[number]))
         elif alias.user != person:
             other_names[person].add(alias.user)
 
     arrived = team.exchange(leaving)
     for person, name, _ in arrived:
         other_names[person].add(name)
-    arrivals = Table.of([record for _, _, record in arrived])
-    arrivals = arrivals.renamed(range(len(arrived)), [person for person, _, _ in arrived])
-    return Table.concat([table.renamed(rows, people).take(stays), arrivals]), other_names
+    arrivals = Table.of([record for _, _, some in arrived for record in some])
+    stack.extend([arrivals.renamed(range(len(arrivals)), [person for person, _, some in arrived for _ in some])])
+    return np.concatenate([keep, np.ones(len(arrivals), np.bool_)]), other_names
 
 
-def _aliased_rows(table: Table, aliases: Aliases) -> tuple[list[int], list[Alias]]:
-    """The rows that an alias applies to, and that alias for each."""
-    has_alias = np.fromiter(map(aliases.__contains__, table.names), np.bool_, len(table.names))
-    candidates = np.flatnonzero(has_alias[table.user])
-    rows, in_force = [], []
-    users, times = table.user[candidates].tolist(), table.ts[candidates].tolist()
-    for row, user, ts in zip(candidates.tolist(), users, times, strict=True):
-        if alias := aliases.in_force(table.names[user], ts):
-            rows.append(row)
-            in_force.append(alias)
-    return rows, in_force
+def _aliased_rows(
+    stack: Stack, keep: NDArray[np.bool_], aliases: Aliases
+) -> tuple[NDArray[np.intp], NDArray[np.intp], list[Alias]]:
+    """The rows that an alias applies to, each one's place in a list of those aliases, and that list."""
+    known = aliases.of_names(stack.numbers)
+    owners = stack.numbered([alias.user for alias in known])
+    has_alias = np.zeros(len(stack.numbers), np.bool_)
+    has_alias[owners] = True
+    rows = np.flatnonzero(has_alias[stack.user] & keep)
+    places = aliases.applying(known, owners, stack.user[rows], stack.at("ts", rows))
+    used, which = np.unique(places[places >= 0], return_inverse=True)
+    return rows[places >= 0], which, [known[place] for place in used.tolist()]
 
 
-def _first_copies(table: Table) -> NDArray[np.bool_]:
-    """True for one row of each (person, id): the smallest (ts, room, text), then the smallest name that spoke."""
-    keep = np.ones(len(table), np.bool_)
-    rows = _repeated(table.id + table.user.astype(np.uint64))
+def _spare_copies(stack: Stack, keep: NDArray[np.bool_]) -> NDArray[np.intp]:
+    """All rows but one of each (person, id): that with the smallest (ts, room, text), then name that spoke."""
+    keys = stack.each(lambda part: part.id)
+    keys += stack.user.view(np.uint32)
+    rows = _repeated(keys)
+    rows = rows[keep[rows]]
     if not len(rows):
-        return keep
-    rows = rows[np.lexsort((table.ts[rows], table.id[rows], table.user[rows]))]
-    user, id_, ts = table.user[rows], table.id[rows], table.ts[rows]
+        return rows
+    user, id_, ts = stack.user[rows], stack.at("id", rows), stack.at("ts", rows)
+    order = np.lexsort((ts, id_, user))
+    user, id_, ts = user[order], id_[order], ts[order]
     leads = np.concatenate([[True], (user[1:] != user[:-1]) | (id_[1:] != id_[:-1])])
     copy_set = np.cumsum(leads) - 1
-    earliest = ts == ts[leads][copy_set]
+    tied = ~leads & (ts == ts[leads][copy_set])
 
-    def wording(row: int) -> tuple[str, str, str]:
-        message = table.message(row)
-        return message.room, message.text, message.user
+    best = order[leads]
+    sets, rivals = copy_set[tied], order[tied]
+    read = np.zeros(len(rows), np.bool_)
+    read[rivals] = read[best[sets]] = True
+    records = np.empty(len(rows), object)
+    records[read] = np.fromiter(stack.records(rows[read]), object)
+    differs = records[rivals] != records[best[sets]]  # nearly all ties are one record sent twice
+    for number, rival in zip(sets[differs].tolist(), rivals[differs].tolist(), strict=True):
+        if _wording(records[rival]) < _wording(records[best[number]]):
+            best[number] = rival
+    return np.delete(rows, best)
 
-    keep[rows] = False
-    for _, tied in groupby(zip(copy_set[earliest].tolist(), rows[earliest].tolist(), strict=True), itemgetter(0)):
-        keep[min((row for _, row in tied), key=wording)] = True
-    return keep
+
+def _wording(record: bytes) -> tuple[str, str, str]:
+    message = _decode(record)
+    return message.room, message.text, message.user
 
 
 def _repeated(keys: NDArray[np.uint64]) -> NDArray[np.intp]:
-    """The places of the keys that occur more than once."""
+    """The places of the keys that occur more than once, and of a few others that end in the same bits."""
     ordered = np.sort(keys)
     repeats = ordered[1:][ordered[1:] == ordered[:-1]]
-    if not len(repeats):
-        return np.empty(0, np.intp)
-    return np.flatnonzero(repeats[np.searchsorted(repeats[:-1], keys)] == keys)
+    low_bits = (1 << min(64 * len(repeats), 8 * len(keys)).bit_length()) - 1
+    marked = np.zeros(low_bits + 1, np.bool_)
+    marked[repeats.view(np.int64) & low_bits] = True
+    return np.flatnonzero(marked[np.bitwise_and(keys, np.uint64(low_bits), out=ordered).view(np.int64)])
 
 
 def _hash(table: Table) -> int:
     """The sum, modulo 2**64, of a hash of each row's person, id, time, room and keywords."""
-    hashes = stable_hashes(table.names)[table.user]
-    for column in (table.id, table.ts.view(np.uint64), table.room, table.text):
-        hashes = mixed(hashes) + column
-    return int(mixed(hashes).sum(dtype=np.uint64))
+    names, total = stable_hashes(table.names), 0
+    for first in range(0, len(table), _BLOCK):
+        rows = slice(first, first + _BLOCK)
+        hashes = names[table.user[rows]]
+        for column in (table.id, table.ts.view(np.uint64), table.room, table.text):
+            hashes = mixed(hashes) + column[rows]
+        total += int(mixed(hashes).sum(dtype=np.uint64))
+    return total % 2**64

@@ -1,10 +1,10 @@
 """Messages as columns, which is how the analysis reads them."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import chain, count
-from typing import Any
+from itertools import chain, compress, count, pairwise
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,9 +16,14 @@ from shoal.records.record import Message, mixed, stable_hashes
 _decode = msgspec.msgpack.Decoder(Message).decode
 _BATCH = 1024  # messages held as Python objects at once: few enough to stay in the CPU's cache
 _NAME_BYTES = 72  # a short string and its place in a list
+_STORE = 1 << 32  # a row's place is its store's number times this, plus its record's number in that store
 
-# Where a row's record is: which of the table's stores, and which bytes of it.
-_PLACE = np.dtype([("store", np.uint32), ("size", np.uint32), ("start", np.int64)])
+
+class _Store(NamedTuple):
+    """Record i is `data[starts[i] : starts[i + 1]]`."""
+
+    data: bytes
+    starts: NDArray[np.int64]
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -37,8 +42,8 @@ class Table:
     text: NDArray[np.uint64]
     word_starts: NDArray[np.int64]
     words: NDArray[np.uint64]
-    places: NDArray[np.void]
-    stores: list[NDArray[np.uint8]]
+    places: NDArray[np.int64]
+    stores: list[_Store]
 
     @classmethod
     def of(cls, records: Sequence[bytes]) -> "Table":
@@ -46,35 +51,17 @@ class Table:
         numbers: dict[str, int] = defaultdict(count().__next__)
         batches = [_columns(records[first : first + _BATCH], numbers) for first in range(0, len(records) or 1, _BATCH)]
         user, id_, ts, room, text, lengths, words = map(np.concatenate, zip(*batches, strict=True))
-        places = np.zeros(len(records), _PLACE)
-        places["size"] = np.fromiter(map(len, records), np.uint32, len(records))
-        places["start"] = _offsets(places["size"])[:-1]
-        store = np.frombuffer(b"".join(records), np.uint8)
+        places = np.arange(len(records), dtype=np.int64)
+        store = _Store(b"".join(records), _offsets(np.fromiter(map(len, records), np.int64, len(records))))
         return cls(list(numbers), user, id_, ts, room, text, _offsets(lengths), words, places, [store])
 
     @classmethod
     def concat(cls, tables: Sequence["Table"]) -> "Table":
         """The rows of each table in turn."""
-        tables = [table for table in tables if len(table)]
-        if len(tables) <= 1:
-            return tables[0] if tables else cls.of([])
-        names, numbers = _numbered(list(chain.from_iterable(table.names for table in tables)))
-        first_names = _offsets([len(table.names) for table in tables])
-        places = np.concatenate([table.places for table in tables])
-        first_stores = _offsets([len(table.stores) for table in tables])[:-1].astype(np.uint32)
-        places["store"] += np.repeat(first_stores, [len(table) for table in tables])
-        return cls(
-            names=names,
-            user=np.concatenate([numbers[first:][t.user] for first, t in zip(first_names, tables, strict=False)]),
-            id=np.concatenate([table.id for table in tables]),
-            ts=np.concatenate([table.ts for table in tables]),
-            room=np.concatenate([table.room for table in tables]),
-            text=np.concatenate([table.text for table in tables]),
-            word_starts=_offsets(np.concatenate([np.diff(table.word_starts) for table in tables])),
-            words=np.concatenate([table.words for table in tables]),
-            places=places,
-            stores=[store for table in tables for store in table.stores],
-        )
+        if len(tables) == 1:
+            return tables[0]
+        stack = Stack(tables)
+        return stack.take(np.ones(len(stack.user), np.bool_))
 
     def take(self, rows: NDArray[Any] | Sequence[int]) -> "Table":
         """The rows with these numbers, or where this mask is true. Names that are left with no row are dropped."""
@@ -113,8 +100,19 @@ class Table:
         return replace(self, names=names, user=user)
 
     def record(self, row: int) -> bytes:
-        store, size, start = self.places[row].item()
-        return bytes(self.stores[store][start : start + size].data)
+        store, number = divmod(int(self.places[row]), _STORE)
+        data, starts = self.stores[store]
+        return data[starts[number] : starts[number + 1]]
+
+    def records(self, rows: NDArray[np.intp]) -> list[bytes]:
+        """`record` of each row."""
+        stores, numbers = np.divmod(self.places[rows], _STORE)
+        first, last = np.empty_like(numbers), np.empty_like(numbers)
+        for store in np.flatnonzero(np.bincount(stores)).tolist():
+            here, starts = stores == store, self.stores[store].starts
+            first[here], last[here] = starts[numbers[here]], starts[numbers[here] + 1]
+        data = [store.data for store in self.stores]
+        return [data[store][a:b] for store, a, b in zip(stores.tolist(), first.tolist(), last.tolist(), strict=True)]
 
     def message(self, row: int) -> Message:
         """The saved record, under the name that spoke."""
@@ -127,7 +125,67 @@ class Table:
     def nbytes(self) -> int:
         """The memory that this table keeps alive."""
         arrays: list[NDArray[Any]] = [self.user, self.id, self.ts, self.room, self.text, self.word_starts, self.words]
-        return sum(array.nbytes for array in [*arrays, self.places, *self.stores]) + _NAME_BYTES * len(self.names)
+        stored = sum(len(data) + starts.nbytes for data, starts in self.stores)
+        return sum(array.nbytes for array in [*arrays, self.places]) + stored + _NAME_BYTES * len(self.names)
+
+
+class Stack:
+    """Tables end to end, with their names numbered as one. No other column is copied until it is asked for."""
+
+    def __init__(self, tables: Sequence[Table]) -> None:
+        self._tables: list[Table] = []
+        self._bounds = [0]
+        self.numbers: dict[str, int] = defaultdict(count().__next__)
+        self.user = np.empty(0, np.int32)
+        self.extend([table for table in tables if len(table)] or [Table.of([])])
+
+    def extend(self, tables: Sequence[Table]) -> None:
+        self.user = np.concatenate([self.user, *(self.numbered(table.names)[table.user] for table in tables)])
+        for table in tables:
+            self._tables.append(table)
+            self._bounds.append(self._bounds[-1] + len(table))
+
+    def numbered(self, names: list[str]) -> NDArray[np.int32]:
+        """Each name's number, as `user` holds it. A new name gets the next one."""
+        return np.fromiter(map(self.numbers.__getitem__, names), np.int32, len(names))
+
+    def each(self, value: Callable[[Table], NDArray[Any]]) -> NDArray[Any]:
+        """Joins a value for each row."""
+        return np.concatenate([value(table) for table in self._tables])
+
+    def at(self, column: str, rows: NDArray[np.intp]) -> NDArray[Any]:
+        """A column's values in these rows, which must ascend."""
+        return np.concatenate([getattr(table, column)[own] for table, own in self._split(rows)])
+
+    def records(self, rows: NDArray[np.intp]) -> list[bytes]:
+        """The saved records of these rows, which must ascend."""
+        return list(chain.from_iterable(table.records(own) for table, own in self._split(rows)))
+
+    def _split(self, rows: NDArray[np.intp]) -> Iterator[tuple[Table, NDArray[np.intp]]]:
+        cuts = pairwise(np.searchsorted(rows, self._bounds).tolist())
+        for table, first, (begin, end) in zip(self._tables, self._bounds, cuts, strict=False):
+            yield table, rows[begin:end] - first
+
+    def take(self, keep: NDArray[np.bool_]) -> Table:
+        """The rows where the mask is true. Each column is written once, a table at a time."""
+        parts = list(zip(self._tables, np.split(keep, self._bounds[1:-1]), strict=True))
+        size = int(np.count_nonzero(keep))
+        id_, room, text = (np.empty(size, np.uint64) for _ in range(3))
+        ts, places, word_starts = np.empty(size), np.empty(size, np.int64), np.zeros(size + 1, np.int64)
+        words = np.empty(sum(int(np.diff(table.word_starts)[mask].sum()) for table, mask in parts), np.uint64)
+        stores: list[_Store] = []
+        here = slice(0, 0)
+        for table, mask in parts:
+            here = slice(here.stop, here.stop + int(np.count_nonzero(mask)))
+            for column, source in (id_, table.id), (ts, table.ts), (room, table.room), (text, table.text):
+                column[here] = source[mask]
+            places[here] = table.places[mask] + len(stores) * _STORE
+            stores += table.stores
+            lengths, first = np.diff(table.word_starts), word_starts[here.start]
+            word_starts[1:][here] = first + np.cumsum(lengths[mask])
+            words[first : word_starts[here.stop]] = table.words[np.repeat(mask, lengths)]
+        names, user = _in_use(list(self.numbers), self.user[keep])
+        return Table(names, user, id_, ts, room, text, word_starts, words, places, stores)
 
 
 def _columns(records: Sequence[bytes], numbers: dict[str, int]) -> tuple[NDArray[Any], ...]:
@@ -166,7 +224,7 @@ def _in_use(names: list[str], user: NDArray[np.int32]) -> tuple[list[str], NDArr
     used[user] = True
     if used.all():
         return names, user
-    return [names[number] for number in np.flatnonzero(used).tolist()], (np.cumsum(used, dtype=np.int32) - 1)[user]
+    return list(compress(names, used.tolist())), (np.cumsum(used, dtype=np.int32) - 1)[user]
 
 
 def _offsets(lengths: NDArray[Any] | list[int]) -> NDArray[np.int64]:

@@ -3,12 +3,13 @@
 import bisect
 import hashlib
 from collections.abc import Iterable
+from itertools import chain
 from typing import Literal, NamedTuple
 
 import msgspec
 import zstandard
 
-from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIX, Alias, Heard, decode
+from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIX, Alias, Heard, Record, decode
 from shoal.windows.settings import Settings, Window
 
 
@@ -18,6 +19,17 @@ class _Object(msgspec.Struct, array_like=True):
     format: Literal[1]
     window: Window
     records: list[bytes]
+
+
+class _Timed(msgspec.Struct, array_like=True, gc=False, tag=0):
+    """A Message as far as its time. No text is decoded."""
+
+    user: msgspec.Raw
+    id: msgspec.Raw
+    ts: float
+
+
+_decode_time = msgspec.msgpack.Decoder(_Timed).decode
 
 
 class Contents(NamedTuple):
@@ -54,8 +66,8 @@ def pack(window: Window, records: Iterable[bytes], settings: Settings) -> Packed
     messages, aliases, heard = (starting_with(ordered, kind) for kind in (MESSAGE_PREFIX, ALIAS_PREFIX, HEARD_PREFIX))
     start = window.slot * settings.window_s
 
-    def late_slots(some: list[bytes]) -> list[int]:
-        return sorted({settings.slot(record.ts) for record in map(decode, some) if record.ts < start})
+    def late_slots(some: Iterable[Record | _Timed]) -> list[int]:
+        return sorted(set(map(settings.slot, {record.ts for record in some if record.ts < start})))
 
     def blob(some: list[bytes]) -> bytes:
         return zstandard.compress(msgspec.msgpack.encode(_Object(1, window, some)), 1)
@@ -65,8 +77,8 @@ def pack(window: Window, records: Iterable[bytes], settings: Settings) -> Packed
         main=blob(main),
         aliases=blob(aliases) if aliases else None,
         records=len(messages) + len(aliases),
-        late=tuple(late_slots(main)),
-        late_alias=min(late_slots(aliases), default=None),
+        late=tuple(late_slots(chain(map(decode, heard), map(_decode_time, messages)))),
+        late_alias=min(late_slots(map(decode, aliases)), default=None),
     )
 
 
