@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from shoal.analysis import codec
 from shoal.analysis.grid import Grid
+from shoal.analysis.ordering import in_order
+from shoal.analysis.runs import firsts
 from shoal.analysis.wire import Wire
 
 Keys = NDArray[np.uint64]
@@ -60,20 +62,28 @@ class Hops:
         seat_starts = self._range_starts(range(first + 1, last), route_shift)
 
         def at_owner(scrambled: Keys, totals: Array) -> Array:
-            return _answer_in_order(_multiply(scrambled, _UNDO_GOLDEN, route_shift), totals, answer)
+            return _answer_in_order(_multiply(scrambled, _UNDO_GOLDEN, route_shift), totals, answer, route_shift)
 
         def at_corner(scrambled: Keys, totals: Array) -> Array:
-            return self._ask(scrambled, totals, seat_starts, self._column, self._column, at_owner)
+            return self._ask(scrambled, totals, seat_starts, self._column, self._column, at_owner, route_shift)
 
-        distinct, totals, place = add_up(_multiply(keys, _GOLDEN, route_shift), values)
-        return self._ask(distinct, totals, column_starts, self._corners, self._feeders, at_corner)[place]
+        distinct, totals, place = add_up(_multiply(keys, _GOLDEN, route_shift), values, route_shift)
+        rows = self._ask(distinct, totals, column_starts, self._corners, self._feeders, at_corner, route_shift)
+        return rows.take(place, axis=0)
 
     def _range_starts(self, ranks: Sequence[int], route_shift: int) -> Keys:
         starts = [(rank << 64) // self._grid.size >> route_shift << route_shift for rank in ranks]
         return np.array(starts, np.uint64)
 
     def _ask(
-        self, keys: Keys, values: Array, starts: Keys, targets: Sequence[int], askers: Sequence[int], answer: Answer
+        self,
+        keys: Keys,
+        values: Array,
+        starts: Keys,
+        targets: Sequence[int],
+        askers: Sequence[int],
+        answer: Answer,
+        route_shift: int,
     ) -> Array:
         """One hop there and back: hand each target its range of our sorted keys, and answer those who ask us."""
         if len(targets) == len(askers) == 1:
@@ -81,20 +91,24 @@ class Hops:
         cuts = np.searchsorted(keys, starts)
         asked = self._wire.swap(targets, zip(np.split(keys, cuts), np.split(values, cuts), strict=True), askers)
         their_keys, their_values = zip(*asked, strict=True)
-        distinct, totals, place = add_up(np.concatenate(their_keys), np.concatenate(their_values))
-        rows = np.split(answer(distinct, totals)[place], np.cumsum([len(part) for part in their_keys[:-1]], dtype=int))
+        distinct, totals, place = add_up(np.concatenate(their_keys), np.concatenate(their_values), route_shift)
+        ends = np.cumsum([len(part) for part in their_keys[:-1]], dtype=int)
+        del asked, their_keys, their_values
+        rows = np.split(answer(distinct, totals).take(place, axis=0), ends)
         return np.concatenate(self._wire.swap(askers, rows, targets))
 
 
-def add_up(keys: Keys, values: Array) -> tuple[Keys, Array, NDArray[np.intp]]:
+def add_up(keys: Keys, values: Array, route_shift: int) -> tuple[Keys, Array, NDArray[np.intp]]:
     """The distinct keys in order, their totals (int64, unless floats), and each given key's place among them."""
-    order = np.argsort(keys)
-    ordered = keys[order]
-    is_first = np.ones(len(keys), bool)
-    np.not_equal(ordered[1:], ordered[:-1], out=is_first[1:])
+    order, ordered = in_order(keys, route_shift)
+    is_first = firsts(ordered)
     distinct = np.compress(is_first, ordered)
     place = np.empty(len(keys), np.intp)
-    place[order] = np.cumsum(is_first) - 1
+    is_first[:1] = False
+    counted = ordered.view(np.int64)
+    counted[:] = is_first
+    place[order] = np.cumsum(counted, out=counted)
+    del order, ordered, counted
     totals = np.zeros((len(distinct), *values.shape[1:]), values.dtype if values.dtype.kind == "f" else np.int64)
     width = math.prod(values.shape[1:])
     cells = place if width == 1 else (place[:, None] * width + np.arange(width)).ravel()
@@ -104,13 +118,15 @@ def add_up(keys: Keys, values: Array) -> tuple[Keys, Array, NDArray[np.intp]]:
 
 def _multiply(keys: Keys, odd: int, route_shift: int) -> Keys:
     """A one-to-one map that mixes the bits above `route_shift` and leaves those below."""
-    low = keys & np.uint64((1 << route_shift) - 1)
-    return (keys ^ low) * np.uint64(odd) | low
+    mixed = keys >> np.uint64(route_shift)
+    mixed *= np.uint64(((odd - 1) << route_shift) % 2**64)
+    mixed += keys
+    return mixed
 
 
-def _answer_in_order(keys: Keys, totals: Array, answer: Answer) -> Array:
-    order = np.argsort(keys)
-    answered = answer(keys[order], totals[order])
+def _answer_in_order(keys: Keys, totals: Array, answer: Answer, route_shift: int) -> Array:
+    order, ordered = in_order(keys, route_shift)
+    answered = answer(ordered, totals.take(order, axis=0))
     rows = np.empty_like(answered)
     rows[order] = answered
     return rows

@@ -4,6 +4,7 @@ import numpy as np
 
 from shoal.analysis.chance import sigmas
 from shoal.analysis.index import MESSAGE_BITS, Index, message_of, word_of
+from shoal.analysis.ordering import in_order
 from shoal.analysis.runs import firsts, runs
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
@@ -31,8 +32,10 @@ def copied(index: Index, team: Team) -> Array:
 def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array, team: Team) -> Array:
     """For tokens in order of word: whether each is half of a pair that more users repeat than chance allows."""
     at = np.flatnonzero(repeated)
+    starts, lengths = runs(word)
+    uses = np.repeat(index.uses_of(word[starts]), lengths)
     at = np.sort(message[at] << 32 | at) & 0xFFFFFFFF
-    said, word = message[at], word[at]
+    said, word, uses = message[at], word[at], uses[at]
     gaps = range(1, NEIGHBOURS + 1)
     lefts = [np.flatnonzero(said[gap:] == said[: max(len(said) - gap, 0)]) for gap in gaps]
     left, right = np.concatenate(lefts), np.concatenate([places + gap for gap, places in zip(gaps, lefts, strict=True)])
@@ -45,7 +48,7 @@ def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array
 
     some = np.flatnonzero(users >= 2)
     left, right, totals = left[some], right[some], index.totals
-    together = index.uses_of(word[left]) / totals.messages * index.uses_of(word[right]) / totals.users
+    together = uses[left] / totals.messages * uses[right] / totals.users
     chance = np.minimum(np.square(4 * together), 0.25)
     shared = sigmas(users[some] - 1, totals.users, chance + 0.002 / totals.users) > PHRASE_SIGMAS
     result = np.zeros(len(repeated), bool)
@@ -54,12 +57,8 @@ def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array
 
 
 def _repeated(keys: Array) -> Array:
-    """The places of the keys that occur more than once, in order of key. A table of hashes rules most others out."""
-    ordered = np.sort(keys)
-    bits = len(keys).bit_length() + 1
-    maybe = np.zeros(1 << bits, bool)
-    maybe[ordered[~firsts(ordered)] * _MIX >> np.uint64(64 - bits)] = True
-    at = np.flatnonzero(maybe[keys * _MIX >> np.uint64(64 - bits)])
-    at = at[np.argsort(keys[at])]
-    lengths = runs(keys[at])[1]
-    return np.asarray(at[np.repeat(lengths >= 2, lengths)])
+    """The places of the keys that occur more than once, with equal keys together."""
+    order, ordered = in_order(keys * _MIX)
+    repeated = ~firsts(ordered)
+    repeated[:-1] |= repeated[1:]
+    return np.compress(repeated, order)

@@ -130,7 +130,7 @@ def _marked(index: Index, all_tokens: Array, facts: Array, team: Team) -> tuple[
     place = np.where(pooled, without_room(place), place)
 
     answer = functools.partial(marks, bin_shares=index.bins.shares, second_use=TALKATIVE / 2 / index.totals.users)
-    mark = team.keyed(word_part | (place | role), counted.view(np.uint8), answer, MESSAGE_BITS).copy()
+    mark = team.keyed(word_part | (place | role), counted.view(np.uint8), answer, MESSAGE_BITS)
     mark[repeated] |= _REPEAT
     mark[habit] |= _HABIT
     all_marks, wanted = np.zeros(len(all_tokens), np.uint8), np.zeros(len(all_tokens), bool)

@@ -134,7 +134,7 @@ class Team:
             raise ValueError("A keyed sum takes uint64 keys, and a number or a row of numbers for each.")
         if self.size > 1:
             return self._hops.keyed(keys, values, answer, route_shift)
-        distinct, totals, place = add_up(keys, values)
+        distinct, totals, place = add_up(keys, values, route_shift)
         return answer(distinct, totals)[place]
 
     def exchange(self, items: Mapping[int, list[T]]) -> list[T]:
