@@ -7,7 +7,7 @@ import random
 import ssl
 import time
 from collections.abc import AsyncGenerator, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import Any
 
 import aiohttp
@@ -17,6 +17,8 @@ from shoal.ledger.calls import TIMEOUT_S
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import LedgerUnavailable
 
+MOST_CALLS_A_MEMBER = 3
+ABANDON_AFTER_S = 15.0
 HEDGE_S = 0.5
 RETRY_S = 0.1
 FRESH_S = 0.25
@@ -59,7 +61,8 @@ class Gateway:
         self._members = [endpoint.rstrip("/") for endpoint in random.sample(endpoints, len(endpoints))]
         self._guard = guard
         self._confirming = asyncio.Lock()
-        self._reads: set[asyncio.Task[Answer]] = set()
+        self._sent: set[asyncio.Task[Answer]] = set()
+        self._room = {member: asyncio.Semaphore(MOST_CALLS_A_MEMBER) for member in self._members}
         self._answered_at = -math.inf
         self._session = _session(ssl_context)
         self._streams = _session(ssl_context)  # a stream would take the warm connection from the next call
@@ -74,11 +77,14 @@ class Gateway:
         first = self._members.index(self.member)
         asked: dict[asyncio.Task[Answer], str] = {}
         trouble = "no answer in time"
-        with suppress(TimeoutError):
+        with suppress(TimeoutError), ExitStack() as unfinished:
             async with asyncio.timeout(TIMEOUT_S):
                 for turn in itertools.count(1):
                     member = self._members[(first + turn - 1) % len(self._members)]
-                    asked[self._ask(member, request)] = member
+                    if member not in asked.values():
+                        asked[task := asyncio.create_task(self._call(member, "kv/range", request))] = member
+                        task.add_done_callback(_ignore_error)
+                        unfinished.callback(task.cancel)
                     done, _ = await asyncio.wait(asked, timeout=HEDGE_S, return_when=asyncio.FIRST_COMPLETED)
                     for task in done:
                         try:
@@ -96,7 +102,7 @@ class Gateway:
                 while True:
                     await self.confirm(FRESH_S)
                     try:
-                        return self._answered(member := self.member, await self._post(member, path, request))
+                        return self._answered(member := self.member, await self._call(member, path, request))
                     except LedgerUnavailable as error:
                         self._answered_at = -math.inf
                         if not isinstance(error.__cause__, aiohttp.ClientConnectorError):
@@ -111,7 +117,7 @@ class Gateway:
 
     async def stream(self, path: str, request: Json) -> AsyncGenerator[bytes, None]:
         """The lines of a streamed answer, until it ends, breaks or falls silent. aiohttp's reader refuses long ones."""
-        url, timeout = f"{self.member}/v3/{path}", aiohttp.ClientTimeout(connect=TIMEOUT_S, sock_read=SILENT_S)
+        url, timeout = f"{self.member}/v3/{path}", aiohttp.ClientTimeout(connect=ABANDON_AFTER_S, sock_read=SILENT_S)
         with suppress(aiohttp.ClientError, OSError):
             async with self._streams.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
                 rest = b""
@@ -122,16 +128,24 @@ class Gateway:
 
     async def close(self) -> None:
         await asyncio.gather(self._session.close(), self._streams.close())
-        if self._reads:
-            await asyncio.wait(self._reads)
+        for task in self._sent:
+            task.cancel()
+        if self._sent:
+            await asyncio.wait(self._sent)
 
-    def _ask(self, member: str, request: Json) -> asyncio.Task[Answer]:
-        """A read that loses runs on. Cancelling it would close its connection, just when handshakes cost most."""
-        task = asyncio.create_task(self._post(member, "kv/range", request))
-        self._reads.add(task)
-        task.add_done_callback(self._reads.discard)
-        task.add_done_callback(lambda _: task.cancelled() or task.exception())
-        return task
+    async def _call(self, member: str, path: str, request: Json) -> Answer:
+        """A call that has been sent runs on when its caller gives up, and keeps its place until it ends.
+
+        Cancelling it would close its connection. Hundreds of nodes that each reconnect whenever etcd is slow keep it
+        too busy with handshakes ever to recover.
+        """
+        await self._room[member].acquire()
+        task = asyncio.create_task(self._post(member, path, request))
+        self._sent.add(task)
+        task.add_done_callback(self._sent.discard)
+        task.add_done_callback(lambda _: self._room[member].release())
+        task.add_done_callback(_ignore_error)
+        return await asyncio.shield(task)
 
     def _answered(self, member: str, answer: Answer) -> Answer:
         self.member, self._answered_at = member, time.monotonic()
@@ -153,10 +167,16 @@ class Gateway:
         return answer
 
 
+def _ignore_error(task: asyncio.Task[Answer]) -> None:
+    """Nobody may be waiting for it any more."""
+    if not task.cancelled():
+        task.exception()
+
+
 def _session(ssl_context: ssl.SSLContext | None) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, keepalive_timeout=KEEP_ALIVE_S),
         headers=HEADERS,
         skip_auto_headers=["Accept-Encoding"],
-        timeout=aiohttp.ClientTimeout(total=TIMEOUT_S),
+        timeout=aiohttp.ClientTimeout(total=ABANDON_AFTER_S),
     )

@@ -172,11 +172,13 @@ class Calendar:
 
     async def update(self, change: Callable[[Page], Page]) -> Page:
         """Applies a change to the newest page. It must be harmless to apply twice."""
+        pause_s = 0.02
         while True:
             page = await self.refresh()
             if (changed := change(page)) == page or await self._swap(changed, {}):
                 return self.page
-            await asyncio.sleep(0.01)
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, 1.0)  # hundreds of nodes may be racing
 
     async def forget_below(self, floor: int) -> None:
         """Also deletes the rosters that no slot uses. A node that needs one for an old page reads a newer page."""
