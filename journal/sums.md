@@ -36,7 +36,7 @@ with the next core, and the root corrects for it.
 ## The core: stripes
 
 That left the core's tree as the slow part. Now each column of the grid adds up one stripe of it, and the answer comes
-down in stripes too (`stripes.py`).
+down in stripes too (`stripes.py` at commit 9054d32).
 
 | Path, s | 25 seats | 100 | 400 | MB received at 400 | Payloads | CPU ms |
 |---|---|---|---|---|---|---|

@@ -29,20 +29,6 @@ def test_a_sum_reaches_every_seat_from_any_root(size):
         assert all(answer.tolist() == [size, sum(range(size))] for answer in answers)
 
 
-@pytest.mark.parametrize("size", SIZES)
-def test_a_large_sum_reaches_every_seat_from_any_root(size):
-    arrays = [np.arange(1001, dtype=np.float32).reshape(7, -1), np.array(0.5), np.zeros((0, 3))]
-
-    def work(team):
-        return team.sum_large([array * (team.seat + 1) for array in arrays], lambda totals: (team.seat, totals))
-
-    for root in {0, size // 2, size - 1}:
-        for finisher, totals in run_team(size, work, root=root):
-            assert finisher == root
-            for total, array in zip(totals, arrays, strict=True):
-                np.testing.assert_array_equal(total, array * sum(range(size + 1)), strict=True)
-
-
 def test_only_the_root_finishes_and_collects():
     assert run_team(8, lambda team: team.sum(np.ones(1), lambda _: team.seat), root=5) == [5] * 8
     collected = run_team(8, lambda team: team.collect([team.seat], joined), root=5)
@@ -76,12 +62,11 @@ def test_a_seat_may_hold_several_lanes_or_none():
 @pytest.mark.parametrize(
     ("belief", "complaint"), [([0, 1, 1], r"Missing lanes: \[2\]"), ([0, 2, 2], r"Extra lanes: \[1\]")]
 )
-@pytest.mark.parametrize("large", [False, True])
-def test_the_root_refuses_a_sum_without_each_lane_once(belief, complaint, large):
+def test_the_root_refuses_a_sum_without_each_lane_once(belief, complaint):
     def work(team):
         if team.seat == 2:
             team = Team(team._wire._post, 2, belief, 3, 0)
-        return team.sum_large([np.ones(9)], list) if large else team.sum(np.ones(1))
+        return team.sum(np.ones(1))
 
     with pytest.raises(LaneError, match=complaint):
         run_team(3, work)
@@ -132,12 +117,6 @@ def test_a_keyed_sum_refuses_keys_without_values():
 
 
 @pytest.mark.parametrize("size", SIZES)
-def test_every_seat_gathers_every_part_in_one_order(size):
-    (gathered,) = {tuple(parts) for parts in run_team(size, lambda team: team.gather(team.seat))}
-    assert sorted(gathered) == list(range(size))
-
-
-@pytest.mark.parametrize("size", SIZES)
 def test_an_exchange_delivers_in_the_order_of_the_senders(size):
     def work(team):
         return team.exchange({target: [(team.seat, target)] for target in range(size) if (team.seat + target) % 3})
@@ -154,8 +133,6 @@ def test_all_traffic_keeps_to_the_grid(size):
         send = team._wire.send
         team._wire.send = lambda target, payload: (links.add((team.seat, target)), send(target, payload))
         team.sum(np.ones(1))
-        team.sum_large([np.ones(99)], list)
-        team.gather(None)
         team.keyed_sum(*zipf_keys(team.seat))
         team.exchange({target: [0] for target in range(size)})
 

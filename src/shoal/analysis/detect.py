@@ -12,7 +12,6 @@ from shoal.records.table import Table
 
 def detect(table: Table, question: Question, team: Team) -> Findings | None:
     """A collective operation. None except on the root."""
-    team.trial_tree = question.end // 150 % 2 == 0  # TRIAL: refreshes take turns at the two forms of Tucker3's sums.
     with team.phase("index", "counts"):
         index = Index.of(table, question, team)
     if not len(index.bins):

@@ -49,11 +49,6 @@ class Hops:
         batches[seat] = items.get(seat, [])
         return [item for source in sorted(batches) for item in batches[source]]
 
-    def gather(self, part: object) -> list[Any]:
-        """Every seat's part, in an order that is the same on every seat. This runs the two hops backwards."""
-        of_column = self._wire.share(self._column, part, self._column)
-        return [each for parts in self._wire.share(self._feeders, of_column, self._corners) for each in parts]
-
     def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int) -> Array:
         """Seats own ranges of the scrambled keys, column after column, so sorted keys are cut and never regrouped."""
         column = self._wire.seat % self._grid.width

@@ -27,11 +27,7 @@ def rotate(model: Model, team: Team) -> Model:
         signs = _signs(skew + EVEN)
         return signs, np.tensordot((turn * signs).T, model.core, 1)
 
-    cubes = (users * users * users).sum(0, np.float64)
-    if team.trial_tree:  # TRIAL
-        signs, core = team.sum(cubes, signed)
-    else:
-        signs, core = team.sum_large([cubes], lambda totals: signed(totals[0]))
+    signs, core = team.sum((users * users * users).sum(0, np.float64), signed)
     return dataclasses.replace(model, users=users * signs, core=core)
 
 

@@ -1,7 +1,7 @@
 """Tucker3 in rounds: alternating least squares, with every sum over users taken across the team.
 
 A sweep has two sums. The first gives the root the core, from which it derives the user and time factors. The second
-is keyed by keyword, and gives each seat the rows that it needs of the next keyword factor.
+gives the next keyword factor. Both climb the tree, where most seats send one payload and receive one.
 
 Subspaces move only by products with the last ones, from a seeded start, and are never cut out of a spectrum. So
 equal singular values leave nothing for rounding to decide, however the users are split.
@@ -32,14 +32,6 @@ class Start(NamedTuple):
     time: Array
 
 
-class _KeywordFactor(NamedTuple):
-    """A seat's view of it: the rows that its users need, and those of the keywords that it adds up for the team."""
-
-    used_rows: Array
-    own: Array
-    own_rows: Array
-
-
 class _Sums(NamedTuple):
     core: Array
     user_gram: Array
@@ -68,11 +60,6 @@ def seeded_start(keywords: int, bins: int, ranks: Ranks) -> Start:
 
 
 def in_rounds(shard: Shard, start: Start, team: Team, sweeps: int = SWEEPS) -> Model:
-    # TRIAL: two forms of one iteration, to be timed on one cluster. Only the quicker will stay.
-    return (_by_tree if team.trial_tree else _by_key)(shard, start, team, sweeps)
-
-
-def _by_tree(shard: Shard, start: Start, team: Team, sweeps: int) -> Model:
     keywords, weights, time = start
     for sweeps_left in reversed(range(sweeps)):
         used_rows = keywords[shard.used]
@@ -115,41 +102,6 @@ def _next_keywords(shard: Shard, rows: Array, team: Team) -> Array:
         return used, whole(*parts)[used]
 
     return team.combine((shard.used, rows), merge, whole)
-
-
-def _by_key(shard: Shard, start: Start, team: Team, sweeps: int) -> Model:
-    _, weights, time = start
-    own = np.arange(team.seat, shard.keywords, team.size, dtype=np.uint64)
-    factor = _KeywordFactor(start.keywords[shard.used], own, start.keywords[own])
-    for sweeps_left in reversed(range(sweeps)):
-        scores = shard.scores(factor.used_rows, weights)
-        said = shard.said_by(scores)
-        sums = _Sums(shard.core(factor.used_rows, said), gram(scores), gram(factor.own_rows), np.array(shard.energy))
-        step = _agree(sums, time, team, last=not sweeps_left)
-        if not sweeps_left or not step.core.size:
-            break
-        time, weights = step.time, np.tensordot(step.time, step.core.T, 1)
-        energy = np.square(step.core).sum((0, 2))
-        factor = _add_rows(shard.used, shard.keyword_rows(said, weights @ step.user_mix.T / energy[:, None]), team)
-    keywords = np.zeros((shard.keywords, step.core.shape[1]), np.float32)
-    for own, rows in team.gather((factor.own, factor.own_rows @ step.keyword_mix)):
-        keywords[own] = rows
-    return Model(scores @ step.user_mix, keywords, step.time, step.core, step.fit)
-
-
-def _add_rows(used: Array, rows: Array, team: Team) -> _KeywordFactor:
-    owned: list[Array] = []
-
-    def keep(own: Array, own_rows: Array) -> Array:
-        owned.extend((own, own_rows))
-        return own_rows
-
-    return _KeywordFactor(team.keyed(used.astype(np.uint64), rows, keep), *owned)
-
-
-def _agree(sums: _Sums, time: Array, team: Team, last: bool) -> _Step:
-    cutoff = FAINT if last else ROUNDING
-    return _Step(*team.sum_large(sums, lambda totals: _solve(_Sums(*totals), time, cutoff)))
 
 
 def _solve(sums: _Sums, time: Array, cutoff: float) -> _Step:

@@ -11,7 +11,6 @@ import numpy as np
 from shoal.analysis import codec
 from shoal.analysis.grid import Grid
 from shoal.analysis.hops import Answer, Array, Hops, Keys, add_up
-from shoal.analysis.stripes import Stripes
 from shoal.analysis.tree import Branch
 from shoal.analysis.wire import Kind, Post, Wire
 
@@ -34,12 +33,10 @@ class Team:
         self.seat, self.lanes, self.size, self.root = seat, tuple(lanes), size, root
         self.is_root = seat == root
         self.seconds: dict[str, float] = {}
-        self.trial_tree = False  # TRIAL: Tucker3's sums climb the tree, in place of stripes and keyed sums.
         grid = Grid.of(size)
         self._wire = Wire(post, seat)
         self._branch = Branch.of(grid, root, seat)
         self._hops = Hops(self._wire, grid)
-        self._stripes = Stripes(self._wire, grid, root)
         self._own_lanes = np.flatnonzero(np.array(self.lanes) == seat).astype(np.int32)
 
     @classmethod
@@ -97,15 +94,6 @@ class Team:
     def sum(self, array: Array, finish: Callable[[Array], Any] = np.asarray) -> Any:
         return self.combine(array, add, finish)
 
-    def sum_large(self, arrays: Sequence[Array], finish: Callable[[list[Array]], R]) -> R:
-        """Like `sum`, for several arrays. It is quicker when they or the answer pass about 50 kB."""
-        if self.size == 1:
-            return finish(list(arrays))
-        lanes_by_stripe, totals = self._stripes.up(self._own_lanes, arrays)
-        for lanes in lanes_by_stripe:
-            self._check_each_once(lanes)
-        return cast(R, self._stripes.down(finish(totals) if self.is_root else None))
-
     def broadcast(self, value: T | None) -> T:
         """The root's value, on every seat. The others' values are ignored."""
         self._wire.next_step()
@@ -116,10 +104,6 @@ class Team:
         for child in reversed(self._branch.children):
             self._wire.send(child, payload)
         return cast(T, codec.decode(payload))
-
-    def gather(self, part: T) -> list[T]:
-        """Every seat's part, in the same order on every seat."""
-        return self._hops.gather(part)
 
     def keyed_sum(self, keys: Keys, values: Array) -> Array:
         """The team's totals for these keys, which may repeat. `values` has a number or a row a key; integers widen."""

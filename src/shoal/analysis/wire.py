@@ -46,16 +46,5 @@ class Wire:
         for target, value in outgoing.items():
             if target != self.seat:
                 self.send(target, codec.encode(value))
-        return self._from_each(sources, outgoing.get(self.seat))
-
-    def share(self, targets: Iterable[int], value: object, sources: Iterable[int]) -> list[Any]:
-        """A swap in which every target gets the same value."""
-        self.next_step()
-        if others := [target for target in targets if target != self.seat]:
-            payload = codec.encode(value)
-            for target in others:
-                self.send(target, payload)
-        return self._from_each(sources, value)
-
-    def _from_each(self, sources: Iterable[int], own: object) -> list[Any]:
+        own = outgoing.get(self.seat)
         return [own if source == self.seat else codec.decode(self.receive(source)) for source in sources]
