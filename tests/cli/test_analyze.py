@@ -23,6 +23,24 @@ def test_a_long_and_even_recording_has_no_strays():
     assert shoal("analyze", "-", "--central", stdin=json_lines(records)).stderr == ""
 
 
+def test_an_empty_input_is_pointed_out():
+    assert "no messages" in shoal("analyze", "-", "--central", stdin="").stderr
+
+
+def test_letters_that_the_terminal_lacks_are_spelled_out(monkeypatch):
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    talk = [
+        sighting(f"t{index}", START + 2 * index) | {"user": f"user{index % 50}", "text": f"word{index % 97}"}
+        for index in range(400)
+    ]
+    flood = [
+        sighting(f"f{turn}-{index}", START + 200 * turn) | {"user": f"zoë{index}", "text": "buy lantern coin at noon"}
+        for turn in range(4)
+        for index in range(8)
+    ]
+    assert r"zo\xeb0" in shoal("analyze", "-", "--central", "--full", stdin=json_lines(talk + flood)).stdout
+
+
 def test_no_text_stays_on_disk_after_a_kill(tmp_path):
     argv, environment = [*SHOAL, "analyze", "-", "--central"], os.environ | {"TMPDIR": str(tmp_path)}
     with subprocess.Popen(argv, stdin=subprocess.PIPE, env=environment) as process:

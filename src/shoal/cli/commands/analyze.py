@@ -50,6 +50,8 @@ def run(arguments: argparse.Namespace) -> int:
             result, rejected = _on_cluster(inputs, arguments.nodes or local.DEFAULT_NODES, arguments.merge)
     if rejected:
         note(f"{counted(rejected, 'line')} rejected")
+    if not result.messages:
+        note("the input holds no messages")
     render.print_result(msgspec.json.encode(result), arguments)
     return int(rejected > 0 and result.messages == 0)
 
