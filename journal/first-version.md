@@ -62,3 +62,5 @@ and costs a bulk sender its speed. To test that reading, we let it keep two batc
 |---|---|
 | 16 (06df58c) | 23.3, 22.1, 22.6 |
 | 50 (1829b2c with that change) | 8.6, 9.6, 8.6 |
+
+We kept that change.

@@ -35,3 +35,16 @@ The fault runs found a second overload. On two cores, with a query a second, the
 falling, since it had the same share of the core as each query. Refusing queries during a refresh would not stop those
 already running. So a query's seats stand still, at their next sum, while a period's first result is being made. With a
 whole test cluster on one core, the longest refresh went from 12.8 s to 3.4 s.
+
+## etcd after a restart of every node
+
+We stopped all 319 nodes for four minutes, with their relays still sending, and started them together. Ninety seconds
+later nothing had been sealed. Two etcd members that we looked at had no idle CPU and about 4,500 connections each.
+
+A ledger read asked another member every half second, opened a connection for each try, and closed it at the 3 s
+time-out. So once etcd was slow, nearly every call cost it a TLS handshake, which kept it slow. A burst on loopback had
+taken 0.19 s at 400 nodes and told us nothing, because it never reached the time-out.
+
+Now a node has at most three calls out to each member, and asks each member once for a read. A call that has been sent
+keeps its connection for 15 s after its caller gives up. Nodes that lose a race for the calendar also back off. With that
+build, all 319 were killed at once under a larger backlog, and 40 s later they were all up and saving.

@@ -54,4 +54,14 @@ an overloaded machine, where every node stalls, from restarting for nothing.
 ## What this does not cure
 
 A slow lead keeps its seat. So does a second slow node, and one whose disk, link or processor is slow without its process
-being stalled. None of this was measured above 25 nodes.
+being stalled.
+
+## On 319 machines
+
+The first full-size refresh restarted for a stall that was over moments later, and lost about 8 s. Among hundreds of
+virtual machines one is nearly always stalled for half a second. A host must now stand out in three samples in a row,
+and a first sample is taken less often. That adds about 1.5 s to the slow-node figure above, by arithmetic; it was not
+timed again.
+
+The machines that did set the pace there were the kind that this does not cure: never stalled, but twice as slow as the
+median, with a hot relay on the same core.

@@ -1,5 +1,8 @@
 # Sums across 400 machines
 
+A modelled network chose reduce-scatter. Real machines overturned that, and Tucker3's sums go up a plain tree: see the
+last section.
+
 ## The problem
 
 A Tucker3 sweep adds up a core (0.3 MB) and a keyword factor (1.6 MB). The first version sent both up one tree and
@@ -98,7 +101,7 @@ that the screen really has, and any slower link favours it. It sits in the codec
 A stable sort should suit a corner, which merges 20 sorted runs. On 730,000 keys it took 20 ms, and numpy's default
 took 14 ms. `np.add.at` added the values in 2.6 ms, and `np.add.reduceat` in 6.5 ms.
 
-## Where it ended
+## Where the model left it
 
 At commit 9054d32, with six sweeps. Every fit was within 4e-7 of the central run's, and every keyed sum checked out.
 
@@ -116,3 +119,28 @@ Tucker3 at 1,000 seats peaked at 35 GB. Varimax adds about 0.2 s at the root.
 
 What remains is mostly hops: 58 of them, whatever the tensor's size. A later pass over a few thousand entries waits for
 just as many.
+
+## Real machines chose the tree
+
+On 319 one-core machines under full ingest, the two Tucker3 passes took four to eight times what the model said. The
+model had left out the two things that mattered. Ingest, TLS and the tunnels took much of each core, so a payload cost
+far more than 0.1 ms. And each all-to-all hop is a barrier, which waits for whichever machine is stalled just then; the
+fastest machine did its work in about a quarter of the slowest one's CPU time. Meanwhile the detector had come down to
+2,048 keywords, which made the whole factor 0.4 MB and took away most of the tree's handicap.
+
+Commit 11f09b1 has both forms, taking turns by the period's parity on one running cluster.
+
+| | Keyed rows and stripes | Tree, sparse rows |
+|---|---|---|
+| Payloads a pass, median and busiest seat | 619 and 858 | 12 and 116 |
+| Hops a pass | 58 | about 100 |
+| MB at the busiest node, whole refresh | 29 | 69 |
+| Seconds for both passes, at 45M messages | 4.2, 4.7, 7.5, 8.2, 9.7 | 3.3, 4.0, 6.2, 6.5 |
+
+Only the 7.5 is from the same build and hour as the tree's figures, and the slower runs of both came within minutes of a
+large backlog from the relays. So this shows that the tree is no slower, and not that it is faster. It is also 160 lines shorter,
+and its busiest node is still far from a collector, so we kept it. Keyed sums remain for the screen's counts, which are
+too many for any one node.
+
+The screen's sums then went from argsort to sorts of packed keys (`ordering.py`), for 15% to 20% of its CPU. A faster
+zstd level sent 13% more bytes for no clear gain.

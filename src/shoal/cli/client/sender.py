@@ -15,7 +15,7 @@ from shoal.cli.terminal import progress
 from shoal.records.files import Chunk
 
 CHUNK_BYTES = 1 << 20
-MOST_IN_FLIGHT = 16
+MOST_IN_FLIGHT = 64
 
 
 @dataclass
