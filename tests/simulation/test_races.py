@@ -5,9 +5,12 @@ from functools import partial
 
 import pytest
 
+from shoal.records.parse import parse
+from shoal.windows.owner import Save
 from tests.simulation.faults import LEDGER
 from tests.simulation.history import counted_in
-from tests.simulation.stage import WINDOW, perform
+from tests.simulation.stage import WINDOW, WINDOW_S, perform
+from tests.simulation.world import EPOCH
 
 
 async def stays_unsealed_without_b(stage):
@@ -57,6 +60,25 @@ def test_a_lead_that_is_cut_off_publishes_no_missing_window_when_it_returns(seat
             stage.world.analysis_s = 0.1
 
         perform(script)
+
+
+@pytest.mark.parametrize("slots", range(1, 5))  # so that each node has its turn to lead
+@pytest.mark.parametrize("alias", [False, True])
+def test_a_lead_that_loses_only_its_fetches_publishes_no_missing_window(slots, alias):
+    async def script(stage):
+        for closed in range(1, slots):
+            await stage.close(closed)
+            await asyncio.sleep(3)
+        line = stage.clients.line(EPOCH + (slots - 0.5) * WINDOW_S, alias)
+        window = WINDOW._replace(slot=WINDOW.slot + slots - 1)
+        await stage.on(stage.a, lambda node: node.calendar.open([window.slot]))
+        assert await stage.on(stage.a, lambda node: node.answer(Save({window: parse(line).records}))) == {}
+        stage.blame(stage.outsider)
+        with stage.lost(stage.outsider, "Get"):
+            await stage.close(slots)
+            await asyncio.sleep(30)
+
+    perform(script)
 
 
 def test_a_ledger_outage_during_a_seal_makes_no_window_missing():

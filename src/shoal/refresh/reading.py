@@ -80,10 +80,13 @@ class Reader:
 
         async def read_listed(slot: int) -> None:
             seal = await self._within(MISSING_AFTER_S, lambda: read(slot))
+            if seal is None:
+                await self._doubt_loss(Window(lane, slot), with_messages=True)
             reading.windows.append(self._covered(Window(lane, slot), seal))
 
         async def read_earlier(slot: int) -> None:
             if await self._within(GAP_AFTER_S, lambda: read(slot)) is None:
+                await self._doubt_loss(Window(lane, slot), with_messages=False)
                 reading.alias_gaps.append(AliasGap(lane, slot * settings.window_s))
 
         with_aliases = [slot for slot in earlier if (seal := known.get(Window(lane, slot))) is None or seal.aliases]
@@ -100,6 +103,16 @@ class Reader:
             await asyncio.sleep(RETRY_PAUSE_S)
         await self._keeper.calendar.refresh()
         return await or_none(attempt())
+
+    async def _doubt_loss(self, window: Window, with_messages: bool) -> None:
+        """If nodes answer that they hold what could not be fetched, the fault may be this node's own."""
+        if (seal := self._keeper.seals.known.get(window)) is None:
+            return
+        digests = filter(None, (seal.aliases, seal.digest if with_messages and seal.records else None))
+        locate = self._keeper.objects.locate
+        holders = await together(or_none(locate(digest, seal.holders, seal.lane)) for digest in digests)
+        if holders and all(holders):
+            raise Unavailable(f"{holders[0]} holds lane {window.lane} of slot {window.slot}, but it cannot be fetched")
 
     async def aliases(self, seal: Seal) -> list[Alias]:
         if seal.aliases is None:
