@@ -167,7 +167,7 @@ def main():
         network = Network(Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed))
         right = print_answers(refreshes, network)
         right &= not arguments.verify or verified(directory, refreshes[-1].result.version)
-    print(f"answers right: {right}; worst lag {max(refresh.lag_s for refresh in refreshes):.2f} s")
+    print(f"counts and central check right: {right}; worst lag {max(refresh.lag_s for refresh in refreshes):.2f} s")
     sys.exit(not right)
 
 
