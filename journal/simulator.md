@@ -89,6 +89,9 @@ code never needed that. With the check whole again, 119 seeds of 1,000 catch `fe
 - The first 10,000 seeds gave one violation, and it was the simulator's. It took a process whose name had moved away
   and back as recovered, a moment before that process stopped, and then failed a second node. It now waits until every
   node has the newest roster and is still listed in it. The checks did not change.
+- Seed 22138 found a fault in the system. A lead outside a lane's crew lost every fetch for 9 s while its probes were
+  answered, so it had company, and published a window with three good copies as missing. A reader now asks who holds a
+  sealed window before it gives up on it. One that loses those questions too, but not its probes, can still be wrong.
 
 ## What is left
 
