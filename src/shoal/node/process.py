@@ -2,11 +2,9 @@
 
 import asyncio
 import contextlib
-import fcntl
 import logging
 import signal
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 from aiohttp import web
@@ -18,6 +16,7 @@ from shoal.node import api_casework, api_cluster, api_console, api_records, api_
 from shoal.node.config import NodeConfig
 from shoal.node.gauges import Gauges
 from shoal.node.links import Links
+from shoal.node.locks import sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
 from shoal.node.switchboard import Switchboard
 from shoal.node.tls import client_context, server_context
@@ -38,7 +37,8 @@ async def run(config: NodeConfig, me: Member) -> None:
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with contextlib.AsyncExitStack() as stack:
-        stack.enter_context(_sole_use_of(folder))
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        stack.enter_context(sole_use(folder / "lock", OSError(f"another node is already running in {folder}")))
         store = Store(folder)
         stack.callback(store.close)
         ledger_tls = config.ledger_tls or config.tls
@@ -53,17 +53,6 @@ async def run(config: NodeConfig, me: Member) -> None:
         tls = server_context(config.tls) if config.tls else None
         await web.TCPSite(runner, config.host, config.port, ssl_context=tls, backlog=2048).start()
         await first_done(stop.wait(), _live(config, me, ledger, store, readiness))
-
-
-@contextlib.contextmanager
-def _sole_use_of(folder: Path) -> Iterator[None]:
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with (folder / "lock").open("a") as lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise OSError(f"another node is already running in {folder}") from None
-        yield
 
 
 def _application(config: NodeConfig, readiness: Readiness) -> web.Application:

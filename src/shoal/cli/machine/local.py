@@ -1,7 +1,6 @@
 """A cluster of real node processes on this machine."""
 
 import contextlib
-import fcntl
 import http.client
 import json
 import random
@@ -21,6 +20,7 @@ from shoal.cli.machine.ports import HOST, Ports
 from shoal.cli.options import SETTING_FLAGS, settings_for
 from shoal.cli.terminal import harmless, note, progress
 from shoal.node.config import NodeConfig
+from shoal.node.locks import sole_use
 
 DEFAULT_NODES = 3
 STOP_GRACE_S = 5.0
@@ -119,7 +119,8 @@ def running(
     layout = Layout(directory)
     layout.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
-        stack.enter_context(_locked(layout.directory))
+        running_already = CommandError(f"the cluster in {layout.directory} is already running")
+        stack.enter_context(sole_use(layout.directory / ".lock", running_already))
         ports = stack.enter_context(Ports())
         children = Children(layout.directory if scratch else None)
         stack.callback(children.close, 0 if scratch else STOP_GRACE_S)
@@ -140,16 +141,6 @@ def running(
 def temporary(nodes: int, *, etcd: bool = False, **given: Any) -> contextlib.AbstractContextManager[LocalCluster]:
     """A cluster that leaves nothing behind, however this process ends."""
     return running(Path(tempfile.mkdtemp(prefix="shoal-")), nodes, given, etcd=etcd, scratch=True)
-
-
-@contextlib.contextmanager
-def _locked(directory: Path) -> Iterator[None]:
-    with (directory / ".lock").open("a") as lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise CommandError(f"the cluster in {directory} is already running") from None
-        yield
 
 
 def _require_same(configs: list[NodeConfig], nodes: int | None, given: Mapping[str, Any], etcd: bool) -> None:
