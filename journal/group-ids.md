@@ -36,6 +36,28 @@ the result and atomic with it, and needs no ledger key that could outgrow etcd's
 | The same groups in every period | 11 ms | 225 KB |
 | All new in every period, so that memory is at its limit | 22 ms | 943 KB |
 
+## When the last version cannot be read
+
+The first design tried the newest five versions once each, and then started from nothing. Whatever it skipped was lost
+for good, since the next version builds only on this one. On the simulator one fault was enough: a lead that lost its
+fetches and held no copy gave a group a new id, though three nodes had the last result.
+
+| Option | Outcome |
+|---|---|
+| Wait until it can be read | Three dead holders would stop every refresh, and three lost disks would stop them for ever. |
+| Look further back | Keeps older groups, but not those first seen in the skipped versions. With one lane every version has the same holders. |
+| Keep the state in the ledger | At its limit it is 943 KB, written at every version, and the newest range's groups have no limit. |
+| **Ask a mate, wait, go on, and merge later** | Built. |
+
+If a mate can fetch the version, the fault is the lead's, and a stand-in takes over. Otherwise the lead waits 20 s, a
+figure chosen to stay within the refresh's 30 s target, while the analysis runs. It then builds on the newest version
+that it can read, and passes on the numbers of those that it skipped. Whoever can read one of them later matches the
+groups that were taken for new against it, and adds their appearances to the old group's.
+
+The older id wins, because it has had longer to collect verdicts. So a verdict given to a stop-gap id stays with the
+versions that have that id. Carrying it over would need ids to have aliases wherever verdicts are read. A query never
+waits: it stores nothing, and uses whatever can be read.
+
 ## Rules that were rejected
 
 - **Keywords alone.** It would follow a campaign that burns its accounts, but two groups with the same words would

@@ -1,5 +1,6 @@
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from shoal.analysis.findings import Group
 from shoal.refresh import tracking
@@ -126,3 +127,37 @@ def test_memory_is_bounded_but_never_forgets_the_newest_range(monkeypatch):
     assert [known.last_seen // 900 for known in shift.memory.groups] == [6, 5, 4]
     shift.publish(13)
     assert [known.last_seen // 900 for known in shift.memory.groups] == [6]
+
+
+def test_a_version_that_was_skipped_gives_its_groups_back_their_ids_and_their_past():
+    shift = Shift()
+    [(drifter, _)] = shift.publish(1, people(0, 10))
+    first = replace(shift.memory, unread=[2, 3])
+    _, (born, _), (resting, _) = shift.publish(2, people(4, 14), people(100, 110), people(200, 210))
+    second = shift.memory
+    shift.publish(3, people(8, 18), people(100, 110))
+    third, shift.stored = shift.memory, msgspec.json.encode(first)
+    stop_gaps = [id for id, _ in shift.publish(4, people(9, 19), people(101, 111), people(300, 310))]
+    assert not {drifter, born} & {*stop_gaps}
+    assert shift.memory.unread == [2, 3]
+
+    joined = shift.memory.joined_by(third, 3).joined_by(second, 2)
+    assert (joined.unread, len(joined.groups)) == ([], 4)
+    shift.stored = msgspec.json.encode(joined)
+    assert shift.publish(5, people(9, 19), people(101, 111), people(200, 210), people(300, 310)) == [
+        (drifter, Track("continuing", 900, 4, [], [])),
+        (born, Track("continuing", 1800, 4, [], [])),
+        (resting, Track("returning", 1800, 2, [], [])),
+        (stop_gaps[2], Track("continuing", 3600, 4, [], [])),
+    ]
+
+
+def test_an_older_skipped_version_that_returns_first_does_not_hide_a_newer_one():
+    shift = Shift()
+    [(id, _)] = shift.publish(1, people(0, 10))
+    first = shift.memory
+    shift.publish(2, people(4, 14))
+    second, shift.stored = shift.memory, msgspec.json.encode(Memory(unread=[1, 2]))
+    shift.publish(3, people(8, 18))
+    shift.stored = msgspec.json.encode(shift.memory.joined_by(first, 1).joined_by(second, 2))
+    assert shift.publish(4, people(8, 18)) == [(id, Track("continuing", 900, 3, [], []))]

@@ -1,21 +1,28 @@
 """This node's view of the published results: the head that orders them, their pointers, and their objects."""
 
 import asyncio
+import logging
 from collections import OrderedDict
 from collections.abc import Sequence
 
 import msgspec
 import zstandard
+from msgspec.structs import replace
 
 from shoal.ledger.interface import Entry
 from shoal.refresh.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.memory import Memory
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Copy, Unavailable
-from shoal.windows.settings import CREW_SIZE
-from shoal.windows.tasks import Once, Signal, keep_trying, or_none
+from shoal.windows.tasks import Once, Signal, keep_trying, or_none, together
+from shoal.windows.witness import CanFetch
 
 MOST_CACHED = 8
+MEMORY_PATIENCE_S = 20.0
+MEMORY_RETRY_S = 0.5
+MOST_UNREAD = 8
+
+log = logging.getLogger(__name__)
 
 
 class Replaced(Exception):
@@ -92,11 +99,36 @@ class Archive:
         return published
 
     async def memory(self, head: Head) -> Memory:
-        """What the newest version passed on. If its holders are all down, the one before is better than nothing."""
-        for version in range(head.version, max(head.version - CREW_SIZE - 2, 0), -1):
-            if published := await or_none(self.read(version)):
-                return msgspec.json.decode(published.memory, type=Memory)
-        return Memory()
+        """What the newest version that can be read passed on, with whatever it lacked that can be read by now."""
+        version = head.version
+        while (memory := await self._memory_in(version)) is None and version >= head.oldest:
+            version -= 1
+        memory = memory or Memory()
+        lacked = memory.unread[::-1]
+        for earlier, found in zip(lacked, await together(map(self._memory_in, lacked)), strict=True):
+            memory = memory.joined_by(found, earlier) if found else memory
+        unread = [each for each in (*memory.unread, *range(version + 1, head.version + 1)) if each >= head.oldest]
+        return replace(memory, unread=unread[-MOST_UNREAD:])
+
+    async def memory_to_build_on(self, head: Head) -> Memory:
+        """For a lead. It goes without the newest version only after a wait, and if a mate cannot read it either."""
+        loop = asyncio.get_running_loop()
+        give_up_at = loop.time() + MEMORY_PATIENCE_S
+        while head.version and not await or_none(self.read(head.version)):
+            if (pointer := await self.pointer(head.version)) is None:
+                raise Replaced
+            question, what = CanFetch(pointer.digest, pointer.holders, pointer.lane), f"version {head.version}"
+            if not await self._keeper.witness.confirm_loss(question, what):
+                raise Unavailable(f"{what} cannot be read, but this node is cut off")
+            if loop.time() > give_up_at:
+                log.warning("Version %d cannot be read. Until it can, some groups may have other ids.", head.version)
+                break
+            await asyncio.sleep(MEMORY_RETRY_S)
+        return await self.memory(head)
+
+    async def _memory_in(self, version: int) -> Memory | None:
+        published = await or_none(self.read(version))
+        return msgspec.json.decode(published.memory, type=Memory) if published else None
 
     def _accept(self, entry: Entry) -> None:
         if entry.revision > self._revision:

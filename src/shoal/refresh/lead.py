@@ -122,7 +122,7 @@ class Lead:
         return result
 
     async def _refresh(self, head: Head, end: int) -> Head:
-        settings, remembering = self._calendar.settings, asyncio.ensure_future(self._archive.memory(head))
+        settings, remembering = self._calendar.settings, asyncio.ensure_future(self._archive.memory_to_build_on(head))
         result, *_ = await together([self._examine(end, end), remembering])
         assert isinstance(result, Result)
         head = await self._publisher.publish(head, result, remembering.result())
@@ -140,7 +140,7 @@ class Lead:
         newly_missing = set(result.coverage.unread_windows(settings)).difference(last.missing)
         if any(window.slot < settings.slot(last.read_through) for window in newly_missing):
             return await self._archive.advance(head, replace(rest, deferred=tuple({*head.deferred, end})))
-        head = await self._publisher.publish(head, result, await self._archive.memory(head))
+        head = await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head))
         log.info("Reissued the range that ends at %d as version %d.", end, head.version)
         return head
 

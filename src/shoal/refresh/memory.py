@@ -3,17 +3,27 @@
 import msgspec
 
 from shoal.refresh.result import CoveredRelays, Result
-from shoal.refresh.tracking import Appearance, Known, bounded, recognise, track
+from shoal.refresh.tracking import Appearance, Known, bounded, recognise, reunited, track
 from shoal.windows.settings import Settings
 
 RESULTS_OUTLIVE_MESSAGES = 7
 
 
 class Memory(msgspec.Struct, frozen=True):
-    """`relays` has the start of the last slot in which each known relay was heard."""
+    """`relays` has the start of the last slot in which each known relay was heard.
+
+    `unread` are earlier versions whose own memory could not be read, and is still to be added.
+    """
 
     relays: dict[str, int] = {}
     groups: list[Known] = []
+    unread: list[int] = []
+
+    def joined_by(self, earlier: "Memory", version: int) -> "Memory":
+        """With what one of the `unread` versions passed on."""
+        relays = earlier.relays | {name: max(start, earlier.relays.get(name, 0)) for name, start in self.relays.items()}
+        unread = sorted({*self.unread, *earlier.unread} - {version})
+        return Memory(relays, reunited(self.groups, earlier.groups, version), unread)
 
     def apply_to(self, result: Result) -> None:
         """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
@@ -36,4 +46,5 @@ class Memory(msgspec.Struct, frozen=True):
             past = known.get(group.id) or Known(group.id, result.end)
             result.tracking[group.id] = track(past, group, result.start, result.end, settings.every_s)
             known[group.id] = past.seen(group, Appearance(result.end, result.version))
-        return Memory(relays, bounded(list(known.values()), result.end - RESULTS_OUTLIVE_MESSAGES * settings.retain_s))
+        since = result.end - RESULTS_OUTLIVE_MESSAGES * settings.retain_s
+        return Memory(relays, bounded(list(known.values()), since), self.unread)

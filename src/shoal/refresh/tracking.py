@@ -43,6 +43,9 @@ class Known(msgspec.Struct, frozen=True, array_like=True):
         bit = 1 << self.appearances.index(appearance)
         return {name for name, bits in self.members.items() if bits & bit}
 
+    def as_group(self, appearance: Appearance) -> Group:
+        return Group(id=self.id, members=sorted(self.roster(appearance)), keywords=self.keywords, rooms=[], score=0)
+
     def before(self, end: int) -> Appearance | None:
         return max((each for each in self.appearances if each.end < end), default=None)
 
@@ -115,6 +118,23 @@ def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Tra
         sorted(members - before),
         sorted(before - members),
     )
+
+
+def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> list[Known]:
+    """Adds what a version knew to what has been learnt without it. A group that was taken for new gets its id back."""
+    since = {each.id: sorted(one for one in each.appearances if one.version > version) for each in ours}
+    known = {each.id: each for each in theirs}
+    newcomers = {each.id: each.as_group(min(each.appearances)) for each in ours if each.id not in known}
+    resting = [each for each in theirs if not since.get(each.id)]
+    recognise(resting, list(newcomers.values()), max((each.last_seen for each in theirs), default=0))
+    for each in ours:
+        true_id = newcomers[each.id].id if each.id in newcomers else each.id
+        if true_id not in known:
+            known[true_id] = each
+            continue
+        for appearance in since[each.id]:
+            known[true_id] = known[true_id].seen(each.as_group(appearance), appearance)
+    return list(known.values())
 
 
 def bounded(known: Sequence[Known], since: int) -> list[Known]:

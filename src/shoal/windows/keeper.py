@@ -20,6 +20,7 @@ from shoal.windows.sealer import Sealer
 from shoal.windows.seals import Seals
 from shoal.windows.settings import Member
 from shoal.windows.steward import Steward
+from shoal.windows.witness import Witness
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
@@ -45,9 +46,10 @@ class Keeper:
         self.router = Router(me.name, calendar, network, self._gap_s)
         self.intake = Intake(calendar, self.router, self.steward.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
+        self.witness = Witness(calendar, network, self.steward, self.sealer, self.objects)
         self.repair = Repair(me.name, calendar, ledger, network, disk, self.objects, self.seals)
         self._leaving = Leaving(me.name, calendar, disk, self.seals, self.repair.catalogs)
-        roles = (self.member, self.objects, self.steward, self.owner, self.router, self.sealer)
+        roles = (self.member, self.objects, self.steward, self.owner, self.router, self.sealer, self.witness)
         self.handlers: Handlers = {
             call: partial(self._while_listed, handler) for role in roles for call, handler in role.handlers.items()
         }

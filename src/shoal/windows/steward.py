@@ -50,6 +50,11 @@ class Steward:
         return self._loop.time() - self._started
 
     @property
+    def company(self) -> list[str]:
+        """The mates that answered their last probe."""
+        return list(self._offsets)
+
+    @property
     def has_company(self) -> bool:
         """A node that reaches none of its mates is probably the one that is cut off, and judges nobody."""
         return bool(self._offsets) or len(self._calendar.urls) == 1

@@ -1,0 +1,110 @@
+"""Group ids when earlier results cannot be read, on the simulator's cluster."""
+
+import asyncio
+
+import pytest
+
+from shoal.analysis.findings import Group
+from shoal.refresh.archive import MEMORY_PATIENCE_S
+from tests.simulation.node import Node
+from tests.simulation.stage import WINDOW_S, perform
+from tests.simulation.world import EPOCH
+
+
+@pytest.fixture(autouse=True)
+def one_group(monkeypatch):
+    """Every result has the same people, under an id of its own unless they are recognised."""
+    count = Node._count
+
+    async def with_group(node, job):
+        if result := await count(node, job):
+            name = f"g-{(result.end - EPOCH) // WINDOW_S}"
+            result.groups = [Group(id=name, members=["ann", "bo"], keywords=["tide"], rooms=[], score=1)]
+        return result
+
+    monkeypatch.setattr(Node, "_count", with_group)
+
+
+def ids(stage):
+    return [result.groups[0].id for result in stage.history.results.values()]
+
+
+async def refresh(stage, slots, wait_s=5):
+    for slot in slots:
+        await stage.close(slot, through=stage.outsider)
+        await asyncio.sleep(wait_s)
+
+
+def stop_crew(stage):
+    stage.blame(stage.a, stage.b, stage.c)
+    for machine in stage.a, stage.b, stage.c:
+        stage.world.stop(machine)
+
+
+async def start_crew(stage):
+    await asyncio.gather(*map(stage.restart, (stage.a, stage.b, stage.c)))
+
+
+@pytest.mark.parametrize("published", range(1, 5))  # so that each node has its turn to lead
+def test_a_lead_that_alone_cannot_read_the_last_result_leaves_the_refresh_to_another(published):
+    async def script(stage):
+        await refresh(stage, range(1, published + 1))
+        await stage.restart(stage.outsider)  # which empties its cache
+        with stage.lost(stage.outsider, "Get", "Holds"):
+            await refresh(stage, [published + 1], wait_s=MEMORY_PATIENCE_S / 2)
+            assert ids(stage) == ["g-1"] * (published + 1)
+
+    perform(script)
+
+
+def test_a_refresh_waits_for_holders_that_soon_return():
+    async def script(stage):
+        await refresh(stage, [1])
+        stop_crew(stage)
+        await refresh(stage, [2], wait_s=MEMORY_PATIENCE_S / 2)
+        await start_crew(stage)
+        await asyncio.sleep(10)
+        assert ids(stage) == ["g-1"] * 2
+
+    perform(script, nodes=6)
+
+
+@pytest.mark.parametrize("published", [1, 7])
+def test_refreshes_go_on_without_the_holders_and_ids_return_with_them(published):
+    async def script(stage):
+        await refresh(stage, range(1, published + 1))
+        stop_crew(stage)
+        for machine in stage.world.listed()[3:]:
+            await stage.restart(machine)
+        await refresh(stage, [published + 1], wait_s=MEMORY_PATIENCE_S + 10)
+        await refresh(stage, [published + 2])
+        assert ids(stage)[published:] == [f"g-{published + 1}"] * 2
+        await start_crew(stage)
+        await refresh(stage, [published + 3])
+        latest = stage.history.results[stage.history.head.latest]
+        track = latest.tracking["g-1"]
+        assert (track.status, track.first_seen, track.compared_with) == ("continuing", EPOCH + WINDOW_S, published + 2)
+
+    perform(script, nodes=6)
+
+
+def test_an_older_result_gives_the_ids_when_the_newest_six_cannot_be_read():
+    async def script(stage):
+        await refresh(stage, range(1, 8))
+        stage.blame(*stage.world.listed(), spoiled=True)
+        for machine in stage.world.listed():
+            stage.world.stop(machine)
+        hidden = [
+            (machine.platter.objects, digest, machine.platter.objects.pop(digest))
+            for machine in stage.world.listed()
+            for digest, (copy, _) in list(machine.platter.objects.items())
+            if copy.kind == "result" and copy.serial > 1
+        ]
+        await asyncio.gather(*map(stage.restart, stage.world.listed()))
+        await refresh(stage, [8], wait_s=MEMORY_PATIENCE_S + 10)
+        assert ids(stage) == ["g-1"] * 8
+        for objects, digest, stored in hidden:
+            objects[digest] = stored
+        await asyncio.gather(*map(stage.restart, stage.world.listed()))
+
+    perform(script)
