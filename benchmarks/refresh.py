@@ -4,7 +4,7 @@
     python -m benchmarks.refresh --cluster D --users 2000000 --relays 400 --reports 'reports/*.json'
 
 The first form runs a cluster and its relays on this machine. The second watches a cluster that `shoal generate` is
-already feeding with the same network.
+already feeding with the same network. It cannot reach those machines, so it prints each fault for you to cause.
 """
 
 import argparse
@@ -29,7 +29,7 @@ from shoal.cli.machine import local
 from shoal.node.status import Status
 from shoal.refresh.result import Result
 from shoal.traffic.network import Network
-from shoal.traffic.report import Report, merge
+from shoal.traffic.report import Report
 from shoal.traffic.scenario import Scenario
 
 SHOAL = [sys.executable, "-m", "shoal"]
@@ -105,7 +105,7 @@ async def first_result(cluster, end, version, node):
 
 @contextlib.contextmanager
 def fault_at_period_end(fault, running, name):
-    if fault is None:
+    if fault is None or running is None:
         yield
         return
     process = running.processes[name]
@@ -118,27 +118,33 @@ def fault_at_period_end(fault, running, name):
         running.start(name)
 
 
+def victim_of(fault, period, names):
+    return names[(period if fault == "kill-lead" else period + len(names) // 2) % len(names)]
+
+
 async def watch(arguments, directory, running):
-    """Returns the refreshes, and the nodes' own counts at the ends of the stretch that had no fault."""
+    """Returns the refreshes, and the nodes' own counts: before them, after those with no fault, and after all."""
     async with Cluster.open(directory) as cluster:
         status = await cluster.get("/v1/status", Status)
         every, names = status.settings.every_s, [node.name for node in status.nodes]
         end, refreshes, counts = (int(time.time() + 3) // every + 1) * every, [], []
+        for period, fault in enumerate([] if running else arguments.faults, end // every + arguments.refreshes):
+            print(f"at {period * every}, cause {fault} on {victim_of(fault, period, names)}")
+
+        async def count_at(moment):
+            await asyncio.sleep(moment - time.time())
+            counts.append((time.time(), await cluster.get("/v1/status", Status)))
+
         for number, fault in enumerate([None] * arguments.refreshes + arguments.faults):
             if number in (0, arguments.refreshes):
-                await asyncio.sleep(end - 3 - time.time())
-                counts.append((time.time(), await cluster.get("/v1/status", Status)))
+                await count_at(end - 3)
             await asyncio.sleep(end - time.time())
-            lead = end // every % len(names)
-            victim = names[lead if fault == "kill-lead" else (lead + len(names) // 2) % len(names)]
-            with fault_at_period_end(fault, running, victim):
-                result, lag_s = await first_result(cluster, end, status.latest_version or 0, lead + 1)
+            with fault_at_period_end(fault, running, victim_of(fault, end // every, names)):
+                result, lag_s = await first_result(cluster, end, status.latest_version or 0, end // every + 1)
             refreshes.append(Refresh(result, lag_s, fault))
             print_refresh(refreshes[-1])
             status.latest_version, end = result.version, result.end + every
-        if len(counts) < 2:
-            await asyncio.sleep(end - 3 - time.time())
-            counts.append((time.time(), await cluster.get("/v1/status", Status)))
+        await count_at(time.time() if arguments.faults else end - 3)
         return refreshes, counts
 
 
@@ -161,9 +167,9 @@ def main():
         directory = arguments.cluster or running.directory
         with relays_feeding(arguments, directory) if running else contextlib.nullcontext():
             refreshes, counts = asyncio.run(watch(arguments, directory, running))
-        print_costs(*counts)
+        print_costs(counts)
         if sent := reports(arguments):
-            print_acknowledgements(merge(sent), counts[0][0], counts[1][0], refreshes)
+            print_acknowledgements(sent, counts[0][0], counts[1][0], refreshes)
         network = Network(Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed))
         right = print_answers(refreshes, network)
         right &= not arguments.verify or verified(directory, refreshes[-1].result.version)

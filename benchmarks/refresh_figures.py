@@ -28,8 +28,9 @@ def print_refresh(refresh):
     print(f"  MB in all: {kinds}; busiest node {cost.busiest_node_bytes / 1e6:.1f}")
 
 
-def print_costs(first, last):
-    """From the nodes' own counts, over whole refresh periods."""
+def print_costs(counts):
+    """From the nodes' own counts, over the whole refresh periods between the first two. Memory is the peak in any."""
+    first, last = counts[:2]
     seconds = last[0] - first[0]
     pairs = [(a, b) for a, b in zip(first[1].nodes, last[1].nodes, strict=True) if a.state == b.state == "up"]
 
@@ -40,25 +41,30 @@ def print_costs(first, last):
     print(f"{len(pairs)} nodes over {seconds:.0f} s: {saved / seconds:,.0f} sightings a second, ", end="")
     print(f"{sum(cpu_s) / seconds:.2f} cores, {saved / sum(cpu_s):,.0f} sightings a core-second")
     spread("CPU", [each / seconds for each in cpu_s], "cores")
-    spread("peak memory", [b.memory_bytes / 2**30 for _, b in pairs], "GiB")
+    by_node = zip(*(status.nodes for _, status in counts), strict=True)
+    spread("peak memory", [max(node.memory_bytes for node in readings) / 2**30 for readings in by_node], "GiB")
     for kind in sorted({kind for _, b in pairs for kind in b.bytes_received}):
         received = [b.bytes_received.get(kind, 0) - a.bytes_received.get(kind, 0) for a, b in pairs]
         spread(f"received, {kind}", [each / seconds / 1e6 for each in received], "MB/s")
 
 
-def print_acknowledgements(report, start, stop, refreshes):
-    """Shares are of sightings, each charged the slowest acknowledgement anywhere in its second: an upper bound."""
-    steady = sorted((s.worst_ack_s, s.sent) for at, s in report.seconds.items() if start <= at < stop)
-    total, passed, bounds = sum(sent for _, sent in steady), 0, {}
-    for worst_s, sent in steady:
-        passed += sent
-        bounds |= {share: worst_s for share in (0.5, 0.99, 1) if share not in bounds and passed >= share * total}
+def print_acknowledgements(reports, start, stop, refreshes):
+    """Shares are of sightings, each charged its sender's slowest acknowledgement in that second: an upper bound."""
+
+    def between(first, last):
+        return [second for report in reports for at, second in report.seconds.items() if first <= at < last]
+
+    steady = sorted(between(start, stop), key=lambda second: second.worst_ack_s)
+    total, passed, bounds = sum(second.sent for second in steady), 0, {}
+    for second in steady:
+        passed += second.sent
+        bounds = {share: second.worst_ack_s for share in (0.5, 0.99, 1) if passed >= share * total} | bounds
     print(f"acknowledged within: half {bounds[0.5]} s, 99% {bounds[0.99]} s, all {bounds[1]} s; ", end="")
-    print(f"relays at most {max(s.behind_s for at, s in report.seconds.items() if start <= at < stop)} s behind")
+    print(f"relays at most {max(second.behind_s for second in steady)} s behind")
     for refresh in refreshes:
         if refresh.fault:
             end = refresh.result.end
-            worst_s = max(s.worst_ack_s for at, s in report.seconds.items() if end <= at < end + refresh.lag_s + 10)
+            worst_s = max(second.worst_ack_s for second in between(end, end + refresh.lag_s + 10))
             print(f"slowest acknowledgement after {refresh.fault}: {worst_s} s")
 
 
