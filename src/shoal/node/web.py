@@ -23,6 +23,7 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 MOST_JSON_BYTES = 1 << 20
 STALL_S = 20.0
+SHUTDOWN_S = 0.2
 TOKENS = web.AppKey("tokens", Mapping[str, str])
 
 log = logging.getLogger(__name__)
@@ -38,14 +39,18 @@ def runner_of(app: web.Application) -> web.AppRunner:
     """aiohttp's own unzipping takes a body that is cut short for a whole one, and goes on with one that was refused."""
     log.addFilter(_is_own_fault)
     return web.AppRunner(
-        app, logger=log, access_log=None, shutdown_timeout=0.2, handler_cancellation=True, auto_decompress=False
+        app, logger=log, access_log=None, shutdown_timeout=SHUTDOWN_S, handler_cancellation=True, auto_decompress=False
     )
 
 
 def _is_own_fault(record: logging.LogRecord) -> bool:
-    """A client that hangs up, or does not speak HTTP, is not worth a traceback."""
-    theirs = ConnectionError | HttpProcessingError | web.RequestPayloadError
-    return not (record.exc_info and isinstance(record.exc_info[1], theirs))
+    """A client that hangs up, or does not speak HTTP, is not worth a traceback.
+
+    Nor is aiohttp's slip when a request ends just as a shutdown stops waiting for it. The answer has been sent by then.
+    """
+    error = record.exc_info[1] if record.exc_info else None
+    is_slip = isinstance(error, asyncio.InvalidStateError) and record.msg == "Unhandled exception"
+    return not (is_slip or isinstance(error, ConnectionError | HttpProcessingError | web.RequestPayloadError))
 
 
 def allow(*roles: str) -> Callable[[Handler], Handler]:
