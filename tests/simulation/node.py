@@ -64,7 +64,7 @@ class Node(Process):
         self.handlers = keeper.handlers | lead.handlers
         self.calls = tuple(self.handlers)
         world.joined(self)
-        await first_done(keeper.until_retired(), *keeper.duties(), self.archive.follow(), lead.run())
+        await first_done(keeper.until_retired(), together([*keeper.duties(), self.archive.follow(), lead.run()]))
 
     def _ended(self, life):
         if self.alive:

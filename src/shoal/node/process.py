@@ -26,7 +26,7 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import Member
 from shoal.windows.store import Store
-from shoal.windows.tasks import first_done, keep_trying
+from shoal.windows.tasks import first_done, keep_trying, together
 
 log = logging.getLogger(__name__)
 
@@ -82,4 +82,4 @@ async def _live(config: NodeConfig, me: Member, ledger: Ledger, store: Store, re
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
     own_duties = links.watch(), metrics.time_refreshes(parts), *parts.desk.duties()
-    await first_done(keeper.until_retired(), *own_duties, *keeper.duties(), *refresher.duties())
+    await first_done(keeper.until_retired(), together([*own_duties, *keeper.duties(), *refresher.duties()]))

@@ -76,7 +76,7 @@ class Keeper:
         return reply
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        """What runs for the node's whole life."""
+        """What the node runs from its start. A duty may finish, but one that fails stops the node."""
         steward = self.steward
         return [
             self._catch_up(),
@@ -92,7 +92,6 @@ class Keeper:
     async def _catch_up(self) -> None:
         await self.member.catch_up()
         self.caught_up.set()
-        await asyncio.Future()
 
     async def until_retired(self) -> None:
         """Ends when this node has been replaced, or has been drained and holds nothing that the cluster needs."""

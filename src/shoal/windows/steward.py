@@ -107,7 +107,7 @@ class Steward:
         """Nodes take turns to close a slot, each a little later than the last, so that they seldom race."""
         settings = self._calendar.settings
         if settings.clock is not None:
-            await asyncio.Future()  # moving a replay clock closes its slots
+            return  # moving a replay clock closes its slots
         while True:
             slot, layout = self._calendar.page.closed + 1, self._calendar.layout()
             turn = (layout.seats.get(self._name, 0) - slot) % len(layout.names)
