@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import contextlib
-import fcntl
 import logging
 import os
 import shutil
@@ -17,6 +16,7 @@ from shoal.cli.machine.children import Children, raise_open_file_limit
 from shoal.cli.signals import STOP_SIGNALS
 from shoal.ledger.restart import Report, Step, Waiting, all_blank, without_quorum
 from shoal.ledger.wal import log_position
+from shoal.node.locks import sole_use
 
 POLL_S = 0.1
 RESTART_S = 1.0
@@ -47,12 +47,7 @@ def run(arguments: argparse.Namespace) -> int:
         del os.environ[variable]
     Path(config.dir).mkdir(mode=0o700, parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
-        lock = os.open(config.dir, os.O_RDONLY)
-        stack.callback(os.close, lock)
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise CommandError(f"the member in {config.dir} is already running") from None
+        stack.enter_context(sole_use(Path(config.dir), CommandError(f"the member in {config.dir} is already running")))
         children = Children()
         stack.callback(children.close, STOP_GRACE_S)
         asyncio.run(_until_stopped(config, children, arguments.trust_disk))
