@@ -5,11 +5,13 @@ import random
 
 import pytest
 
+from shoal.analysis.copies import Earlier
 from shoal.analysis.findings import Question
 from shoal.analysis.people import counted
 from shoal.analysis.team import Team
 from shoal.analysis.threads import run_team
 from shoal.records.record import Alias, Message, encode, stable_hash
+from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 
 QUESTION = Question(100, 200)
@@ -27,23 +29,27 @@ def person(name, ts, aliases, retain_s):
     return min(name for name, _ in path[path.index((name, ts)) :])
 
 
-def by_the_rules(messages, aliases, question, retain_s):
-    aliases = [a for a in aliases if a.ts >= question.start - retain_s]
+def by_the_rules(messages, aliases, question, retain_s, since):
+    """The rows that count, and how many messages in the range counted before it."""
+    aliases = [a for a in aliases if a.ts >= since - retain_s]
     copies = {}
     for m in messages:
-        if question.start <= m.ts < question.end:
+        if since <= m.ts < question.end:
             copies.setdefault((person(m.user, m.ts, aliases, retain_s), m.id), []).append(
                 (m.ts, m.room, m.text, m.user)
             )
-    chosen = [(*key, *min(found)) for key, found in copies.items()]
-    return sorted(row for row in chosen if question.rooms is None or row[3] in question.rooms)
+    chosen = [(*key, *min(found)) for key, found in copies.items() if min(found)[0] >= question.start]
+    earlier = sum(min(found)[0] < question.start <= max(found)[0] for found in copies.values())
+    return sorted(row for row in chosen if question.rooms is None or row[3] in question.rooms), earlier
 
 
-def count(messages, aliases, seats=1, question=QUESTION, retain_s=1000):
+def count(messages, aliases, seats=1, question=QUESTION, retain_s=1000, since=QUESTION.start):
     def work(team):
-        mine = [encode(m) for m in messages if team.seat_of(stable_hash(m.user)) == team.seat]
+        mine = [m for m in messages if team.seat_of(stable_hash(m.user)) == team.seat]
+        earlier = Earlier(since, [Stubs.of([encode(m) for m in mine if m.ts < question.start - 10])])
+        mine = [encode(m) for m in mine if m.ts >= question.start - 10]
         my_aliases = [a for a in aliases if team.seat_of(stable_hash(a.user)) == team.seat]
-        result = counted([Table.of(mine[part::3]) for part in range(3)], my_aliases, question, retain_s, team)
+        result = counted([Table.of(mine[part::3]) for part in range(3)], my_aliases, question, retain_s, team, earlier)
         assert all(team.seat_of(stable_hash(name)) == team.seat for name in result.table.names)
         return result
 
@@ -64,26 +70,28 @@ def said(user, ts=150.0, id="m", room="#a", text="hi"):
     return Message(user, id, ts, room, text)
 
 
+@pytest.mark.parametrize("since", [100, 70])
 @pytest.mark.parametrize("seed", range(120))
-def test_any_split_counts_what_the_rules_say(seed):
+def test_any_split_counts_what_the_rules_say(seed, since):
     draw = random.Random(seed)
     names = [f"n{i}" for i in range(draw.choice([3, 8, 30]))]
     times = [float(t) for t in draw.sample(range(40, 220, 10), draw.choice([1, 2, 12]))]
     aliases = [Alias(draw.choice(names), draw.choice(times), draw.choice(names)) for _ in range(draw.randrange(60))]
     messages = [
-        said(draw.choice(names), float(draw.randrange(90, 210, 10)), *map(draw.choice, ("1234", "xy", "abA")))
+        said(draw.choice(names), float(draw.randrange(since - 10, 210, 10)), *map(draw.choice, ("1234", "xy", "abA")))
         for _ in range(draw.choice([2, 150]))
     ]
     question = Question(100, 200, draw.choice([None, None, ("x",), ()]))
     retain_s = draw.choice([30, 1000])
-    expected = by_the_rules(messages, aliases, question, retain_s)
+    expected, earlier = by_the_rules(messages, aliases, question, retain_s, since)
     summaries = set()
     for seats in (1, 2, draw.choice([3, 7, 19])):
         draw.shuffle(messages)
         draw.shuffle(aliases)
-        parts = count(messages, aliases, seats, question, retain_s)
+        parts = count(messages, aliases, seats, question, retain_s, since)
         assert rows(parts) == expected
         assert {(p.messages, p.users) for p in parts} == {(len(expected), len({row[0] for row in expected}))}
+        assert {part.counted_earlier for part in parts} == {earlier}
         other_names = sorted((name, *others) for part in parts for name, others in part.other_names.items())
         summaries |= {(part.fingerprint, *other_names) for part in parts}
     assert len(summaries) == 1
@@ -114,6 +122,14 @@ def test_the_alias_rules(aliases, expected, seats):
 def test_copies_under_two_names_count_once_and_both_names_are_known():
     parts = count([said("guest"), said("alice"), said("bob")], [Alias("guest", 100.0, "alice")], seats=4)
     assert (parts[0].messages, parts[0].users) == (2, 2)
+    assert [part.other_names for part in parts if part.other_names] == [{"alice": ["guest"]}]
+
+
+@pytest.mark.parametrize("seats", [1, 4])
+def test_an_earlier_name_is_known_only_if_a_copy_under_it_prevailed(seats):
+    messages = [said("guest", 80.0), said("idle", 80.0, id="old"), said("alice"), said("alice", id="new")]
+    parts = count(messages, [Alias("guest", 60.0, "alice"), Alias("idle", 60.0, "alice")], seats, since=50)
+    assert [row[:2] for row in rows(parts)] == [("alice", "new")]
     assert [part.other_names for part in parts if part.other_names] == [{"alice": ["guest"]}]
 
 

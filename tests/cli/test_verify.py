@@ -28,12 +28,15 @@ RECORDS = [
 
 class StandIn:
     def __init__(self, folder):
-        (folder / "chat.jsonl").write_text(body := json_lines(RECORDS))
+        (folder / "chat.jsonl").write_text(json_lines(RECORDS))
         self.result = msgspec.to_builtins(central_result([str(folder / "chat.jsonl")], "rounds", print))
-        parsed, windows = parse(body.encode()), defaultdict(list)
+        self.objects, self.seals = {}, []
+        self.seal(RECORDS)
+
+    def seal(self, records):
+        parsed, windows = parse(json_lines(records).encode()), defaultdict(list)
         for record, ts, name_hash in zip(parsed.records, parsed.ts, parsed.name_hash.tolist(), strict=True):
             windows[Window(name_hash % SETTINGS.lanes, SETTINGS.slot(ts))].append(record)
-        self.objects, self.seals = {}, []
         for window, records in windows.items():
             packed = pack(window, records, SETTINGS)
             digest, aliases = (blob and self._store(blob) for blob in (packed.main, packed.aliases))
@@ -80,6 +83,13 @@ def test_a_true_result_passes_and_the_tolerance_is_stated(cluster, tmp_path):
     assert "F1 >= 0.99" in text and "Within the tolerance: 2 of 2 groups match" in text
     report = shoal_json("verify", "--cluster", tmp_path, "--version", 1)
     assert report["ok"] and report["central"]["messages"] == len(RECORDS) - 2
+
+
+def test_a_result_that_looked_for_no_earlier_copies_is_held_to_its_own_rule(cluster, tmp_path):
+    cluster.seal([sighting("twice", START - 1, "alice")])
+    assert "OUTSIDE the tolerance" in shoal("verify", "--cluster", tmp_path, status=1).stdout
+    del cluster.result["coverage"]["copies_from"], cluster.result["coverage"]["counted_earlier"]
+    shoal("verify", "--cluster", tmp_path)
 
 
 def a_filled_window(cluster):

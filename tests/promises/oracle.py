@@ -65,6 +65,7 @@ class Expected:
 class Oracle:
     def __init__(self, history):
         self.window_s = history.settings["window_s"]
+        self.horizon_s = history.settings["horizon_s"]
         self.life_s = history.settings.get("alias_s") or history.settings["retain_s"]
         self.clock_lead_s = history.clock_lead_s()
         sightings = sorted(_sightings(history), key=lambda sighting: sighting.ts)
@@ -88,12 +89,16 @@ class Oracle:
     def expect(self, start, end, answered, read_through, aliases_in_doubt=False):
         """By id, for an answer that arrived at `answered` and read every window from `start` to `read_through`."""
         copies = defaultdict(list)
-        for sighting in self.between(start, end):
-            certain = self.saved_by(sighting, read_through)
+        ids = {sighting.id for sighting in self.between(start, end)}
+        for sighting in self.between(start - self.horizon_s, end):
+            if sighting.id not in ids:
+                continue
+            unread = aliases_in_doubt and sighting.ts < start  # a gap may hide an earlier copy too
+            certain = self.saved_by(sighting, read_through) and not unread
             if certain or sighting.sent <= answered:
                 people = self._people(sighting, answered, read_through, aliases_in_doubt)
                 copies[sighting.id].append((sighting, people, certain))
-        return {id: _expected(same_id) for id, same_id in copies.items()}
+        return {id: _expected(same_id, start) for id, same_id in copies.items()}
 
     def _people(self, sighting, answered, read_through, aliases_in_doubt):
         """Whom its name may resolve to, over every choice of the aliases that are in doubt."""
@@ -124,7 +129,8 @@ class Oracle:
         return found
 
 
-def _expected(copies):
+def _expected(copies, start):
+    """A copy before `start` never counts, and keeps its person's other copies from counting."""
     smallest = {}  # of each person's certain copies
     for sighting, people, certain in copies:
         if certain and len(people) == 1:
@@ -134,11 +140,14 @@ def _expected(copies):
         (person, sighting.content)
         for sighting, people, _ in copies
         for person in people
-        if sighting.content <= smallest.get(person, sighting.content)
+        if sighting.ts >= start and sighting.content <= smallest.get(person, sighting.content)
     }
-    least = max(len(smallest), any(certain for *_, certain in copies))
-    most = min(len({person for person, _ in choices}), len({(copy.name, copy.ts) for copy, *_ in copies}))
-    return Expected(least, most, choices, set(smallest), [sighting for sighting, *_ in copies])
+    earlier = {person for sighting, people, _ in copies if sighting.ts < start for person in people}
+    certain_people = set(smallest) - earlier
+    least = max(len(certain_people), any(certain and earlier.isdisjoint(people) for _, people, certain in copies))
+    inside = {(copy.name, copy.ts) for copy, *_ in copies if copy.ts >= start}
+    most = min(len({person for person, _ in choices}), len(inside))
+    return Expected(least, most, choices, certain_people, [sighting for sighting, *_ in copies])
 
 
 def count_bounds(expected, rooms=None):

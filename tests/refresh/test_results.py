@@ -10,6 +10,7 @@ from shoal.refresh.memory import Memory
 from shoal.refresh.publishing import Publisher
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.review import Review
+from shoal.windows.objects import Objects
 from shoal.windows.ports import Unavailable
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
@@ -69,6 +70,30 @@ def test_with_two_of_a_crew_down_the_result_lists_the_gap_and_a_later_version_fi
         assert (stage.history.head.latest, counted_in(stage.history.results[2])) == (2, {"r0"})
 
     perform(script, nodes=5)
+
+
+def test_an_earlier_window_that_cannot_be_read_is_listed_and_holds_up_no_refresh(monkeypatch):
+    async def script(stage):
+        assert await stage.save(stage.record())
+        await refreshed(stage, 1)
+        lost, read = stage.history.results[1].coverage.windows[0].digest, Objects.read
+
+        async def read_the_rest(objects, digest):
+            if digest == lost:
+                raise Unavailable("every holder's disk has failed")
+            return await read(objects, digest)
+
+        stage.blame(stage.a, stage.b, stage.c)
+        monkeypatch.setattr(Objects, "read", read_the_rest)
+        await stage.close(2)
+        await asyncio.sleep(3)
+        gaps = stage.history.results[2].coverage.alias_gaps
+        assert [(gap.lane, gap.start) for gap in gaps] == [(0, EPOCH)]
+        monkeypatch.undo()
+        await asyncio.sleep(10)
+        assert stage.history.newest[EPOCH + 20].coverage.unread == []
+
+    perform(script)
 
 
 def test_a_query_is_refused_before_its_range_closes_and_after_it_expires():

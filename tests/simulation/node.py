@@ -78,7 +78,8 @@ class Node(Process):
     async def _count(self, job):
         """`other_names` carries what was counted, for the checker."""
         settings, start, end = self.calendar.settings, job.question.start, job.question.end
-        lanes = await together(self._reader.lane(lane, job.scope, self._load) for lane in range(settings.lanes))
+        scope, load = job.looking_back(self.calendar.page).scope, self._load
+        lanes = await together(self._reader.lane(lane, scope, load, load) for lane in range(settings.lanes))
         messages = [decode(record) for lane in lanes for part in lane.parts for record in part]
         aliases = [alias for lane in lanes for alias in lane.aliases]
         counted = {

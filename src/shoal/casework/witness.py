@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.analysis.copies import Earlier
 from shoal.analysis.findings import Question
 from shoal.analysis.people import counted
 from shoal.analysis.team import Team
@@ -53,8 +54,9 @@ class Witness:
 
     async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Table:
         """A name may belong to a person for only part of the range, so names are resolved afresh, as the result did."""
+        scope = await self.retained_scope(result)
         asked = {*people, *(name for person in people for name in result.other_names.get(person, ()))}
-        excerpts = await self._ask(asked, result, with_messages=True)
+        excerpts = await self._ask(asked, result, scope, with_messages=True)
         records = [record for excerpt in excerpts for record in excerpt.messages]
         aliases: list[Alias] = []
         while excerpts:
@@ -62,22 +64,25 @@ class Witness:
             aliases += reached
             further = {alias.same_as for alias in reached} - asked
             asked |= further
-            excerpts = await self._ask(further, result, with_messages=False)
+            excerpts = await self._ask(further, result, scope, with_messages=False)
 
         def count() -> Table:
             question, life_s = Question(result.start, result.end, rooms), self._keeper.calendar.settings.alias_life_s
-            table = counted([Table.of(records)], aliases, question, life_s, Team.solo()).table
+            table = counted([Table.of(records)], aliases, question, life_s, Team.solo(), Earlier(scope.since)).table
             return table.take(is_of(table, set(people)))
 
         return await asyncio.to_thread(count)
 
-    async def require_retained(self, result: Result) -> None:
+    async def retained_scope(self, result: Result) -> Scope:
+        """What a recount reads. Raises NotRetained if that is no longer enough."""
         page = await self._keeper.calendar.refresh()
-        if page.settings.slot(result.start) < page.floor:
+        kept_from = page.floor * page.settings.window_s
+        if result.start < kept_from or (since := result.recount_since(kept_from)) is None:
             raise NotRetained("the messages behind this result are no longer retained")
+        return Scope(result.start, result.end, result.read_through, since)
 
-    async def _ask(self, names: Iterable[str], result: Result, *, with_messages: bool) -> list[Excerpt]:
-        settings, scope = self._keeper.calendar.settings, Scope(result.start, result.end, result.read_through)
+    async def _ask(self, names: Iterable[str], result: Result, scope: Scope, *, with_messages: bool) -> list[Excerpt]:
+        settings = self._keeper.calendar.settings
         by_lane, unread = defaultdict[int, list[str]](list), defaultdict[int, list[int]](list)
         for name in names:
             by_lane[stable_hash(name) % settings.lanes].append(name)
@@ -93,7 +98,7 @@ class Witness:
         return await first_answer((partial(network.call, name, call) for name in nodes), HOLDER_PATIENCE_S)
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
-        own = self._keeper.calendar.settings.slots(call.scope.start, call.scope.end)
+        own = self._keeper.calendar.settings.slots(call.scope.since, call.scope.end)
         seals, names = await self._seals(call), set(call.names)
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
         holding = [seal for seal in seals if seal.records and (seal.slot in own or not set(seal.late).isdisjoint(own))]
@@ -106,7 +111,7 @@ class Witness:
     async def _seals(self, call: ReadNames) -> list[Seal]:
         keeper, scope = self._keeper, call.scope
         settings = keeper.calendar.settings
-        span = settings.slots(scope.start - settings.alias_life_s, scope.read_through)
+        span = settings.slots(scope.since - settings.alias_life_s, scope.read_through)
         await keeper.calendar.require(lambda page: page.closed >= span[-1], "the range is not closed")
         slots = sorted(set(keeper.calendar.page.opened_in(span.start, span.stop)).difference(call.unread))
         await keeper.seals.catch_up(call.lane, slots)

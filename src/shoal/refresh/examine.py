@@ -7,6 +7,7 @@ from itertools import chain
 import msgspec
 import xxhash
 
+from shoal.analysis.copies import Earlier
 from shoal.analysis.detect import detect
 from shoal.analysis.findings import Question
 from shoal.analysis.people import Counted, counted
@@ -24,6 +25,7 @@ class Holdings:
     tables: Sequence[Table]
     aliases: Sequence[Alias]
     heard: Sequence[Heard]
+    earlier: Earlier
     windows: Sequence[CoveredWindow] = ()
     alias_gaps: Sequence[AliasGap] = ()
 
@@ -40,9 +42,9 @@ def examine(
     holdings: Holdings, question: Question, settings: Settings, team: Team, unless: str | None = None
 ) -> Result | None:
     """The result on the root, and None elsewhere. It is None everywhere if its signature would equal `unless`."""
-    people = counted(holdings.tables, holdings.aliases, question, settings.alias_life_s, team)
+    people = counted(holdings.tables, holdings.aliases, question, settings.alias_life_s, team, holdings.earlier)
     with team.phase("coverage", "counts"):
-        coverage = _coverage(holdings, question, settings, team)
+        coverage = _coverage(holdings, people, question, settings, team)
         signature = _signature(people, coverage) if coverage else ""
         if unless is not None and team.broadcast(signature == unless):
             return None
@@ -71,7 +73,9 @@ def examine(
     )
 
 
-def _coverage(holdings: Holdings, question: Question, settings: Settings, team: Team) -> Coverage | None:
+def _coverage(
+    holdings: Holdings, people: Counted, question: Question, settings: Settings, team: Team
+) -> Coverage | None:
     starts = [slot * settings.window_s for slot in settings.slots(question.start, question.end)]
     heard: dict[float, set[str]] = {start: set() for start in starts}
     for each in holdings.heard:
@@ -90,6 +94,8 @@ def _coverage(holdings: Holdings, question: Question, settings: Settings, team: 
             for start, relays in zip(starts, whole.heard, strict=True)
         ],
         sorted(whole.alias_gaps),
+        holdings.earlier.since,
+        people.counted_earlier,
     )
 
 

@@ -7,10 +7,12 @@ from collections.abc import AsyncIterator, Sequence
 import msgspec
 from msgspec.structs import asdict, replace
 
+from shoal.analysis.copies import Earlier
 from shoal.analysis.findings import Question
 from shoal.analysis.people import counted
 from shoal.analysis.team import Team
 from shoal.records.record import Alias, Message, encode
+from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.reading import Reader, Reading, Scope
 from shoal.windows.keeper import Keeper
@@ -21,18 +23,19 @@ from shoal.windows.tasks import together
 _decode = msgspec.msgpack.Decoder(Message).decode
 
 
-async def survey(keeper: Keeper, reader: Reader, scope: Scope) -> list[Reading[Seal]]:
-    """Every lane's aliases, and the seals of the windows that hold its messages, each shown to be readable."""
+async def survey(keeper: Keeper, reader: Reader, scope: Scope) -> list[Reading[Seal, Seal]]:
+    """Every lane's aliases, and the seals of the windows with its messages or earlier copies, all readable."""
 
     async def readable(seal: Seal) -> Seal:
         await keeper.objects.locate(seal.digest, seal.holders, seal.lane)
         return seal
 
-    return await together(reader.lane(lane, scope, readable) for lane in range(keeper.calendar.settings.lanes))
+    lanes = range(keeper.calendar.settings.lanes)
+    return await together(reader.lane(lane, scope, readable, readable) for lane in lanes)
 
 
 async def lines(
-    keeper: Keeper, scope: Scope, lanes: Sequence[Reading[Seal]], start: float, end: float
+    keeper: Keeper, scope: Scope, lanes: Sequence[Reading[Seal, Seal]], start: float, end: float
 ) -> AsyncIterator[bytes]:
     """The scope's messages with `start <= ts < end`, as JSON Lines.
 
@@ -44,7 +47,9 @@ async def lines(
     waiting: list[Message] = []
 
     def count(messages: list[Message], known: list[Alias]) -> list[Message]:
-        table = counted([Table.of(list(map(encode, messages)))], known, question, life_s, Team.solo()).table
+        inside = Table.of([encode(each) for each in messages if each.ts >= scope.start])
+        before = Stubs.of([encode(each) for each in messages if each.ts < scope.start])
+        table = counted([inside], known, question, life_s, Team.solo(), Earlier(scope.since, [before])).table
         people = table.user.tolist()
         return [replace(table.message(row), user=table.names[person]) for row, person in enumerate(people)]
 
@@ -58,7 +63,7 @@ async def lines(
         return written(alone + count(rivals, []))
 
     for lane in lanes:
-        blobs = [await keeper.objects.fetch(seal.digest, seal.holders, seal.lane) for seal in lane.parts]
+        blobs = [await keeper.objects.fetch(seal.digest, seal.holders, seal.lane) for seal in lane.earlier + lane.parts]
         yield await asyncio.to_thread(of_lane, blobs)
     yield await asyncio.to_thread(lambda: written(count(waiting, aliases)))
 

@@ -4,23 +4,31 @@ from collections import Counter
 from collections.abc import Collection
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.analysis.findings import Question
-from shoal.refresh.reading import Scope
+from shoal.refresh.reading import Scope, look_back_retained
+from shoal.windows.calendar import Page
 from shoal.windows.layout import Layout
 
 
 class Job(msgspec.Struct, frozen=True):
-    """`unless` is the signature of a result that need not be made again."""
+    """`unless` is the signature of a result that need not be made again. `since` is as in `Scope`."""
 
     question: Question
     read_through: int
     is_query: bool = False
     unless: str | None = None
+    since: int | None = None
+
+    def looking_back(self, page: Page) -> "Job":
+        """The root settles this for every seat, since their pages may differ."""
+        return replace(self, since=look_back_retained(self.question.start, page))
 
     @property
     def scope(self) -> Scope:
-        return Scope(self.question.start, self.question.end, self.read_through)
+        start = self.question.start
+        return Scope(start, self.question.end, self.read_through, start if self.since is None else self.since)
 
 
 class Plan(msgspec.Struct, frozen=True):

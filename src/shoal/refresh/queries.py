@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from shoal.analysis.findings import Question
 from shoal.refresh.archive import Archive
 from shoal.refresh.plan import Job
-from shoal.refresh.reading import Scope, doubt_gaps
+from shoal.refresh.reading import Scope, doubt_gaps, look_back_retained
 from shoal.refresh.result import Result
 from shoal.windows.keeper import Keeper
 
@@ -52,7 +52,8 @@ class Queries:
             raise NotSealed(f"the range is not sealed: its last window closes at {closes_at:.0f}", max(wait_s, 1))
         if slots.start < kept_from:
             raise NotRetained(f"messages from before {kept_from * settings.window_s} are no longer retained")
-        return Scope(start, end, min(page.closed + 1, slots.stop + settings.late_slots) * settings.window_s)
+        read_through = min(page.closed + 1, slots.stop + settings.late_slots) * settings.window_s
+        return Scope(start, end, read_through, look_back_retained(start, page))
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: the range was not forgotten meanwhile, and no window that it needs is missing."""

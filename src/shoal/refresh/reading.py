@@ -1,4 +1,4 @@
-"""Reads one lane for a range: its windows, the late records after them and the aliases before them."""
+"""Reads one lane for a range: its windows, the late records after them, the aliases and copies before them."""
 
 import asyncio
 import contextlib
@@ -10,14 +10,17 @@ import msgspec
 
 from shoal.records.record import Alias
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
+from shoal.windows.calendar import Page
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Unavailable
 from shoal.windows.sealed import unpack
 from shoal.windows.seals import Seal
-from shoal.windows.settings import Window
+from shoal.windows.settings import Settings, Window
 from shoal.windows.tasks import or_none, together
+from shoal.windows.witness import CanRead
 
 T = TypeVar("T")
+E = TypeVar("E")
 
 MISSING_AFTER_S = 5.0
 GAP_AFTER_S = 1.0
@@ -27,18 +30,33 @@ MOST_AT_ONCE = 16
 
 
 class Scope(msgspec.Struct, frozen=True):
-    """The range of `ts` to count, and the end of the last slot to read."""
+    """The range of `ts` to count, the end of the last slot to read, and how far back earlier copies are sought."""
 
     start: int
     end: int
     read_through: int
+    since: int
+
+
+def look_back(start: int, settings: Settings) -> int:
+    """How far back a range with this start looks for earlier copies of its messages."""
+    return max(start - settings.horizon_s, 0)
+
+
+def look_back_retained(start: int, page: Page) -> int:
+    """The same, short of the messages that are forgotten."""
+    return min(max(look_back(start, page.settings), page.floor * page.settings.window_s), start)
 
 
 @dataclass
-class Reading(Generic[T]):
-    """`parts` has what `load` made of each window that may hold messages of the range."""
+class Reading(Generic[T, E]):
+    """`parts` has what `load` made of each window that may hold messages of the range.
+
+    `earlier` has what `load_earlier` made of each other window that may hold earlier copies.
+    """
 
     parts: list[T] = field(default_factory=list)
+    earlier: list[E] = field(default_factory=list)
     aliases: list[Alias] = field(default_factory=list)
     windows: list[CoveredWindow] = field(default_factory=list)
     alias_gaps: list[AliasGap] = field(default_factory=list)
@@ -60,14 +78,21 @@ class Reader:
         self._keeper = keeper
         self._aliases: dict[Window, list[Alias]] = {}
 
-    async def lane(self, lane: int, scope: Scope, load: Callable[[Seal], Awaitable[T]]) -> Reading[T]:
+    async def lane(
+        self,
+        lane: int,
+        scope: Scope,
+        load: Callable[[Seal], Awaitable[T]],
+        load_earlier: Callable[[Seal], Awaitable[E]],
+    ) -> Reading[T, E]:
         calendar, known = self._keeper.calendar, self._keeper.seals.known
         settings = calendar.settings
         own, listed = settings.slots(scope.start, scope.end), settings.slots(scope.start, scope.read_through)
+        before = range(settings.slot(scope.since), own.start)
         await calendar.require(lambda page: page.closed >= listed[-1], "the range is not closed")
-        earlier = list(calendar.page.opened_in(settings.slot(scope.start - settings.alias_life_s), own.start))
+        earlier = list(calendar.page.opened_in(settings.slot(scope.since - settings.alias_life_s), own.start))
         await self._keeper.seals.catch_up(lane, [*earlier, *calendar.page.opened_in(listed.start, listed.stop - 1)])
-        reading, room = Reading[T](), asyncio.Semaphore(MOST_AT_ONCE)
+        reading, room = Reading[T, E](), asyncio.Semaphore(MOST_AT_ONCE)
 
         async def read(slot: int) -> Seal:
             async with room:
@@ -75,6 +100,8 @@ class Reader:
                 aliases = await self.aliases(seal) if slot < own.stop or seal.late_alias is not None else []
                 if seal.records and (slot in own or (slot in listed and seal.has_late_for(own))):
                     reading.parts.append(await load(seal))
+                elif seal.records and (slot in before or any(late in before for late in seal.late)):
+                    reading.earlier.append(await load_earlier(seal))
                 reading.aliases += aliases
                 return seal
 
@@ -86,11 +113,13 @@ class Reader:
 
         async def read_earlier(slot: int) -> None:
             if await self._within(GAP_AFTER_S, lambda: read(slot)) is None:
-                await self._doubt_loss(Window(lane, slot), with_messages=False)
+                await self._doubt_loss(Window(lane, slot), with_messages=slot in before)
                 reading.alias_gaps.append(AliasGap(lane, slot * settings.window_s))
 
-        with_aliases = [slot for slot in earlier if (seal := known.get(Window(lane, slot))) is None or seal.aliases]
-        await together([*map(read_listed, listed), *map(read_earlier, with_aliases)])
+        def matters(slot: int) -> bool:
+            return slot in before or (seal := known.get(Window(lane, slot))) is None or seal.aliases is not None
+
+        await together([*map(read_listed, listed), *map(read_earlier, filter(matters, earlier))])
         return reading
 
     async def _within(self, patience_s: float, attempt: Callable[[], Awaitable[T]]) -> T | None:
@@ -105,14 +134,8 @@ class Reader:
         return await or_none(attempt())
 
     async def _doubt_loss(self, window: Window, with_messages: bool) -> None:
-        """If nodes answer that they hold what could not be fetched, the fault may be this node's own."""
-        if (seal := self._keeper.seals.known.get(window)) is None:
-            return
-        digests = filter(None, (seal.aliases, seal.digest if with_messages and seal.records else None))
-        locate = self._keeper.objects.locate
-        holders = await together(or_none(locate(digest, seal.holders, seal.lane)) for digest in digests)
-        if holders and all(holders):
-            raise Unavailable(f"{holders[0]} holds lane {window.lane} of slot {window.slot}, but it cannot be fetched")
+        what = f"lane {window.lane} of slot {window.slot}"
+        await self._keeper.witness.confirm_loss(CanRead(window, with_messages), what)
 
     async def aliases(self, seal: Seal) -> list[Alias]:
         if seal.aliases is None:

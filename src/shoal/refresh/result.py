@@ -27,16 +27,20 @@ class CoveredRelays(msgspec.Struct, frozen=True):
 
 
 class AliasGap(msgspec.Struct, frozen=True, order=True):
-    """A window before the range that could not be read, and may hold an alias."""
+    """A window before the range that could not be read, and may hold an alias or an earlier copy of a message."""
 
     lane: int
     start: int
 
 
 class Coverage(msgspec.Struct):
+    """Earlier copies were looked for back to `copies_from`, and `counted_earlier` messages left out for having one."""
+
     windows: list[CoveredWindow]
     relays: list[CoveredRelays]
     alias_gaps: list[AliasGap] = []
+    copies_from: int | None = None
+    counted_earlier: int = 0
 
     @property
     def missing(self) -> list[tuple[int, int]]:
@@ -95,3 +99,13 @@ class Result(msgspec.Struct, kw_only=True):
     coverage: Coverage
     signature: str = ""
     cost: Cost | None = None
+
+    def recount_since(self, kept_from: int) -> int | None:
+        """How far back a recount looks for earlier copies, when only messages from `kept_from` on are retained.
+
+        None if one that decided this result may be gone. A result without `copies_from` looked for none.
+        """
+        since = self.start if self.coverage.copies_from is None else self.coverage.copies_from
+        if since < kept_from and self.coverage.counted_earlier:
+            return None
+        return min(max(since, kept_from), self.start)

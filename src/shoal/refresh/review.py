@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from shoal.refresh.archive import Archive
 from shoal.refresh.entries import Head, Pointer
+from shoal.refresh.reading import look_back_retained
 from shoal.windows.keeper import Keeper
 from shoal.windows.seals import Seal
 from shoal.windows.settings import Window
@@ -56,13 +57,15 @@ class Review:
         return seals
 
     async def _touched_by(self, seals: list[Seal], head: Head) -> list[int]:
-        settings = self._keeper.calendar.settings
+        """A late record also touches the ranges that look back to it, since it may be an earlier copy."""
+        page = self._keeper.calendar.page
+        settings = page.settings
         late = [seal for seal in seals if seal.late or seal.late_alias is not None]
         if not late:
             return []
         earliest = min(slot for seal in late for slot in (*seal.late, seal.late_alias) if slot is not None)
         ranges = {
-            end: settings.slots(end - settings.horizon_s, end)
+            end: settings.slots(look_back_retained(end - settings.horizon_s, page), end)
             for end in await self._archive.newest_versions(earliest * settings.window_s, head.done)
         }
         return [

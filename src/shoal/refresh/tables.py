@@ -7,7 +7,9 @@ from functools import partial
 from typing import NamedTuple
 
 from shoal.records.record import MESSAGE_PREFIX, Heard
+from shoal.records.stubs import Stubs
 from shoal.records.table import Table
+from shoal.refresh.reading import look_back, look_back_retained
 from shoal.windows.crew import decode_batch
 from shoal.windows.keeper import Keeper
 from shoal.windows.sealed import unpack
@@ -55,8 +57,10 @@ class Tables:
     def __init__(self, keeper: Keeper) -> None:
         self._keeper = keeper
         self._ready: dict[Window, Loaded] = {}
+        self._stubs: dict[Window, Stubs] = {}
         self._head_starts: dict[Window, _HeadStart] = {}
         self._loading = Once[Window, Loaded]()
+        self._stubbing = Once[Window, Stubs]()
         self._one_at_a_time = asyncio.Lock()  # more threads would only take turns with the event loop
 
     def if_ready(self, seal: Seal) -> Loaded | None:
@@ -64,6 +68,18 @@ class Tables:
 
     async def load(self, seal: Seal) -> Loaded:
         return self._ready.get(seal.window) or await self._loading.run(seal.window, partial(self._make, seal))
+
+    async def stubs(self, seal: Seal) -> Stubs:
+        """A table's stubs outlive it by a horizon. Without them, only the front of each record is decoded."""
+        return self._stubs.get(seal.window) or await self._stubbing.run(seal.window, partial(self._make_stubs, seal))
+
+    async def _make_stubs(self, seal: Seal) -> Stubs:
+        blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+        async with self._one_at_a_time:
+            stubs = await asyncio.to_thread(lambda: Stubs.of(unpack(blob).messages))
+        if seal.slot >= self._oldest_stubs():
+            self._stubs[seal.window] = stubs
+        return stubs
 
     def load_within_memory(self) -> Callable[[Seal], Awaitable[Loaded]]:
         """A `load` for one query, whose range is the asker's choice."""
@@ -82,7 +98,7 @@ class Tables:
         async with self._one_at_a_time:
             loaded = await asyncio.to_thread(_loaded, blob, self._head_starts.pop(seal.window, None))
         if seal.slot >= self._oldest_kept():
-            self._ready[seal.window] = loaded
+            self._ready[seal.window], self._stubs[seal.window] = loaded, Stubs.of_table(loaded.table)
         return loaded
 
     def _oldest_kept(self) -> int:
@@ -90,6 +106,10 @@ class Tables:
         settings = self._keeper.calendar.settings
         span_s = settings.horizon_s + min(settings.every_s, settings.horizon_s)
         return self._keeper.calendar.page.closed + 1 - span_s // settings.window_s
+
+    def _oldest_stubs(self) -> int:
+        settings = self._keeper.calendar.settings
+        return settings.slot(look_back(self._oldest_kept() * settings.window_s, settings))
 
     def _own_lanes(self) -> list[int]:
         return [lane for lane, crew in enumerate(self._keeper.calendar.layout().crews) if crew[0] == self._keeper.name]
@@ -113,10 +133,25 @@ class Tables:
         while True:
             seen, page, oldest = keeper.sealer.sealed.count, keeper.calendar.page, self._oldest_kept()
             self._ready = {window: loaded for window, loaded in self._ready.items() if window.slot >= oldest}
-            lanes = self._own_lanes()
+            lanes, oldest_stubs = self._own_lanes(), self._oldest_stubs()
+            self._stubs = {window: stubs for window, stubs in self._stubs.items() if window.slot >= oldest_stubs}
             horizon = page.settings.horizon_s // page.settings.window_s
             for slot in page.opened_in(page.closed + 1 - horizon, page.closed + 1):
                 for window in (Window(lane, slot) for lane in lanes):
                     if (seal := keeper.seals.known.get(window)) and seal.records and window not in self._ready:
                         self._loading.start(window, partial(self._make, seal))
+            self._prepare_stubs()
             await keeper.sealer.sealed.after(seen)
+
+    def _prepare_stubs(self) -> None:
+        """Between refreshes, makes what the next will look back at, also for the lanes that this node would take on."""
+        keeper, page, settings = self._keeper, self._keeper.calendar.page, self._keeper.calendar.settings
+        closed_through = (page.closed + 1) * settings.window_s
+        if not (wait_s := -closed_through % settings.every_s):
+            return
+        start = closed_through + wait_s - settings.horizon_s
+        slots = list(page.opened_in(settings.slot(look_back_retained(start, page)), settings.slot(start)))
+        lanes = [lane for lane, crew in enumerate(keeper.calendar.layout().crews) if keeper.name in crew[:2]]
+        for window in (Window(lane, slot) for lane in lanes for slot in slots):
+            if (seal := keeper.seals.known.get(window)) and seal.records and window not in self._stubs:
+                self._stubbing.start(window, partial(self._make_stubs, seal))

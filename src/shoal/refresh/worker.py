@@ -10,7 +10,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+from msgspec.structs import replace
 
+from shoal.analysis.copies import Earlier
 from shoal.analysis.team import Team
 from shoal.refresh.everyone import Route, ask_the_rest, branches
 from shoal.refresh.examine import Holdings, examine
@@ -63,6 +65,8 @@ class Worker:
 
     async def _work(self, call: Work) -> Outcome:
         plan, seat = call.plan, call.seats[0]
+        if seat == plan.root:
+            plan = replace(plan, job=plan.job.looking_back(self._keeper.calendar.page))
         others = branches(len(plan.hosts), plan.root, call.seats)
         if plan.job.is_query and not self._right_of_way.has_room_for(plan):
             return Outcome(busy=self._keeper.name)
@@ -103,11 +107,12 @@ class Worker:
         job, started = plan.job, time.perf_counter()
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
         load = self._tables.load_within_memory() if job.is_query else self._tables.load
-        readings = await together(self._reader.lane(lane, job.scope, load) for lane in lanes)
+        readings = await together(self._reader.lane(lane, job.scope, load, self._tables.stubs) for lane in lanes)
         holdings = Holdings(
             tables=[part.table for reading in readings for part in reading.parts],
             aliases=[alias for reading in readings for alias in reading.aliases],
             heard=[heard for reading in readings for part in reading.parts for heard in part.heard],
+            earlier=Earlier(job.scope.since, [stubs for reading in readings for stubs in reading.earlier]),
             windows=[window for reading in readings for window in reading.windows],
             alias_gaps=[gap for reading in readings for gap in reading.alias_gaps],
         )

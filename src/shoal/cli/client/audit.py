@@ -9,10 +9,12 @@ from typing import NamedTuple
 
 import msgspec
 
+from shoal.analysis.copies import Earlier
 from shoal.cli.client.cluster import Cluster
 from shoal.cli.errors import CommandError
 from shoal.cli.terminal import moment, progress
 from shoal.records.record import Alias, decode
+from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.records.workers import Parcel, Workers
 from shoal.refresh.examine import Holdings
@@ -34,26 +36,27 @@ class SavedObject(NamedTuple):
 class _Seal(msgspec.Struct):
     lane: int
     start: int
+    digest: str
     aliases: str | None
     holders: list[str]
 
 
-async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -> list[SavedObject]:
-    """The windows that the result lists, and every alias that could apply, but for those it lists as missing."""
+async def objects_behind(result: Result, since: int, settings: Settings, cluster: Cluster) -> list[SavedObject]:
+    """The result's windows, those back to `since`, and every alias that could apply, but for what it could not read."""
     windows = result.coverage.windows
     listed = sorted((window.start, window.lane) for window in windows)
     slots = settings.slots(result.start, result.read_through)
     if listed != [(slot * settings.window_s, lane) for slot in slots for lane in range(settings.lanes)]:
         raise CommandError(f"version {result.version} does not list each window of its range exactly once")
 
-    earliest = max(0, settings.slot(result.start - settings.alias_life_s) * settings.window_s)
+    earliest = max(0, settings.slot(since - settings.alias_life_s) * settings.window_s)
     seals = await cluster.get("/v1/seals", list[_Seal], {"from": earliest, "to": result.read_through})
-    unread = {(window.lane, window.start) for window in windows if window.state == "missing"}
-    unread |= {(gap.lane, gap.start) for gap in result.coverage.alias_gaps}
-    return [SavedObject(w.lane, w.start, w.digest, w.holders) for w in windows if w.digest and w.records] + [
-        SavedObject(seal.lane, seal.start, seal.aliases, seal.holders)
-        for seal in seals
-        if seal.aliases and (seal.lane, seal.start) not in unread
+    unread, before = set(result.coverage.unread), range(settings.slot(since), slots.start)
+    seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
+    return [
+        *(SavedObject(w.lane, w.start, w.digest, w.holders) for w in windows if w.digest and w.records),
+        *(SavedObject(s.lane, s.start, s.digest, s.holders) for s in seals if settings.slot(s.start) in before),
+        *(SavedObject(s.lane, s.start, s.aliases, s.holders) for s in seals if s.aliases),
     ]
 
 
@@ -79,26 +82,34 @@ async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path) -> l
     return list(files.values())
 
 
-def pool(lanes: list[list[Path]], result: Result, workers: Workers) -> Holdings:
-    tables, aliases = [], []
+def pool(lanes: list[list[Path]], result: Result, since: int, workers: Workers) -> Holdings:
+    tables, stubs, aliases = [], [], []
+    read = partial(_read_lane, since, result.start, result.end)
     with progress("reading", len(lanes), " lanes") as bar:
-        for parcel, their_aliases in workers.map(partial(_read_lane, result.start, result.end), lanes, _size_bytes):
-            tables.append(parcel.open())
+        for parcel, their_aliases in workers.map(read, lanes, _size_bytes):
+            table, before = parcel.open()
+            tables.append(table)
+            stubs.append(before)
             aliases += their_aliases
             bar.update()
-    return Holdings(tables=tables, aliases=aliases, heard=[])
+    return Holdings(tables=tables, aliases=aliases, heard=[], earlier=Earlier(since, stubs))
 
 
 def _size_bytes(files: list[Path]) -> int:
     return _UNPACKED_PER_BYTE * sum(file.stat().st_size for file in files)
 
 
-def _read_lane(start: int, end: int, files: list[Path]) -> tuple[Parcel[Table], list[Alias]]:
+def _read_lane(since: int, start: int, end: int, files: list[Path]) -> tuple[Parcel[tuple[Table, Stubs]], list[Alias]]:
     messages: dict[bytes, None] = {}  # a late copy repeats a record of an earlier window
+    earlier: list[bytes] = []
     aliases: list[Alias] = []
     for file in files:
         contents = unpack(file.read_bytes())
         file.unlink()
-        messages.update(dict.fromkeys(record for record in contents.messages if start <= decode(record).ts < end))
+        for record in contents.messages:
+            if start <= (ts := decode(record).ts) < end:
+                messages[record] = None
+            elif since <= ts < start:
+                earlier.append(record)
         aliases += contents.aliases
-    return Parcel.of(Table.of(list(messages)), files[0].with_suffix(".table")), aliases
+    return Parcel.of((Table.of(list(messages)), Stubs.of(earlier)), files[0].with_suffix(".table")), aliases

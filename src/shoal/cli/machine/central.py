@@ -8,6 +8,7 @@ from itertools import chain
 import msgspec
 import numpy as np
 
+from shoal.analysis.copies import Earlier
 from shoal.analysis.findings import Merge, Question
 from shoal.analysis.team import Team
 from shoal.cli.machine.children import scratch_folder
@@ -16,6 +17,7 @@ from shoal.records.pool import OnProgress, OnRejected, Pool, by_period, message_
 from shoal.records.record import Heard
 from shoal.records.workers import Workers
 from shoal.refresh.examine import Holdings, examine
+from shoal.refresh.reading import look_back
 from shoal.refresh.result import CoveredWindow, Result
 from shoal.windows.settings import LEAST_LANES, Settings
 
@@ -87,7 +89,8 @@ def central_result(
     settings, start, end = _plan(counts)
     heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
     windows = _windows(pool, settings, settings.slots(start, end))
-    holdings = Holdings(pool.tables, list(chain.from_iterable(pool.aliases)), list(heard), windows)
+    aliases = list(chain.from_iterable(pool.aliases))
+    holdings = Holdings(pool.tables, aliases, list(heard), Earlier(look_back(start, settings)), windows)
     result = examined_centrally(holdings, Question(start, end, merge=merge), settings)
     return msgspec.structs.replace(result, version=1, cost=None)
 
