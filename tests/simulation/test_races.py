@@ -6,8 +6,9 @@ from functools import partial
 import pytest
 
 from shoal.records.parse import parse
+from shoal.refresh.schedule import turn
 from shoal.windows.owner import Save
-from tests.simulation.faults import LEDGER
+from tests.simulation.faults import LEDGER, in_force
 from tests.simulation.history import counted_in
 from tests.simulation.stage import WINDOW, WINDOW_S, perform
 from tests.simulation.world import EPOCH
@@ -64,7 +65,10 @@ def test_a_lead_that_is_cut_off_publishes_no_missing_window_when_it_returns(seat
 
 @pytest.mark.parametrize("slots", range(1, 5))  # so that each node has its turn to lead
 @pytest.mark.parametrize("alias", [False, True])
-def test_a_lead_that_loses_only_its_fetches_publishes_no_missing_window(slots, alias):
+@pytest.mark.parametrize(
+    "calls", ["Get", "Get Holds", "Get Holds Settle Fence", "Get Holds Settle Fence CanRead CanFetch"]
+)
+def test_a_lead_that_loses_its_fetches_but_not_its_probes_publishes_no_missing_window(slots, alias, calls):
     async def script(stage):
         for closed in range(1, slots):
             await stage.close(closed)
@@ -74,11 +78,33 @@ def test_a_lead_that_loses_only_its_fetches_publishes_no_missing_window(slots, a
         await stage.on(stage.a, lambda node: node.calendar.open([window.slot]))
         assert await stage.on(stage.a, lambda node: node.answer(Save({window: parse(line).records}))) == {}
         stage.blame(stage.outsider)
-        with stage.lost(stage.outsider, "Get"):
+        await stage.on(stage.outsider, lambda node: node.archive.latest())  # or it would stand back for want of that
+        with stage.lost(stage.outsider, *calls.split()):
             await stage.close(slots)
-            await asyncio.sleep(30)
+            await asyncio.sleep(60)
 
     perform(script)
+
+
+def test_a_lead_that_reaches_its_mates_but_not_a_distant_crew_publishes_no_missing_window():
+    async def script(stage):
+        machines, crew, slots = stage.world.listed(), (stage.a, stage.b, stage.c), 1
+        names = [machine.name for machine in machines]
+        while min(turn(member.name, names, WINDOW.slot + slots) for member in crew) < 20:  # or it would stand in
+            await stage.close(slots)
+            await asyncio.sleep(3)
+            slots += 1
+        assert await stage.clients.send(stage.a.node, [stage.clients.line(EPOCH + (slots - 0.5) * WINDOW_S)])
+        stage.blame(lead := machines[(WINDOW.slot + slots) % len(machines)])
+        await stage.on(lead, lambda node: node.archive.latest())
+        with in_force(stage.world.weather.cuts, {(lead, member) for member in crew}):
+            await stage.close(slots)
+            await asyncio.sleep(1)
+            assert stage.history.head.lead == lead.name
+            await asyncio.sleep(30)
+            assert stage.history.results[slots].messages == 1
+
+    perform(script, nodes=40)
 
 
 def test_a_ledger_outage_during_a_seal_makes_no_window_missing():
