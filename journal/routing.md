@@ -67,4 +67,6 @@ The 400 ms gap looked like a free quarter of the CPU, and I nearly took it. Then
 `python -m benchmarks.refresh --nodes 64 --window 12 --horizon 24 --refreshes 2 --no-verify`, three runs of each in turn.
 The slowest acknowledgement went from 1.5 to 1.7 s up to 2.4 to 2.5 s, past the target of 2 s. That benchmark's bound on
 the 99th percentile was the same figure. So the longest gap stays at 250 ms. One run on each side held just under 99% of
-its 24 seconds' messages (98.97% and 98.82%), and I did not trace why.
+its 24 seconds' messages (98.97% and 98.82%). That was the generator's netsplits, as I found later: each strands about 1% of
+users for 20 to 80 s, and the generator predicts 98.78% to 98.97% for two splits at that hour. Over a day its lowest share
+is 98.6% for a 60 s range, and 99.91% for 900 s.

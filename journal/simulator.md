@@ -90,8 +90,10 @@ code never needed that. With the check whole again, 119 seeds of 1,000 catch `fe
   and back as recovered, a moment before that process stopped, and then failed a second node. It now waits until every
   node has the newest roster and is still listed in it. The checks did not change.
 - Seed 22138 found a fault in the system. A lead outside a lane's crew lost every fetch for 9 s while its probes were
-  answered, so it had company, and published a window with three good copies as missing. A reader now asks who holds a
-  sealed window before it gives up on it. One that loses those questions too, but not its probes, can still be wrong.
+  answered, so it had company, and published a window with three good copies as missing. The first fix asked who holds
+  the window, but over the same links that had failed. A scripted race showed that whole links are enough: on 40 nodes,
+  a lead cut off from only one crew published its window as missing. A reader now asks a mate that answers its probes to
+  read the window, and lists it as missing only if that mate says it cannot.
 
 ## What is left
 
