@@ -1,8 +1,12 @@
+import asyncio
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 
 from shoal.records.record import Heard, Message, encode
 from shoal.refresh import tables
+from shoal.windows.calendar import Page
 from shoal.windows.sealed import pack
 from shoal.windows.seals import Seal
 from shoal.windows.settings import Settings, Window
@@ -21,6 +25,33 @@ async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
     assert [await load(seal(slot)) for slot in (1, 2, 2)] == [1, 2, 2]  # a second try is not more data
     with pytest.raises(tables.TooLarge, match="shorter range"):
         await load(seal(3))
+
+
+@pytest.mark.parametrize(("closed", "slots"), [(11, []), (12, range(6, 12)), (16, range(6, 12))])
+async def test_stubs_are_made_between_refreshes_for_own_lanes_and_those_of_the_node_before(closed, slots):
+    settings, fetched = Settings(lanes=3), []
+    page = Page(settings=settings, first=0, closed=-1, floor=0, clock=None).opening(range(18))
+    seals = {
+        Window(lane, slot): Seal(lane=lane, slot=slot, owner="a", holders=(), records=1, digest=f"{lane} {slot}")
+        for lane in range(3)
+        for slot in range(closed + 1)
+    }
+
+    async def fetch(digest, holders, lane):
+        fetched.append(digest)
+        return pack(Window(lane, 0), [encode(Message("ann", digest, 1.0, "", ""))], settings).main
+
+    layout = SimpleNamespace(crews=["abc", "bca", "cab"])
+    calendar = SimpleNamespace(
+        page=msgspec.structs.replace(page, closed=closed), settings=settings, layout=lambda: layout
+    )
+    objects, known = SimpleNamespace(fetch=fetch), SimpleNamespace(known=seals)
+    made = tables.Tables(SimpleNamespace(name="a", calendar=calendar, seals=known, objects=objects))
+    made._prepare_stubs()
+    await asyncio.sleep(0)
+    wanted = [seals[lane, slot] for lane in (0, 2) for slot in slots]
+    assert fetched == [seal.digest for seal in wanted]
+    assert [(await made.stubs(seal)).names for seal in wanted * 2] == [["ann"]] * 2 * len(fetched)
 
 
 @pytest.mark.parametrize("early", [[], [0, 1], [0, 1, 2], [0, 9]], ids=["none", "some", "all", "one never sealed"])
