@@ -20,7 +20,7 @@ from shoal.node.switchboard import Switchboard
 from shoal.windows.ports import Call, Reply, Unavailable
 from shoal.windows.tasks import spawn
 
-PATH = "/peer/1"  # the number is the wire format's version
+PATH = "/peer/2"  # the number is the wire format's version
 TICK_S = 0.25
 PING_AFTER_TICKS = 2
 DOWN_AFTER_TICKS = 8
