@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.support.chat import Chat, best_f1, central
+from tests.support.chat import Chat, best_f1, central, spread
 
 
 def one_flood_of_one_word(chat):
@@ -161,3 +161,48 @@ def test_a_crowd_is_not_a_group(crowd):
     chat = Chat(users=1200, seed=0)
     crowd(chat)
     assert central(chat.table()).groups == []
+
+
+@pytest.mark.parametrize(
+    ("sizes", "ours", "theirs"),
+    [
+        ((30, 30), (2, 6, 14, 16, 21, 29), (3, 7, 13, 18, 21, 28)),
+        ((30, 30), (0, 2, 8, 15, 17, 23, 29), (2, 7, 15, 18, 22, 29)),
+        ((6, 6), (3, 9, 17, 18, 24), (0, 7, 9, 16, 18, 24, 29)),
+        ((50, 12), (3, 8, 13, 15, 20, 26), (3, 5, 13, 15, 19, 24)),
+    ],
+    ids=["neighbouring turns", "half their turns in common", "both small", "one small"],
+)
+def test_two_groups_with_the_same_words_stay_apart(sizes, ours, theirs):
+    chat = Chat(users=1200, seed=0)
+    crews, words = [chat.chatters(size) for size in sizes], chat.rare(5)
+    for crew, bins in zip(crews, (ours, theirs), strict=True):
+        chat.lockstep(crew, words, 30 * np.array(bins) + 5, says=3)
+    table = chat.table()
+    groups = central(table).groups
+    assert sorted(group.members for group in groups) == sorted(map(sorted, crews))
+    assert spread(table, 3)[0].groups == groups
+
+
+def test_members_who_join_late_stay_in_their_group():
+    chat = Chat(users=1200, seed=0)
+    people, words, turns = chat.chatters(100), chat.rare(6), np.arange(35, 900, 120)
+    chat.lockstep(people[:88], words, turns[:3], turnout=0.95)
+    chat.lockstep(people, words, turns[3:], turnout=0.95)
+    assert [group.members for group in central(chat.table()).groups] == [sorted(people)]
+
+
+@pytest.mark.parametrize(
+    ("second", "strangers", "floods"),
+    [(0, 0, 0), (889, 0, 0), (450, 0, 1), (889, 10, 1)],
+    ids=["cut by the start", "cut by the end", "not cut", "with other people"],
+)
+def test_a_wave_that_the_range_cuts_is_not_a_second_group(second, strangers, floods):
+    chat = Chat(users=1200, seed=0)
+    people = chat.newcomers(60)
+    for turn in range(100, 800, 160):
+        chat.lockstep(people, chat.rare(8), [turn], says=8, filler=0)
+    chat.lockstep(people[:12] + chat.newcomers(strangers), chat.rare(8), [second], says=8, filler=0)
+    group, *others = central(chat.table()).groups
+    assert (group.members, group.pattern) == (sorted(people), "lockstep")
+    assert [other.pattern for other in others] == ["flood"] * floods

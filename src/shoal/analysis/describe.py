@@ -17,6 +17,8 @@ from shoal.analysis.team import Team, add
 from shoal.analysis.tensor import Array
 from shoal.records.keywords import keywords
 
+WITHIN_GROUP = 0.9
+
 
 class _Part(NamedTuple):
     """`said` is the members' messages and everyone's: with each keyword, and then in all."""
@@ -34,7 +36,21 @@ def describe(index: Index, found: list[Found], team: Team) -> list[Group] | None
     if parts is None:
         return None
     groups = [_group(index, one, part) for one, part in zip(found, parts, strict=True)]
-    return sorted(groups, key=lambda group: (-group.score, group.members))
+    whole = [group for group in groups if not _is_cut_wave(group, groups)]
+    return sorted(whole, key=lambda group: (-group.score, group.members))
+
+
+def _is_cut_wave(group: Group, groups: list[Group]) -> bool:
+    """Whether a flood is the part of a lockstep group's wave that falls inside the range.
+
+    When the wave has a new text, too few members send it for the group to learn its words.
+    """
+    at_edge = group.timeline and (group.timeline.counts[0] or group.timeline.counts[-1])
+    if group.pattern != "flood" or not at_edge:
+        return False
+    members = set(group.members)
+    shared = (len(members.intersection(other.members)) for other in groups if other.pattern == "lockstep")
+    return max(shared, default=0) >= WITHIN_GROUP * len(members)
 
 
 def _part(index: Index, found: Found) -> _Part:

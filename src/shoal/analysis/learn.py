@@ -58,6 +58,7 @@ def signature_of(profile: Profile) -> Signature:
         timed=timed,
         fewest_acts=1 if copied else profile.fewest_acts,
         least_evidence=0.0 if copied else 0.5 * float(np.log(profile.index.totals.users / profile.size)),
+        leaning=profile.tally.leaning,
     )
 
 

@@ -14,10 +14,14 @@ from shoal.analysis.tensor import Array
 
 LONGEST_ODDS = 30.0
 """One message never counts for more than this many nats: its words are not independent."""
+NO_LEANING = np.zeros(0, np.int8)
 
 
 class Signature(NamedTuple):
-    """A message's log odds are `base` plus the `weights` of its `words`: one for most rooms, one where it is talk."""
+    """A message's log odds are `base` plus the `weights` of its `words`: one for most rooms, one where it is talk.
+
+    A group that was parted from another by its times has a `leaning` for each bin. A member's acts add up to 0 or more.
+    """
 
     words: Array
     weights: Array
@@ -27,12 +31,13 @@ class Signature(NamedTuple):
     timed: bool
     fewest_acts: int
     least_evidence: float
+    leaning: Array = NO_LEANING
 
 
 class Match(NamedTuple):
     """The members' acts in order, the words that they matched, and their evidence in nats.
 
-    `others` acted but are not members, and the `fringe` of those nearly are.
+    `others` acted but are not members, and the `fringe` of those nearly are. `leaning` is the signature's.
     """
 
     acts: Array
@@ -40,6 +45,7 @@ class Match(NamedTuple):
     evidence: float = 0.0
     others: int = 0
     fringe: int = 0
+    leaning: Array = NO_LEANING
 
 
 def exact(nats: Array) -> Array:
@@ -59,6 +65,8 @@ def match(index: Index, talk: Array, signature: Signature) -> Match:
     if signature.timed:
         at_any_time = np.add.reduceat(np.log1p(per_message * expected), starts) - expected
         acts *= evidence > at_any_time - 1
+    if len(signature.leaning):
+        acts *= np.add.reduceat(is_act * signature.leaning[index.bin[message]], starts, dtype=np.int64) >= 0
     member = (acts >= signature.fewest_acts) & (evidence > signature.least_evidence)
     others = ~member & (acts > 0)
     fringe = others & (2 * acts >= signature.fewest_acts) & (evidence > 0)
@@ -68,6 +76,7 @@ def match(index: Index, talk: Array, signature: Signature) -> Match:
         exact(evidence[member]).sum(),
         others.sum(),
         fringe.sum(),
+        signature.leaning,
     )
 
 

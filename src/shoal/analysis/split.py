@@ -1,18 +1,44 @@
 """Part a candidate that is two groups, which share some members, words or times. Only the root runs this."""
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
 from shoal.analysis.chance import sigmas
 from shoal.analysis.profile import Profile
-from shoal.analysis.runs import firsts
+from shoal.analysis.runs import firsts, runs
 from shoal.analysis.tally import Words
 from shoal.analysis.tensor import Array
+from shoal.analysis.verdict import FEWEST_MEMBERS
 
 FEWEST_APART = 4
 FEWEST_FEATURES = 2
 APART_SIGMAS = 3.0
+SMALLEST_PART = 0.15
+LEAST_MARGIN = 12
+"""In acts, beyond one for each member. A few members with loose times can fall into two crews by chance."""
+AHEAD_BINS = 0.4
+
+
+class _Crew(NamedTuple):
+    """One of two clear-cut parts: the share of its members who act in each bin, and the same for the other part."""
+
+    turnout: Array
+    rival: Array
+
+    @property
+    def alone(self) -> Array:
+        return np.asarray((self.turnout >= 0.4) & (self.rival <= 0.1))
+
+    @property
+    def bins(self) -> Array:
+        return np.asarray((self.turnout > 0.2) & ~_Crew(self.rival, self.turnout).alone)
+
+    @property
+    def leaning(self) -> Array:
+        """Keeps out the other crew, whom turns in common would let match again. Someone who acts with both stays."""
+        return np.asarray(2 * self.alone - _Crew(self.rival, self.turnout).alone, np.int8)
 
 
 def parts_of(profile: Profile) -> list[Profile]:
@@ -22,17 +48,56 @@ def parts_of(profile: Profile) -> list[Profile]:
         return [profile]
     without_leads = replace(tally, leads=Words(*(column[:0] for column in tally.leads)))
     own = np.isin(tally.trait_words, profile.words)
-    if sides := _sides(_bits(tally.traits[:, 0], len(own))[:, own]):
+    said = _bits(tally.traits[:, 0], len(own))[:, own]
+    if sides := _sides(said, *_poles(said)):
         parts = [np.isin(profile.words, tally.trait_words[own][side]) for side in sides]
         return [_with_words(replace(profile, tally=without_leads), part) for part in parts]
     if not profile.timed:
         return [profile]
-    if not (sides := _sides(_bits(tally.traits[:, 1], len(profile.busy)) & profile.busy)):
-        return [profile]
-    if _same_waves(profile.busy, *sides):
-        return [profile]
-    times = [tally.acts_by_bin * side for side in sides]
-    return [replace(profile, tally=replace(without_leads, acts_by_bin=acts)) for acts in times]
+    return _parts_by_time(replace(profile, tally=without_leads)) or [profile]
+
+
+def _parts_by_time(profile: Profile) -> list[Profile]:
+    """Two parts or none. A small part's bins count, though they hold less than their share of the whole."""
+    tally = profile.tally
+    used = profile.busy | (tally.by_bin >= max(FEWEST_APART, SMALLEST_PART * profile.size))
+    acted = _bits(tally.traits[:, 1], len(used)) & used
+    poles = _poles(acted)
+    if crews := _crews(acted, *poles):
+        parts = [] if _keep_order(used, *crews) else [(crew.bins, crew.leaning) for crew in crews]
+    elif (sides := _sides(acted, *poles)) and not _same_waves(used, *sides):
+        parts = [(side, tally.leaning) for side in sides]
+    else:
+        parts = []
+    return [
+        replace(profile, tally=replace(tally, acts_by_bin=tally.acts_by_bin * bins, leaning=leaning))
+        for bins, leaning in parts
+    ]
+
+
+def _crews(acted: Array, left: Array, right: Array) -> tuple[_Crew, _Crew] | None:
+    """For members x bins: two crews, if nearly every member acts in several more of one's own bins than the other's."""
+    if min(left.sum(), right.sum()) < FEWEST_FEATURES:
+        return None
+    is_left = acted @ (left / left.sum() - right / right.sum()) > 0
+    if min(is_left.sum(), (~is_left).sum()) < FEWEST_MEMBERS:
+        return None
+    turnouts = acted[is_left].mean(0), acted[~is_left].mean(0)
+    one, other = _Crew(*turnouts), _Crew(*turnouts[::-1])
+    margin = (acted[:, one.alone].sum(1) - acted[:, other.alone].sum(1)) * np.where(is_left, 1, -1)
+    plain = margin >= FEWEST_FEATURES
+    nearly_all = plain.mean() >= 0.85 and min(plain[is_left].mean(), plain[~is_left].mean()) > 0.5
+    return (one, other) if nearly_all and (margin - 1).sum() >= LEAST_MARGIN else None
+
+
+def _keep_order(used: Array, one: _Crew, other: _Crew) -> bool:
+    """Whether the crews are one group's early and late members: they share each whole wave, and never swap places."""
+    starts, turnouts = runs(used)[0], np.stack([one.turnout, other.turnout])
+    by_wave = np.add.reduceat(turnouts, starts, axis=1)
+    both, lone = by_wave.min(0) >= 0.5, (by_wave.max(0) >= 0.5) & (by_wave.min(0) <= 0.1)
+    when = np.add.reduceat(np.arange(len(used)) * turnouts, starts, axis=1)[:, both] / by_wave[:, both]
+    swap = (when[0] < when[1] - AHEAD_BINS).any() and (when[1] < when[0] - AHEAD_BINS).any()
+    return not (swap or lone[1:-1].any())
 
 
 def _same_waves(busy: Array, left: Array, right: Array) -> bool:
@@ -51,16 +116,20 @@ def _with_words(profile: Profile, kept: Array) -> Profile:
     return replace(profile, words=profile.words[kept], inside=inside, outside=profile.outside[kept])
 
 
-def _sides(has: Array) -> tuple[Array, Array] | None:
+def _poles(has: Array) -> tuple[Array, Array]:
+    """For members x features: the features at each end of the first principal axis."""
+    if has.shape[1] < 2 * FEWEST_FEATURES:
+        return np.zeros(has.shape[1], bool), np.zeros(has.shape[1], bool)
+    centred = has - has.mean(0)
+    axis = np.linalg.eigh(centred.T @ centred)[1][:, -1].round(6)
+    return axis < 0.4 * axis.min(), axis > 0.4 * axis.max()
+
+
+def _sides(has: Array, left: Array, right: Array) -> tuple[Array, Array] | None:
     """For members x features: each part's features, if many members have one part's own and none of the other's.
 
     Members who merely skip turns miss features at random, so few of them miss a whole side.
     """
-    if has.shape[1] < 2 * FEWEST_FEATURES:
-        return None
-    centred = has - has.mean(0)
-    axis = np.linalg.eigh(centred.T @ centred)[1][:, -1].round(6)
-    left, right = axis < 0.4 * axis.min(), axis > 0.4 * axis.max()
     if min(left.sum(), right.sum()) < FEWEST_FEATURES or has[:, left | right].sum() < 0.3 * has.sum():
         return None
     only_left, only_right = _apart(has[:, left], has[:, right]), _apart(has[:, right], has[:, left])
@@ -75,4 +144,6 @@ def _apart(one: Array, other: Array) -> Array:
     keen = one.sum(1) >= max(FEWEST_FEATURES, 0.4 * one.shape[1])
     apart = keen & (other.mean(1) <= 0.1)
     surprise = sigmas(apart.sum(), len(apart), keen.mean() * np.prod(1 - other.mean(0)))
-    return np.asarray(apart & (apart.sum() >= max(FEWEST_APART, 0.15 * len(apart))) & (surprise > APART_SIGMAS))
+    return np.asarray(
+        apart & (apart.sum() >= max(FEWEST_APART, SMALLEST_PART * len(apart))) & (surprise > APART_SIGMAS)
+    )

@@ -62,6 +62,7 @@ class Tally:
     `words` counts the acts, and `leads` whatever the screen kept of the members. `common` is the members that it
     shares with each candidate, and then with each group found earlier. `traits` has two bit masks for each
     sampled member, in order of value: which of `trait_words` they said, and in which bins they acted.
+    `leaning` is that of the signature that they matched.
     """
 
     sums: Sums
@@ -74,6 +75,7 @@ class Tally:
     rooms: Rooms
     traits: Array
     trait_words: Array
+    leaning: Array
 
     @property
     def evidence(self) -> float:
@@ -200,6 +202,7 @@ def each(tallies: Tallies, matches: list[Match], bins: int) -> list[Tally]:
             Rooms(*_of(at, rooms)),
             traits[traits[:, 0] == at, 1:],
             np.sort(matches[at].words[:TRAIT_WORDS]),
+            matches[at].leaning,
         )
         for at, (sums, by_acts, by_bin, acts_by_bin, common) in enumerate(zip(*columns, strict=True))
     ]
