@@ -20,6 +20,8 @@ from tests.support.chat import START, Chat, best_f1, central, generated, spread
 NAMES = ("default", "no-groups", "many-groups", "one-room", "slow-campaign", "bots-only")
 SIZES = (4, 5, 6, 8, 12, 20, 40)
 FOUND_F1 = 0.8
+MOST_PLANTED = 0.8
+FEWEST_USERS = 100
 
 
 def run_preset(name: str, seed: int, seats: int) -> tuple[float, float, int, int, int, bool]:
@@ -116,13 +118,15 @@ def run_floor(size: int, seed: int, users: int) -> tuple[list[str], int]:
 
 
 def floor(pool: ProcessPoolExecutor, seeds: range, users: int) -> None:
-    runs = {size: list(pool.map(run_floor, itertools.repeat(size), seeds, itertools.repeat(users))) for size in SIZES}
-    found = Counter((case, size) for size in SIZES for cases, _ in runs[size] for case in cases)
-    print(f"| Found in {len(seeds)} runs, by members | {' | '.join(map(str, SIZES))} |")
-    print("|---" * (len(SIZES) + 1) + "|")
+    """Leaves out the sizes whose groups would not fit among the users who speak."""
+    sizes = [size for size in SIZES if size * len(CASES) <= MOST_PLANTED * users]
+    runs = {size: list(pool.map(run_floor, itertools.repeat(size), seeds, itertools.repeat(users))) for size in sizes}
+    found = Counter((case, size) for size in sizes for cases, _ in runs[size] for case in cases)
+    print(f"| Found in {len(seeds)} runs, by members | {' | '.join(map(str, sizes))} |")
+    print("|---" * (len(sizes) + 1) + "|")
     for case in CASES:
-        print(f"| {case} | {' | '.join(str(found[case, size]) for size in SIZES)} |")
-    print(f"False groups in all runs: {sum(false for size in SIZES for _, false in runs[size])}")
+        print(f"| {case} | {' | '.join(str(found[case, size]) for size in sizes)} |")
+    print(f"False groups in all runs: {sum(false for size in sizes for _, false in runs[size])}")
 
 
 def main() -> None:
@@ -134,6 +138,8 @@ def main() -> None:
     parser.add_argument("--users", type=int, default=10_000, help="the network's size, for the floor")
     parser.add_argument("--workers", type=int, default=4)
     args = parser.parse_args()
+    if args.users < FEWEST_USERS:
+        parser.error(f"--users must be at least {FEWEST_USERS}")
     seeds = range(args.first_seed, args.first_seed + args.seeds)
     with ProcessPoolExecutor(args.workers) as pool:
         if args.suite == "presets":
