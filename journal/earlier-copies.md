@@ -49,5 +49,17 @@ A result says how far it looked in `copies_from`. One without that field looked 
 An unreadable earlier window is an alias gap rather than a new kind of gap, so clients that already check for gaps, and
 the reissue that follows recovery, need no change.
 
-Messages still expire at `--retain`, so the oldest horizon loses its look-back. `counted_earlier` tells a recount whether
-that matters.
+## The oldest horizon
+
+At first messages still expired at `--retain`. On a real cluster a query of the oldest period then counted 1,591 messages
+where its result had 1,590, and a reissue counted 2 where 1 was right. `verify` and evidence refused any such result that
+had left a message out: with `--retain` equal to `--horizon`, even the latest.
+
+| Option | Outcome |
+|---|---|
+| Refuse the oldest horizon | Takes away ranges that clients may ask for, and all of them when `--retain` is one horizon. |
+| Keep the floor, and delete a horizon below it | A cluster from 0.1.0 would take messages that it had deleted for lost, and try to repair them. |
+| **Lower the floor by a horizon** | Built. One period in 96 more on disk by default, and no stored format changes. |
+
+A recount now looks back exactly as far as its result did, or is refused. The look-back is still cut at the floor, because
+a floor never falls and 0.1.0 left it a horizon higher. Without the cut, those windows would be gaps that never close.

@@ -165,5 +165,6 @@ def test_a_result_outlives_its_messages():
         assert cluster.call("GET", path).status == 200 and list(folder.iterdir())
         cluster.close_through(END + 900)
         wait_for(lambda: cluster.call("GET", path).status == 410, "the messages to expire")
+        cluster.close_through(END + 1800)  # they stay on disk for one more horizon
         wait_for(lambda: not list(folder.iterdir()), "the sightings to expire")
         assert read(cluster, "/v1/report", version=1, group=id)["groups"][0]["id"] == id

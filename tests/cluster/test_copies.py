@@ -96,15 +96,38 @@ def test_a_stand_in_finds_the_earlier_copies():
         assert (second["messages"], second["coverage"]["alias_gaps"]) == (0, [])
 
 
-def test_no_recount_is_made_without_expired_copies_that_mattered():
+def test_the_oldest_range_that_is_retained_has_its_whole_look_back():
     with rig(3, clock=START, retain_s=900) as cluster:
-        cluster.save([sighting("m", END - 1, BOT), sighting("m", END + 1, BOT), *SECOND, sighting("n", END + 901)])
+        cluster.save([sighting("m", END - 1, BOT), sighting("m", END + 1, BOT), *SECOND, *bots(1), *chatter(300)])
         cluster.close_through(END + 900)
-        second = version(cluster, 2)
-        assert second["messages"] == len(SECOND)
+        first, second = version(cluster, 1), version(cluster, 2)
         evidence = f"/v1/evidence?version=2&group={group_of(second, BOT)['id']}"
-        wait_for(lambda: cluster.call("GET", evidence).status == 410, "the first period to expire")
-        assert "no longer retained" in shoal("verify", "--cluster", cluster.directory, status=1).stderr
-        cluster.close_through(END + 1800)
-        version(cluster, 3)
+        expiring = f"/v1/evidence?version=1&group={group_of(first, BOT)['id']}"
+        wait_for(lambda: cluster.call("GET", expiring).status == 410, "the first period to expire")
+        assert cluster.call("POST", "/v1/queries", {"from": END - 1, "to": END + 900}).status == 410
+        assert second["messages"] == cluster.query(END, END + 900)["messages"] == len(SECOND)
+        assert len(cluster.messages(END, END + 900)) == len(SECOND)
+        assert {member["messages"] for member in cluster.call("GET", evidence).json()["members"]} == {6}
         shoal("verify", "--cluster", cluster.directory)
+
+        cluster.close_through(END + 1800)
+        wait_for(lambda: cluster.call("GET", evidence).status == 410, "the second period to expire")
+        assert "no longer retained" in shoal("verify", "--cluster", cluster.directory, "--version", 2, status=1).stderr
+        wait_for(lambda: not on_disk(cluster, END - 1), "the first period to leave the disks")
+        assert on_disk(cluster, END + 1)
+
+
+def test_a_reissue_of_the_oldest_range_that_is_retained_has_its_whole_look_back():
+    with rig(3, clock=START, retain_s=1800) as cluster:
+        cluster.save([sighting("m", END - 1), sighting("m", END + 1)])
+        cluster.close_through(END + 900)
+        assert version(cluster, 2)["messages"] == 0
+        assert cluster.save([sighting("late", END + 5)])["late"] == 1
+        cluster.close_through(END + 1800)
+        reissue = version(cluster, 4)
+        assert (reissue["from"], reissue["messages"], reissue["coverage"]["copies_from"]) == (END, 1, START)
+        shoal("verify", "--cluster", cluster.directory, "--version", 4)
+
+
+def on_disk(cluster, ts):
+    return list(cluster.directory.glob(f"*/objects/messages-*-{cluster.settings.slot(ts)}-*"))

@@ -66,7 +66,7 @@ class Inquiry:
                 self._cache.popitem(last=False)
             return table
 
-        await self._witness.retained_scope(result)
+        await self._witness.require_retained(result)
         people = tuple(group.members)
         key = result.signature, result.start, result.end, result.read_through, rooms, people
         return self._cache[key] if key in self._cache else await self._fetching.run(key, fetch)

@@ -54,9 +54,9 @@ class Witness:
 
     async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Table:
         """A name may belong to a person for only part of the range, so names are resolved afresh, as the result did."""
-        scope = await self.retained_scope(result)
+        await self.require_retained(result)
         asked = {*people, *(name for person in people for name in result.other_names.get(person, ()))}
-        excerpts = await self._ask(asked, result, scope, with_messages=True)
+        excerpts = await self._ask(asked, result, with_messages=True)
         records = [record for excerpt in excerpts for record in excerpt.messages]
         aliases: list[Alias] = []
         while excerpts:
@@ -64,25 +64,23 @@ class Witness:
             aliases += reached
             further = {alias.same_as for alias in reached} - asked
             asked |= further
-            excerpts = await self._ask(further, result, scope, with_messages=False)
+            excerpts = await self._ask(further, result, with_messages=False)
 
         def count() -> Table:
             question, life_s = Question(result.start, result.end, rooms), self._keeper.calendar.settings.alias_life_s
-            table = counted([Table.of(records)], aliases, question, life_s, Team.solo(), Earlier(scope.since)).table
+            table = counted([Table.of(records)], aliases, question, life_s, Team.solo(), Earlier(result.since)).table
             return table.take(is_of(table, set(people)))
 
         return await asyncio.to_thread(count)
 
-    async def retained_scope(self, result: Result) -> Scope:
-        """What a recount reads. Raises NotRetained if that is no longer enough."""
+    async def require_retained(self, result: Result) -> None:
         page = await self._keeper.calendar.refresh()
-        kept_from = page.floor * page.settings.window_s
-        if result.start < kept_from or (since := result.recount_since(kept_from)) is None:
+        if page.settings.slot(result.since) < page.floor:
             raise NotRetained("the messages behind this result are no longer retained")
-        return Scope(result.start, result.end, result.read_through, since)
 
-    async def _ask(self, names: Iterable[str], result: Result, scope: Scope, *, with_messages: bool) -> list[Excerpt]:
+    async def _ask(self, names: Iterable[str], result: Result, *, with_messages: bool) -> list[Excerpt]:
         settings = self._keeper.calendar.settings
+        scope = Scope(result.start, result.end, result.read_through, result.since)
         by_lane, unread = defaultdict[int, list[str]](list), defaultdict[int, list[int]](list)
         for name in names:
             by_lane[stable_hash(name) % settings.lanes].append(name)

@@ -67,7 +67,8 @@ def coverage_lines(coverage: Coverage) -> Iterator[str]:
     if silent := sorted({relay for slot in coverage.relays for relay in slot.silent}):
         yield harmless(f"  {counted(len(silent), 'relay')} silent in at least one slot: {some(silent, 10)}")
     if coverage.alias_gaps:
-        yield f"  {counted(len(coverage.alias_gaps), 'earlier window')} could not be read, and may hold aliases."
+        gaps = counted(len(coverage.alias_gaps), "earlier window")
+        yield f"  {gaps} could not be read, and may hold aliases or earlier copies."
 
 
 def _groups_table(result: Result) -> str:

@@ -127,7 +127,7 @@ class Lead:
         assert isinstance(result, Result)
         head = await self._publisher.publish(head, result, remembering.result())
         log.info("Published version %d, for the range that ends at %d.", head.version, end)
-        await self._calendar.forget_below(settings.slot(end - settings.retain_s))
+        await self._calendar.forget_below(settings.floor_at(end))
         return await self._publisher.expire(head, end - RESULTS_OUTLIVE_MESSAGES * settings.retain_s)
 
     async def _reissue(self, head: Head, end: int) -> Head:
@@ -135,7 +135,7 @@ class Lead:
         settings, rest = self._calendar.settings, replace(head, stale=tuple(e for e in head.stale if e != end))
         last = await self._review.newest(end)
         result = await self._examine(end, head.done, last.signature) if last else None
-        if last is None or result is None or settings.slot(last.start) < (await self._calendar.refresh()).floor:
+        if last is None or result is None or settings.slot(last.start) < (await self._calendar.refresh()).range_floor:
             return await self._archive.advance(head, rest)
         newly_missing = set(result.coverage.unread_windows(settings)).difference(last.missing)
         if any(window.slot < settings.slot(last.read_through) for window in newly_missing):

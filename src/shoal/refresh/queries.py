@@ -56,9 +56,9 @@ class Queries:
         return Scope(start, end, read_through, look_back_retained(start, page))
 
     async def confirm(self, scope: Scope, missing: int) -> None:
-        """After reading: the range was not forgotten meanwhile, and no window that it needs is missing."""
+        """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""
         page = await self._keeper.calendar.refresh()
-        if page.settings.slot(scope.start) < page.floor:
+        if page.settings.slot(scope.since) < page.floor:
             raise NotRetained("the range expired while it was being read")
         if missing:
             raise NotSealed(

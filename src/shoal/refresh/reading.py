@@ -44,7 +44,7 @@ def look_back(start: int, settings: Settings) -> int:
 
 
 def look_back_retained(start: int, page: Page) -> int:
-    """The same, short of the messages that are forgotten."""
+    """The same, short of the floor. Only a floor left by release 0.1.0, which kept no look-back, is in the way."""
     return min(max(look_back(start, page.settings), page.floor * page.settings.window_s), start)
 
 

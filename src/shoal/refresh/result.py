@@ -100,12 +100,7 @@ class Result(msgspec.Struct, kw_only=True):
     signature: str = ""
     cost: Cost | None = None
 
-    def recount_since(self, kept_from: int) -> int | None:
-        """How far back a recount looks for earlier copies, when only messages from `kept_from` on are retained.
-
-        None if one that decided this result may be gone. A result without `copies_from` looked for none.
-        """
-        since = self.start if self.coverage.copies_from is None else self.coverage.copies_from
-        if since < kept_from and self.coverage.counted_earlier:
-            return None
-        return min(max(since, kept_from), self.start)
+    @property
+    def since(self) -> int:
+        """How far back it looked for earlier copies. A result without `copies_from` looked for none."""
+        return self.start if self.coverage.copies_from is None else self.coverage.copies_from

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from shoal.refresh.archive import Archive
 from shoal.refresh.entries import Head, Pointer
-from shoal.refresh.reading import look_back_retained
+from shoal.refresh.reading import look_back
 from shoal.windows.keeper import Keeper
 from shoal.windows.seals import Seal
 from shoal.windows.settings import Window
@@ -30,7 +30,7 @@ class Review:
         seals = await self._seals_of(windows)
 
         def retained(ends: Iterable[int]) -> tuple[int, ...]:
-            kept = {end for end in ends if settings.slot(end - settings.horizon_s) >= page.floor}
+            kept = {end for end in ends if settings.slot(end - settings.horizon_s) >= page.range_floor}
             return tuple(sorted(kept, reverse=True))
 
         gapped = retained(head.gapped)
@@ -58,14 +58,13 @@ class Review:
 
     async def _touched_by(self, seals: list[Seal], head: Head) -> list[int]:
         """A late record also touches the ranges that look back to it, since it may be an earlier copy."""
-        page = self._keeper.calendar.page
-        settings = page.settings
+        settings = self._keeper.calendar.settings
         late = [seal for seal in seals if seal.late or seal.late_alias is not None]
         if not late:
             return []
         earliest = min(slot for seal in late for slot in (*seal.late, seal.late_alias) if slot is not None)
         ranges = {
-            end: settings.slots(look_back_retained(end - settings.horizon_s, page), end)
+            end: settings.slots(look_back(end - settings.horizon_s, settings), end)
             for end in await self._archive.newest_versions(earliest * settings.window_s, head.done)
         }
         return [

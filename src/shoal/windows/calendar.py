@@ -54,6 +54,11 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     opened: tuple[Span, ...] = ()
 
     @property
+    def range_floor(self) -> int:
+        """The first slot in which a range can start and have its whole look-back."""
+        return self.floor + self.settings.slot(self.settings.horizon_s)
+
+    @property
     def alias_floor(self) -> int:
         """Aliases outlive messages, since the oldest retained message needs the aliases before it."""
         return self.floor - len(self.settings.slots(0, self.settings.alias_life_s))
@@ -117,7 +122,7 @@ class Calendar:
         """Reads the calendar, first making it if the cluster is new."""
         if await self._ledger.get(KEY) is None:
             now = wall if settings.clock is None else settings.clock
-            first, floor = settings.slot(now), settings.slot(now - settings.retain_s)
+            first, floor = settings.slot(now), settings.floor_at(now)
             page = Page(settings=settings, first=first, closed=first - 1, floor=floor, clock=settings.clock)
             roster = msgspec.json.encode(Roster.founded(founders, settings.lanes))
             await self._ledger.swap(KEY, 0, msgspec.json.encode(page), {_roster_key(0): roster})

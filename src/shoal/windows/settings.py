@@ -50,6 +50,10 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
         """The slots that overlap `start <= ts < end`."""
         return range(self.slot(start), -self.slot(-end))
 
+    def floor_at(self, now: float) -> int:
+        """The first slot to keep. A range may start `retain_s` ago, and looks back a horizon from there."""
+        return self.slot(now - self.retain_s - self.horizon_s)
+
     @property
     def alias_life_s(self) -> int:
         """How long an alias lasts."""

@@ -41,17 +41,17 @@ class _Seal(msgspec.Struct):
     holders: list[str]
 
 
-async def objects_behind(result: Result, since: int, settings: Settings, cluster: Cluster) -> list[SavedObject]:
-    """The result's windows, those back to `since`, and every alias that could apply, but for what it could not read."""
+async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -> list[SavedObject]:
+    """The result's windows, its look-back, and every alias that could apply, but for what it could not read."""
     windows = result.coverage.windows
     listed = sorted((window.start, window.lane) for window in windows)
     slots = settings.slots(result.start, result.read_through)
     if listed != [(slot * settings.window_s, lane) for slot in slots for lane in range(settings.lanes)]:
         raise CommandError(f"version {result.version} does not list each window of its range exactly once")
 
-    earliest = max(0, settings.slot(since - settings.alias_life_s) * settings.window_s)
+    earliest = max(0, settings.slot(result.since - settings.alias_life_s) * settings.window_s)
     seals = await cluster.get("/v1/seals", list[_Seal], {"from": earliest, "to": result.read_through})
-    unread, before = set(result.coverage.unread), range(settings.slot(since), slots.start)
+    unread, before = set(result.coverage.unread), range(settings.slot(result.since), slots.start)
     seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
     return [
         *(SavedObject(w.lane, w.start, w.digest, w.holders) for w in windows if w.digest and w.records),
@@ -82,9 +82,9 @@ async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path) -> l
     return list(files.values())
 
 
-def pool(lanes: list[list[Path]], result: Result, since: int, workers: Workers) -> Holdings:
+def pool(lanes: list[list[Path]], result: Result, workers: Workers) -> Holdings:
     tables, stubs, aliases = [], [], []
-    read = partial(_read_lane, since, result.start, result.end)
+    read = partial(_read_lane, result.since, result.start, result.end)
     with progress("reading", len(lanes), " lanes") as bar:
         for parcel, their_aliases in workers.map(read, lanes, _size_bytes):
             table, before = parcel.open()
@@ -92,7 +92,7 @@ def pool(lanes: list[list[Path]], result: Result, since: int, workers: Workers) 
             stubs.append(before)
             aliases += their_aliases
             bar.update()
-    return Holdings(tables=tables, aliases=aliases, heard=[], earlier=Earlier(since, stubs))
+    return Holdings(tables=tables, aliases=aliases, heard=[], earlier=Earlier(result.since, stubs))
 
 
 def _size_bytes(files: list[Path]) -> int:

@@ -66,8 +66,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
     with scratch_folder() as folder, Workers(folder) as workers:
-        result, since, settings, lanes = asyncio.run(_fetch(arguments.cluster, arguments.version, folder))
-        holdings = audit.pool(lanes, result, since, workers)
+        result, settings, lanes = asyncio.run(_fetch(arguments.cluster, arguments.version, folder))
+        holdings = audit.pool(lanes, result, workers)
     with progress("running centrally"):
         central = examined_centrally(holdings, Question(result.start, result.end), settings)
     report = _report(result, central)
@@ -75,16 +75,15 @@ def run(arguments: argparse.Namespace) -> int:
     return 0 if report.ok else 1
 
 
-async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Result, int, Settings, list[list[Path]]]:
+async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
     async with Cluster.open(directory) as cluster:
         result = msgspec.json.decode(await published(cluster, version, wait_s=0), type=Result)
         settings = (await cluster.get("/v1/status", _Status)).settings
         newest = result.end if version is None else (await cluster.get("/v1/results/latest", _Range)).to
-        since = result.recount_since(settings.slot(newest - settings.retain_s) * settings.window_s)
-        if since is None:
-            raise CommandError(f"the earlier copies that version {result.version} rests on are no longer retained")
-        objects = await audit.objects_behind(result, since, settings, cluster)
-        return result, since, settings, await audit.fetch(objects, cluster, folder)
+        if settings.slot(result.since) < settings.floor_at(newest):
+            raise CommandError(f"the messages behind version {result.version} are no longer retained")
+        objects = await audit.objects_behind(result, settings, cluster)
+        return result, settings, await audit.fetch(objects, cluster, folder)
 
 
 def _report(result: Result, central: Result) -> Report:

@@ -59,7 +59,8 @@ export function wholeness(report, ...more) {
     `p.callout.${kind}`,
     el("strong", missing.length ? `${count(missing.length)} of ${windows} missing. ` : `All ${windows} sealed. `),
     missing.length > 0 && "Groups may be smaller than they are, or absent. ",
-    gaps.length > 0 && `${counted(gaps.length, "earlier window")} could not be read, and may hold aliases. `,
+    gaps.length > 0 &&
+      `${counted(gaps.length, "earlier window")} could not be read, and may hold aliases or earlier copies. `,
     silent.length > 0 && [`${counted(silent.length, "relay")} silent for a time: `, some(silent, 6), ". "],
     !silent.length && report.messages > 0 && "No relay was silent. ",
     more,
