@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.promises.oracle import fold, resolve
+from tests.promises.oracle import Sighting, _expected, fold, resolve
 
 
 def test_names_compare_after_nfkc_and_case_folding():
@@ -28,3 +28,19 @@ def test_names_compare_after_nfkc_and_case_folding():
 )
 def test_resolving_a_name(aliases, person):
     assert resolve("g", 10, aliases, life_s=8) == person
+
+
+@pytest.mark.parametrize(
+    ("people", "certain", "bounds"),
+    [
+        pytest.param({"a"}, True, (0, 0), id="saved"),
+        pytest.param({"a"}, False, (0, 1), id="in flight"),
+        pytest.param({"a", "b"}, True, (0, 1), id="perhaps another's"),
+        pytest.param({"b"}, True, (1, 1), id="another's"),
+    ],
+)
+def test_a_copy_before_the_range_excuses_only_its_own_persons(people, certain, bounds):
+    earlier, inside = (Sighting("m", ts, "a", "r0", (ts, "#docks", "hello"), None) for ts in (9, 10))
+    expected = _expected([(earlier, people, certain), (inside, {"a"}, True)], start=10)
+    assert (expected.least, expected.most) == bounds
+    assert expected.choices <= {("a", inside.content)}
