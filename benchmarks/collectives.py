@@ -49,7 +49,7 @@ def keyed(team: Team, cells: tuple[np.ndarray, np.ndarray]) -> tuple[int, int]:
         owned.append(int(totals @ totals))
         return totals
 
-    return int(team.keyed(keys, counts, answer, route_shift=5) @ counts), owned[0]
+    return int(team.keyed(keys, counts, answer, route_shift=5) @ counts), sum(owned)
 
 
 def keyed_load(_: int) -> tuple[Callable, Callable]:
@@ -78,10 +78,10 @@ def compare(jobs: dict[str, Callable], load: Callable, seats: int, cores: int, r
     prepare, check = load(seats)
     _, *runs = run_seats(seats, cores, prepare, [next(iter(jobs.values())), *list(jobs.values()) * repeats])
     for at, name in enumerate(jobs):
-        print(f"{seats:5} seats  {name:22}", _describe(runs[at :: len(jobs)], check), flush=True)
+        print(f"{seats:5} seats  {name:22}", describe(runs[at :: len(jobs)], check), flush=True)
 
 
-def _describe(runs: list[list[Cost]], check: Callable) -> str:
+def describe(runs: list[list[Cost]], check: Callable) -> str:
     def spread(field: str, scale: float, digits: int) -> str:
         values = [statistics.median(getattr(cost, field) for cost in seat) * scale for seat in zip(*runs, strict=True)]
         return f"{statistics.median(values):.{digits}f}/{max(values):.{digits}f}"

@@ -51,6 +51,12 @@ def test_sorted_keys_and_small_counts_are_compact():
     assert len(encode((keys, rng.zipf(2, len(keys))))) < 4 * len(keys)
 
 
+def test_zero_bits_below_every_key_cost_nothing():
+    words = np.unique(np.random.default_rng(0).integers(0, 2**30, 5000, np.uint64))
+    assert_survives(words << 28 | 5)
+    assert len(encode(words << 28 | 5)) < len(encode(words)) + 8
+
+
 def test_numpy_scalars_keep_their_types():
     back = decode(encode({np.int64(1): (np.float32(0.1), np.uint64(2**63))}))
     assert repr(back) == repr({1: (np.float32(0.1), np.uint64(2**63))})
@@ -68,9 +74,8 @@ def test_other_objects_do_not_travel(value):
 
 
 def test_a_damaged_payload_raises_only_malformed_payload():
-    payload = encode(
-        {"a": (np.arange(300).reshape(2, -1) ** 2, np.arange(3), np.ones(3), [2**70, np.float32(1)], "text")}
-    )
+    ascending, counts = np.arange(300).reshape(2, -1) ** 2, np.arange(300) % 7 << 6
+    payload = encode({"a": (ascending, counts, np.arange(3), np.ones(3), [2**70, np.float32(1)], "text")})
     for at in range(len(payload)):
         with pytest.raises(MalformedPayload):
             decode(payload[:at])

@@ -5,8 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from shoal.analysis.findings import Question
-from shoal.analysis.runs import counts_of, merge_rows, runs
-from shoal.analysis.team import Team
+from shoal.analysis.runs import counts_of, runs
 from shoal.analysis.tensor import Array
 
 BIN_BITS = 6
@@ -14,6 +13,9 @@ MAX_BINS = 1 << BIN_BITS
 FINEST_S = 30.0
 """People react to each other within about this long, so finer bins would only split one moment in two."""
 BINS_IN_SHORT_RANGE = 30
+
+Ticks = tuple[Array, Array, Array]
+"""The finest bins in use and their messages, as rows for `merge_rows`."""
 
 
 @dataclass(frozen=True)
@@ -25,13 +27,20 @@ class Bins:
     numbers: Array
     messages: Array
 
-    @classmethod
-    def agree(cls, ts: Array, question: Question, team: Team) -> "Bins":
-        """The finest bins of which at most MAX_BINS are in use, so that a stray early message blurs nothing."""
-        finest_s = min(FINEST_S, max(question.end - question.start, 1) / BINS_IN_SHORT_RANGE)
-        numbers, messages = counts_of(_ticks(ts, question.start, finest_s))
-        doublings, numbers, messages = team.combine((numbers, messages, numbers[:, None][:, :0]), merge_rows, _widen)
-        return cls(question.start, finest_s * 2**doublings, numbers, messages)
+    @staticmethod
+    def ticks(ts: Array, question: Question) -> Ticks:
+        numbers, messages = counts_of(_ticks(ts, question.start, _finest_s(question)))
+        return numbers, messages, numbers[:, None][:, :0]
+
+    @staticmethod
+    def widened(ticks: Ticks, question: Question) -> tuple[int, float, Array, Array]:
+        """The fields of the finest bins of which at most MAX_BINS are in use, so that a stray message blurs nothing."""
+        numbers, messages, _ = ticks
+        doublings = 0
+        while len(starts := runs(numbers >> doublings)[0]) > MAX_BINS:
+            doublings += 1
+        length_s = _finest_s(question) * 2**doublings
+        return question.start, length_s, numbers[starts] >> doublings, np.add.reduceat(messages, starts)
 
     def of(self, ts: Array) -> Array:
         return np.searchsorted(self.numbers, _ticks(ts, self.start, self.length_s)).astype(np.uint8)
@@ -48,9 +57,5 @@ def _ticks(ts: Array, start: int, length_s: float) -> Array:
     return np.asarray(((ts - start) / length_s).astype(np.int64))
 
 
-def _widen(counted: tuple[Array, Array, Array]) -> tuple[int, Array, Array]:
-    numbers, messages, _ = counted
-    doublings = 0
-    while len(starts := runs(numbers >> doublings)[0]) > MAX_BINS:
-        doublings += 1
-    return doublings, numbers[starts] >> doublings, np.add.reduceat(messages, starts)
+def _finest_s(question: Question) -> float:
+    return min(FINEST_S, max(question.end - question.start, 1) / BINS_IN_SHORT_RANGE)

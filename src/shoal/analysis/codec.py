@@ -9,7 +9,7 @@ from msgspec.msgpack import Ext
 
 from shoal.analysis import packing
 
-FORMAT = b"\x01"
+FORMAT = b"\x02"
 _ARRAY, _SCALAR, _TUPLE, _LONG = range(4)
 _PLAIN = {type(None), bool, float, str, bytes}
 

@@ -1,24 +1,18 @@
 """All-to-all traffic in two hops: along the sender's row to a corner, then along the target's column."""
 
-import math
 from collections.abc import Callable, Mapping, Sequence
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from shoal.analysis import codec
+from shoal.analysis.asks import Ask
 from shoal.analysis.grid import Grid
-from shoal.analysis.ordering import in_order
-from shoal.analysis.runs import firsts
+from shoal.analysis.tensor import Array
 from shoal.analysis.wire import Wire
 
-Keys = NDArray[np.uint64]
-Array = NDArray[Any]
-Answer = Callable[[Keys, Array], Array]
-
-_GOLDEN = 0x9E3779B97F4A7C15
-_UNDO_GOLDEN = pow(_GOLDEN, -1, 2**64)
+_Resolve = Callable[[Sequence[Ask]], list[Array]]
 
 
 class Hops:
@@ -49,79 +43,46 @@ class Hops:
         batches[seat] = items.get(seat, [])
         return [item for source in sorted(batches) for item in batches[source]]
 
-    def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int) -> Array:
-        """Seats own ranges of the scrambled keys, column after column, so sorted keys are cut and never regrouped."""
+    def keyed(self, asks: Sequence[Ask]) -> list[Array]:
+        """Seats own ranges of the keys, column after column, so sorted keys are cut and never regrouped."""
         column = self._wire.seat % self._grid.width
-        column_starts = self._range_starts(self._seats_before[1:-1], route_shift)
         first, last = self._seats_before[column : column + 2]
-        seat_starts = self._range_starts(range(first + 1, last), route_shift)
 
-        def at_owner(scrambled: Keys, totals: Array) -> Array:
-            return _answer_in_order(_multiply(scrambled, _UNDO_GOLDEN, route_shift), totals, answer, route_shift)
+        def at_owner(merged: Sequence[Ask]) -> list[Array]:
+            return [ask.answered() for ask in merged]
 
-        def at_corner(scrambled: Keys, totals: Array) -> Array:
-            return self._ask(scrambled, totals, seat_starts, self._column, self._column, at_owner, route_shift)
+        def at_corner(merged: Sequence[Ask]) -> list[Array]:
+            return self._hop(merged, range(first + 1, last), self._column, self._column, at_owner)
 
-        distinct, totals, place = add_up(_multiply(keys, _GOLDEN, route_shift), values, route_shift)
-        rows = self._ask(distinct, totals, column_starts, self._corners, self._feeders, at_corner, route_shift)
-        return rows.take(place, axis=0)
+        return self._hop(asks, self._seats_before[1:-1], self._corners, self._feeders, at_corner)
 
-    def _range_starts(self, ranks: Sequence[int], route_shift: int) -> Keys:
-        starts = [(rank << 64) // self._grid.size >> route_shift << route_shift for rank in ranks]
-        return np.array(starts, np.uint64)
+    def _hop(
+        self, asks: Sequence[Ask], ranks: Sequence[int], targets: Sequence[int], askers: Sequence[int], then: _Resolve
+    ) -> list[Array]:
+        """There and back: hand each target its range of our keys, and answer those who ask us.
 
-    def _ask(
-        self,
-        keys: Keys,
-        values: Array,
-        starts: Keys,
-        targets: Sequence[int],
-        askers: Sequence[int],
-        answer: Answer,
-        route_shift: int,
-    ) -> Array:
-        """One hop there and back: hand each target its range of our sorted keys, and answer those who ask us."""
+        A range ends where that of the seat with the next of `ranks` starts.
+        """
         if len(targets) == len(askers) == 1:
-            return answer(keys, values)
-        cuts = np.searchsorted(keys, starts)
-        asked = self._wire.swap(targets, zip(np.split(keys, cuts), np.split(values, cuts), strict=True), askers)
-        their_keys, their_values = zip(*asked, strict=True)
-        distinct, totals, place = add_up(np.concatenate(their_keys), np.concatenate(their_values), route_shift)
-        ends = np.cumsum([len(part) for part in their_keys[:-1]], dtype=int)
-        del asked, their_keys, their_values
-        rows = np.split(answer(distinct, totals).take(place, axis=0), ends)
-        return np.concatenate(self._wire.swap(askers, rows, targets))
+            return then(asks)
+        asked = self._swap(targets, [self._cut(ask, ranks) for ask in asks], askers)
+        lengths = [[len(keys) for keys, _ in parts] for parts in asked]
+        merged = [ask.merged(asked.pop(0)) for ask in asks]
+        rows = [_split(result, np.cumsum(each[:-1])) for result, each in zip(then(merged), lengths, strict=True)]
+        del merged
+        answers = self._swap(askers, rows, targets)
+        return [ask.finish(np.concatenate(parts)) for ask, parts in zip(asks, answers, strict=True)]
+
+    def _cut(self, ask: Ask, ranks: Sequence[int]) -> list[list[Array]]:
+        (part, parts), seats = ask.part, self._grid.size
+        starts = np.array([(part * seats + rank << 64) // (parts * seats) for rank in ranks], np.uint64)
+        cuts = np.searchsorted(ask.keys, starts >> np.uint64(ask.route_shift) << np.uint64(ask.route_shift))
+        return list(map(list, zip(_split(ask.keys, cuts), _split(ask.totals, cuts), strict=True)))
+
+    def _swap(self, targets: Sequence[int], parts: Sequence[Sequence[Any]], sources: Sequence[int]) -> list[Any]:
+        """`parts[ask][target]` out, in one payload for each target, and `parts[ask][source]` back."""
+        return list(zip(*self._wire.swap(targets, map(list, zip(*parts, strict=True)), sources), strict=True))
 
 
-def add_up(keys: Keys, values: Array, route_shift: int) -> tuple[Keys, Array, NDArray[np.intp]]:
-    """The distinct keys in order, their totals (int64, unless floats), and each given key's place among them."""
-    order, ordered = in_order(keys, route_shift)
-    is_first = firsts(ordered)
-    distinct = np.compress(is_first, ordered)
-    place = np.empty(len(keys), np.intp)
-    is_first[:1] = False
-    counted = ordered.view(np.int64)
-    counted[:] = is_first
-    place[order] = np.cumsum(counted, out=counted)
-    del order, ordered, counted
-    totals = np.zeros((len(distinct), *values.shape[1:]), values.dtype if values.dtype.kind == "f" else np.int64)
-    width = math.prod(values.shape[1:])
-    cells = place if width == 1 else (place[:, None] * width + np.arange(width)).ravel()
-    np.add.at(totals.ravel(), cells, values.astype(totals.dtype, copy=False).ravel())
-    return distinct, totals, place
-
-
-def _multiply(keys: Keys, odd: int, route_shift: int) -> Keys:
-    """A one-to-one map that mixes the bits above `route_shift` and leaves those below."""
-    mixed = keys >> np.uint64(route_shift)
-    mixed *= np.uint64(((odd - 1) << route_shift) % 2**64)
-    mixed += keys
-    return mixed
-
-
-def _answer_in_order(keys: Keys, totals: Array, answer: Answer, route_shift: int) -> Array:
-    order, ordered = in_order(keys, route_shift)
-    answered = answer(ordered, totals.take(order, axis=0))
-    rows = np.empty_like(answered)
-    rows[order] = answered
-    return rows
+def _split(array: Array, cuts: Array) -> list[Array]:
+    return [array[start:end] for start, end in pairwise([0, *cuts.tolist(), len(array)])]

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.analysis.runs import firsts
+from shoal.analysis.runs import firsts, runs
 
 Keys = NDArray[np.uint64]
 Places = NDArray[np.int64]
@@ -42,8 +42,7 @@ def _by_prefix(keys: Keys) -> tuple[Places, Keys]:
 def _by_rank(keys: Keys, low_bits: int) -> Places:
     """The high bits shrink to their rank. Ranks too long to fit are sorted in ranges that share the spilled bits."""
     packed = keys >> np.uint64(low_bits)
-    starts = np.flatnonzero(firsts(packed))
-    lengths = np.diff(starts, append=len(keys))
+    starts, lengths = runs(packed)
     order, ordered = in_order(packed.take(starts))
     rank = np.empty(len(starts), np.uint64)
     rank[order] = np.cumsum(firsts(ordered)) - 1
@@ -67,7 +66,7 @@ def _by_rank(keys: Keys, low_bits: int) -> Places:
 
 def _append_places(packed: Keys, place_bits: int) -> None:
     packed <<= np.uint64(place_bits)
-    packed |= np.arange(len(packed), dtype=np.min_scalar_type(len(packed)))
+    packed |= np.arange(len(packed), dtype=np.uint64)
 
 
 def _places(packed: Keys, place_bits: int) -> Places:

@@ -5,12 +5,13 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from shoal.analysis.asks import Ask
 from shoal.analysis.bins import BIN_BITS
 from shoal.analysis.chance import repeats_beyond
-from shoal.analysis.index import MESSAGE_BITS, Index, message_of, sliced, word_of
+from shoal.analysis.index import MESSAGE_BITS, Index, key_of, message_of, sliced, word_of
 from shoal.analysis.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, marks, places, room_codes, without_room
-from shoal.analysis.phrases import copied, in_shared_phrases
-from shoal.analysis.runs import distinct, firsts, ranges, runs
+from shoal.analysis.phrases import in_shared_phrases
+from shoal.analysis.runs import blocks, distinct, firsts, ranges, runs
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
 
@@ -24,7 +25,7 @@ FAINT = 0.2
 """An entry with this share of the full weight would have under a five-hundredth of its energy."""
 
 _ROOM_BITS = MESSAGE_BITS - BIN_BITS - 1
-_HABIT, _REPEAT = np.uint8(64), np.uint8(128)
+_HABIT, _REPEAT, _COPY = 64, 128, 256
 
 
 @dataclass(frozen=True)
@@ -55,24 +56,19 @@ class Entries:
 
 def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     """The entries, and for each of the index's tokens, whether it is its room's own talk."""
-    place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
-    copy = copied(index, team)
-    facts = np.stack([index.user, place, index.room_size, copy], 1, dtype=np.int32, casting="unsafe")
-    parts = [_marked(index, tokens, facts, team) for tokens in sliced(index.tokens, index.totals.slices)]
-    talk = np.concatenate([_has(mark, Mark.TALK) for mark, _ in parts])
-    at = np.flatnonzero(np.concatenate([wanted for _, wanted in parts]))
-    mark = np.concatenate([mark[wanted] for mark, wanted in parts])
-    del parts, facts
-    word, message = word_of(index.tokens[at]), message_of(index.tokens[at])
+    at, mark, talk = _wanted(index, team)
+    word, message = word_of(index.tokens.take(at)), message_of(index.tokens.take(at))
 
     habit = _has(mark, _HABIT) & _has(mark, Mark.SHARED_HABIT)
     burst = _has(mark, Mark.BURST)
-    phrase = in_shared_phrases(index, word, message, _has(mark, _REPEAT) & ~talk[at], team)
-    scripted = _scripted(index, word, message, _has(mark, Mark.ANY_BURST), team)
+    phrase, scripted = team.ask(
+        in_shared_phrases(index, word, message, _is_own_repeat(mark)),
+        _scripted(index, word, message, _has(mark, Mark.ANY_BURST)),
+    )
     talk[at[scripted]] = False
-    company = np.bincount(message[burst], minlength=len(place))[message] >= 2
+    company = np.bincount(message[burst], minlength=len(index.row)).take(message) >= 2
     clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST)
-    kept = np.flatnonzero(habit | clear | copy[message] | phrase | scripted | (burst & company))
+    kept = np.flatnonzero(habit | clear | _has(mark, _COPY) | phrase | scripted | (burst & company))
     prominence = _prominence(index, message[kept], clear[kept])
     kept, prominence = kept[prominence > FAINT], prominence[prominence > FAINT]
     word, message, timed = word[kept], message[kept], (burst | scripted)[kept]
@@ -97,47 +93,69 @@ def _beyond_room(index: Index, word: Array, message: Array, timed: Array, team: 
 
     when = (index.bin[message] + np.uint64(1)) * timed << np.uint64(_ROOM_BITS)
     keys = word << np.uint64(MESSAGE_BITS) | when | index.room[message] >> np.uint64(64 - _ROOM_BITS)
-    spread = team.keyed(keys, np.ones(len(keys), np.uint8), elsewhere, _ROOM_BITS) / 100
+    spread = team.ask(Ask.of(keys, np.ones(len(keys), np.uint8), elsewhere, _ROOM_BITS))[0] / 100
     visit = np.cumsum(firsts(index.user) | firsts(index.room), dtype=np.int32)
     regular = np.bincount(visit[distinct(message)])[visit[message]] < 0.5 * index.in_room[message]
     return np.where(regular, np.clip(1.5 * spread + index.room_size[message] / index.totals.messages, 0.4, 1), 1)
 
 
-def _has(mark: Array, flags: int | np.uint8) -> Array:
-    return np.asarray(mark & np.uint8(flags) > 0)
+def _has(mark: Array, flags: int) -> Array:
+    return np.asarray(mark & int(flags) > 0)
 
 
-def _marked(index: Index, all_tokens: Array, facts: Array, team: Team) -> tuple[Array, Array]:
-    """Each token's marks, and whether it might be kept. A message's `facts` lie together, to be fetched at once."""
-    word = word_of(all_tokens)
-    starts, lengths = runs(word)
-    uses = index.uses_of(word[starts])
+def _is_own_repeat(mark: Array) -> Array:
+    return np.asarray(mark & int(_REPEAT | Mark.TALK) == _REPEAT)
+
+
+def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
+    """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk."""
+    place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
+    facts = np.stack([index.user, place, index.room_size, index.copied * _COPY], 1, dtype=np.int32, casting="unsafe")
+    at, mark, talk, before = [], [], [], 0
+    for part, tokens in enumerate(sliced(index.tokens, index.totals.slices)):
+        ask = Ask.joined([_marked(index, tokens[block], facts) for block in blocks(tokens, MESSAGE_BITS)])
+        [marked] = team.ask(replace(ask, part=(part, index.totals.slices)))
+        del ask
+        wanted = np.flatnonzero(_is_own_repeat(marked) | _has(marked, int(Mark.BURST | Mark.ANY_BURST) | _COPY))
+        at.append(before + wanted)
+        mark.append(marked.take(wanted))
+        talk.append(_has(marked, Mark.TALK))
+        before += len(tokens)
+    return np.concatenate(at), np.concatenate(mark), np.concatenate(talk)
+
+
+def _marked(index: Index, all_tokens: Array, facts: Array) -> Ask:
+    """Each token's marks. A message's `facts` lie together, to be fetched at once."""
+    starts, lengths = runs(key_of(all_tokens))
+    uses = index.uses_of(word_of(all_tokens.take(starts)))
     enough = np.repeat(uses >= FEWEST_USERS, lengths)
-    tokens, uses = all_tokens[enough], np.repeat(uses, lengths * (uses >= FEWEST_USERS))
-    message = message_of(tokens)
-    word_part = tokens ^ message.view(np.uint64)
+    lengths *= uses >= FEWEST_USERS
+    tokens = all_tokens[enough]
+    message, word_part = message_of(tokens), key_of(tokens)
     user, place, room_size, copy = facts.take(message, axis=0).T
     place = place.astype(np.uint32)
 
     new_user = firsts(word_part) | firsts(user)
-    repeated, habit, devoted = _repeats(index, new_user, message, user, uses)
+    repeated, habit, devoted = _repeats(index, new_user, message, user, np.repeat(uses, lengths))
     role = (new_user | firsts(place ^ without_room(place))).astype(np.uint8)
     role[devoted] *= np.uint8(Role.DEVOTED)
     role[habit] = np.maximum(role[habit], new_user[habit] * np.uint8(Role.HABIT))
     counted = new_user | firsts(place)
-    pooled = (uses > FREQUENT) & (room_size < 30 * np.sqrt(uses, dtype=np.float32))
-    pooled[habit] = False
-    place = np.where(pooled, without_room(place), place)
+    least_size = (uses > FREQUENT) * np.ceil(30 * np.sqrt(uses, dtype=np.float32)).astype(np.int32)
+    by_room = room_size >= np.repeat(least_size, lengths)
+    by_room[habit] = True
+    place = place * by_room | without_room(place)
+    own = copy.astype(np.uint16)
+    own[repeated] |= _REPEAT
+    own[habit] |= _HABIT
+
+    def by_token(mark: Array) -> Array:
+        all_marks = np.zeros(len(enough), np.uint16)
+        all_marks[enough] = own | mark
+        return all_marks
 
     answer = functools.partial(marks, bin_shares=index.bins.shares, second_use=TALKATIVE / 2 / index.totals.users)
-    mark = team.keyed(word_part | (place | role), counted.view(np.uint8), answer, MESSAGE_BITS)
-    mark[repeated] |= _REPEAT
-    mark[habit] |= _HABIT
-    all_marks, wanted = np.zeros(len(all_tokens), np.uint8), np.zeros(len(all_tokens), bool)
-    all_marks[enough] = mark
-    own_repeat = _has(mark, _REPEAT) & ~_has(mark, Mark.TALK)
-    wanted[enough] = own_repeat | _has(mark, Mark.BURST | Mark.ANY_BURST) | (copy > 0)
-    return all_marks, wanted
+    return Ask.of(word_part | (place | role), counted, answer, MESSAGE_BITS).then(by_token)
 
 
 def _repeats(index: Index, new_user: Array, message: Array, user: Array, uses: Array) -> tuple[Array, Array, Array]:
@@ -155,17 +173,20 @@ def _repeats(index: Index, new_user: Array, message: Array, user: Array, uses: A
     return ranges(first[is_repeat], times[is_repeat]), habit, habit[is_devoted]
 
 
-def _scripted(index: Index, word: Array, message: Array, bursting: Array, team: Team) -> Array:
+def _scripted(index: Index, word: Array, message: Array, bursting: Array) -> Ask:
     """Tokens of bursts that come mostly from messages made of little else. A room's topic is mixed with other talk."""
     at = np.flatnonzero(bursting)
     said = message[at]
     together = np.bincount(said, minlength=len(index.row))[said]
     dense = (together >= 3) & (2.5 * together >= index.length[said])
-    cells = word[at] << np.uint64(BIN_BITS) | index.bin[said]
+    cells = (word[at] << np.uint64(BIN_BITS) | index.bin[said]) << np.uint64(MESSAGE_BITS - BIN_BITS)
 
     def answer(_: Array, totals: Array) -> Array:
         return np.asarray((totals[:, 0] >= FEWEST_USERS - 1) & (totals[:, 0] >= totals[:, 1]))
 
-    scripted = np.zeros(len(word), bool)
-    scripted[at] = dense & team.keyed(cells, np.stack([dense, ~dense], 1), answer)
-    return scripted
+    def by_token(is_scripted: Array) -> Array:
+        scripted = np.zeros(len(word), bool)
+        scripted[at] = dense & is_scripted
+        return scripted
+
+    return Ask.of(cells, np.stack([dense, ~dense], 1), answer).then(by_token)

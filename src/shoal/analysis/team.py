@@ -9,8 +9,11 @@ from typing import Any, TypeVar, cast, overload
 import numpy as np
 
 from shoal.analysis import codec
+from shoal.analysis.asks import Answer, Ask
 from shoal.analysis.grid import Grid
-from shoal.analysis.hops import Answer, Array, Hops, Keys, add_up
+from shoal.analysis.hops import Hops
+from shoal.analysis.ordering import Keys
+from shoal.analysis.tensor import Array
 from shoal.analysis.tree import Branch
 from shoal.analysis.wire import Kind, Post, Wire
 
@@ -112,14 +115,13 @@ class Team:
     def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> Array:
         """Add values up by key, and return the row that `answer(distinct sorted keys, totals)` gives each of ours.
 
-        Keys with equal `key >> route_shift` meet at one seat. Every seat runs `answer`, perhaps on no keys.
+        Keys with equal `key >> route_shift` meet in one call. Every seat runs `answer`, perhaps on no keys.
         """
-        if keys.dtype != np.uint64 or values.dtype.kind not in "biuf" or values.shape[:1] != keys.shape:
-            raise ValueError("A keyed sum takes uint64 keys, and a number or a row of numbers for each.")
-        if self.size > 1:
-            return self._hops.keyed(keys, values, answer, route_shift)
-        distinct, totals, place = add_up(keys, values, route_shift)
-        return answer(distinct, totals)[place]
+        return self.ask(Ask.scrambled(keys, values, answer, route_shift))[0]
+
+    def ask(self, *asks: Ask) -> list[Array]:
+        """The results of several keyed sums, for the hops and payloads of one."""
+        return self._hops.keyed(asks)
 
     def exchange(self, items: Mapping[int, list[T]]) -> list[T]:
         """Hand each list to its seat, and return the items handed to us, in the order of their senders."""
