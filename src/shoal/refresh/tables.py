@@ -118,7 +118,7 @@ class Tables:
         """Makes most of a period's last tables just before it ends, while nobody is waiting for them."""
         keeper, settings = self._keeper, self._keeper.calendar.settings
         if settings.clock is not None or settings.window_s <= 2 * HEAD_START_S:
-            await asyncio.Future()
+            return
         while True:
             await asyncio.sleep(settings.every_s - (keeper.steward.now() + HEAD_START_S) % settings.every_s)
             self._head_starts = {}
