@@ -22,13 +22,8 @@ def rotate(model: Model, team: Team) -> Model:
         return model
     turn = team.broadcast(_turn(model) if team.is_root else None)
     users = model.users @ turn
-
-    def signed(skew: Array) -> tuple[Array, Array]:
-        signs = _signs(skew + EVEN)
-        return signs, np.tensordot((turn * signs).T, model.core, 1)
-
-    signs, core = team.sum((users * users * users).sum(0, np.float64), signed)
-    return dataclasses.replace(model, users=users * signs, core=core)
+    signs = team.sum((users * users * users).sum(0, np.float64), lambda skew: _signs(skew + EVEN))
+    return dataclasses.replace(model, users=users * signs, core=np.tensordot((turn * signs).T, model.core, 1))
 
 
 def _signs(skew: Array) -> Array:

@@ -66,26 +66,21 @@ def in_rounds(shard: Shard, start: Start, team: Team, sweeps: int = SWEEPS) -> M
         scores = shard.scores(used_rows, weights)
         said = shard.said_by(scores)
         part = [shard.core(used_rows, said), gram(scores), np.array(shard.energy)]
-        step, finished = _next_step(part, keywords, time, team, last=not sweeps_left)
-        if finished is not None:
-            keywords = finished
+        step = _next_step(part, keywords, time, team, ROUNDING if sweeps_left else FAINT)
+        if not sweeps_left or not step.core.size:
             break
         time, weights = step.time, np.tensordot(step.time, step.core.T, 1)
         energy = np.square(step.core).sum((0, 2))
         keywords = _next_keywords(shard, shard.keyword_rows(said, weights @ step.user_mix.T / energy[:, None]), team)
-    return Model(scores @ step.user_mix, keywords, step.time, step.core, step.fit)
+    return Model(scores @ step.user_mix, keywords @ step.keyword_mix, step.time, step.core, step.fit)
 
 
-def _next_step(part: list[Array], keywords: Array, time: Array, team: Team, last: bool) -> tuple[_Step, Array | None]:
-    """The sweep's model and, if no sweep follows, its orthonormal keyword factor."""
-
-    def solve(totals: list[Array]) -> tuple[_Step, Array | None]:
+def _next_step(part: list[Array], keywords: Array, time: Array, team: Team, cutoff: float) -> _Step:
+    def solve(totals: list[Array]) -> _Step:
         core, user_gram, energy = totals
-        step = _solve(_Sums(core, user_gram, gram(keywords), energy), time, FAINT if last else ROUNDING)
-        return step, keywords @ step.keyword_mix if last or not step.core.size else None
+        return _solve(_Sums(core, user_gram, gram(keywords), energy), time, cutoff)
 
-    step, finished = team.combine(part, lambda parts: [add(list(each)) for each in zip(*parts, strict=True)], solve)
-    return _Step(*step), finished
+    return _Step(*team.combine(part, lambda parts: [add(list(each)) for each in zip(*parts, strict=True)], solve))
 
 
 def _next_keywords(shard: Shard, rows: Array, team: Team) -> Array:

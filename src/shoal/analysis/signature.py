@@ -55,6 +55,8 @@ def exact(nats: Array) -> Array:
 
 def match(index: Index, talk: Array, signature: Signature) -> Match:
     message, odds = _text_odds(index, talk, signature)
+    if not len(message):  # as on most seats of a large team
+        return Match(message, signature.words, leaning=signature.leaning)
     user, expected = index.user[message], signature.rates.sum()
     starts, lengths = runs(user)
     per_message = np.exp(np.minimum(odds, LONGEST_ODDS)) / index.activity[user]

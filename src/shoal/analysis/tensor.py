@@ -35,7 +35,7 @@ class Model:
     """Orthonormal factors, with a row for each of this seat's users, each keyword and each bin.
 
     The core is user x keyword x time components: fewer than the ranks, when the tensor needs fewer.
-    `fit` is the share of the tensor's energy that the model holds. All but `users` is the same on every seat.
+    `fit` is the share of the tensor's energy that the model holds. Seats agree on all but `users`, up to rounding.
     """
 
     users: Array
