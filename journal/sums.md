@@ -144,3 +144,34 @@ too many for any one node.
 
 The screen's sums then went from argsort to sorts of packed keys (`ordering.py`), for 15% to 20% of its CPU. A faster
 zstd level sent 13% more bytes for no clear gain.
+
+## Four trees
+
+With the 2,000,000-user network's own tensors on 400 seats, the model gave Tucker3 2.7 s of the analysis's 6.0 s, close to
+the 3.1 to 3.7 s of real machines. A seat's arithmetic was 30 ms of that. The rest is that a path through the tree
+handles each payload about 16 times. So I tried a middle way between the tree and stripes (commit da8f752): four trees
+with their forks on different seats, each carrying a quarter of the bytes.
+
+| One pass at 400 seats, modelled | Path, s | MB at the busiest seat | Payloads at the median seat |
+|---|---|---|---|
+| The tree as it was | 1.31, 1.34 | 29 | 13 |
+| **The tree, without two broadcasts** | 1.28, 1.25 | 28 | 13 |
+| Two trees | 1.05, 1.06 | 17 | 40 |
+| Four trees | 0.85, 0.82 | 12 | 90 |
+
+The two figures are the first and second pass. The broadcasts that went were the finished keyword factor and the rotated
+core, which each seat can work out.
+
+The model had misled me once, so I ran 400 real nodes on one busy 32-core machine, with 100,000 users, and asked the same
+query ten times in turn.
+
+| Both passes | Seconds | The whole query, core-seconds | MB at the busiest node |
+|---|---|---|---|
+| **One tree** | 2.25, 2.60, 1.98, 3.55, 3.02 | 187 to 214 | 46 |
+| Four trees | 6.28, 2.87, 3.37, 3.80, 2.95 | 206 to 266 | 25 |
+
+Four trees were no faster and cost more CPU, so the one tree stays. These nodes shared their cores, which favours the
+cheaper form; with a core each the answer may differ, and I had no such machines for the trial.
+
+That run showed something else. With only 250 users a node, a query still cost each node 0.47 s of CPU. On 100 nodes, 38%
+of that floor was confirming, mostly small numpy calls for signatures that no message on the seat matched.

@@ -65,7 +65,7 @@ def in_rounds(shard: Shard, start: Start, team: Team, sweeps: int = SWEEPS) -> M
         used_rows = keywords[shard.used]
         scores = shard.scores(used_rows, weights)
         said = shard.said_by(scores)
-        part = [shard.core(used_rows, said), gram(scores), np.array([shard.energy])]
+        part = [shard.core(used_rows, said), gram(scores), np.array(shard.energy)]
         step = _next_step(part, keywords, time, team, ROUNDING if sweeps_left else FAINT)
         if not sweeps_left or not step.core.size:
             break
@@ -76,35 +76,27 @@ def in_rounds(shard: Shard, start: Start, team: Team, sweeps: int = SWEEPS) -> M
 
 
 def _next_step(part: list[Array], keywords: Array, time: Array, team: Team, cutoff: float) -> _Step:
-    def cut(stripes: int) -> list[list[Array]]:
-        return [list(each) for each in zip(*(np.array_split(array, stripes) for array in part), strict=True)]
-
-    def solve(stripes: list[list[Array]]) -> _Step:
-        core, user_gram, (energy,) = map(np.concatenate, zip(*stripes, strict=True))
+    def solve(totals: list[Array]) -> _Step:
+        core, user_gram, energy = totals
         return _solve(_Sums(core, user_gram, gram(keywords), energy), time, cutoff)
 
-    return _Step(*team.combine_large(cut, lambda parts: [add(list(each)) for each in zip(*parts, strict=True)], solve))
+    return _Step(*team.combine(part, lambda parts: [add(list(each)) for each in zip(*parts, strict=True)], solve))
 
 
 def _next_keywords(shard: Shard, rows: Array, team: Team) -> Array:
-    """Only the rows in use go up, and the whole factor comes down."""
+    """Only the rows in use go up the tree, and the whole factor comes down."""
 
-    def cut(stripes: int) -> list[tuple[Array, Array]]:
-        return [(shard.used[at], rows[at]) for at in (shard.used % stripes == stripe for stripe in range(stripes))]
-
-    def whole(parts: list[tuple[Array, Array]]) -> Array:
+    def whole(*parts: tuple[Array, Array]) -> Array:
         total = np.zeros((shard.keywords, rows.shape[1]), np.float32)
         for used, their_rows in parts:
             total[used] += their_rows
         return total
 
     def merge(parts: list[tuple[Array, Array]]) -> tuple[Array, Array]:
-        if len(parts) == 1:
-            return parts[0]
         used = np.unique(np.concatenate([used for used, _ in parts]))
-        return used, whole(parts)[used]
+        return used, whole(*parts)[used]
 
-    return team.combine_large(cut, merge, whole)
+    return team.combine((shard.used, rows), merge, whole)
 
 
 def _solve(sums: _Sums, time: Array, cutoff: float) -> _Step:

@@ -10,7 +10,6 @@ import numpy as np
 
 from shoal.analysis import codec
 from shoal.analysis.asks import Answer, Ask
-from shoal.analysis.forest import Forest
 from shoal.analysis.grid import Grid
 from shoal.analysis.hops import Hops
 from shoal.analysis.ordering import Keys
@@ -40,7 +39,6 @@ class Team:
         grid = Grid.of(size)
         self._wire = Wire(post, seat)
         self._branch = Branch.of(grid, root, seat)
-        self._forest = Forest(self._wire, grid, root)
         self._hops = Hops(self._wire, grid)
         self._own_lanes = np.flatnonzero(np.array(self.lanes) == seat).astype(np.int32)
 
@@ -109,23 +107,6 @@ class Team:
         for child in reversed(self._branch.children):
             self._wire.send(child, payload)
         return cast(T, codec.decode(payload))
-
-    def combine_large(
-        self, cut: Callable[[int], Sequence[T]], merge: Callable[[list[T]], T], finish: Callable[[list[T]], R]
-    ) -> R:
-        """`combine`, for a part that `cut` divides into as many stripes as it is asked. `finish` gets their totals."""
-        stripes = cut(len(self._forest.roots))
-        if self.size == 1:
-            return finish([merge([stripe]) for stripe in stripes])
-
-        def with_lanes(parts: list[tuple[Array, T]]) -> tuple[Array, T]:
-            return np.concatenate([lanes for lanes, _ in parts]), merge([part for _, part in parts])
-
-        totals = self._forest.up([(self._own_lanes, stripe) for stripe in stripes], with_lanes)
-        for lanes, _ in totals:
-            self._check_each_once(lanes)
-        payload = codec.encode(finish([total for _, total in totals])) if self.is_root else b""
-        return cast(R, codec.decode(self._forest.down(payload)))
 
     def keyed_sum(self, keys: Keys, values: Array) -> Array:
         """The team's totals for these keys, which may repeat. `values` has a number or a row a key; integers widen."""

@@ -26,16 +26,16 @@ class Wire:
         self.kind: Kind = "counts"
         self.received: dict[str, int] = {}
         self._post = post
-        self.step = 0
+        self._step = 0
 
     def next_step(self) -> None:
-        self.step += 1
+        self._step += 1
 
     def send(self, target: int, payload: bytes) -> None:
-        self._post.send(target, self.step, payload)
+        self._post.send(target, self._step, payload)
 
     def receive(self, source: int) -> bytes:
-        payload = self._post.receive(source, self.step)
+        payload = self._post.receive(source, self._step)
         self.received[self.kind] = self.received.get(self.kind, 0) + len(payload)
         return payload
 
