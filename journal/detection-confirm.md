@@ -51,6 +51,7 @@ Groups with half their members in common, or the same words and some turns, merg
 
 A test then showed bots that always go in the same order being parted into early and late halves. Sides that lie in the
 same waves now stay together. A merged candidate always outscores its parts, so it is ranked after them.
+`detection-ranges.md` continues with groups whose turns are neighbours.
 
 ## Groups with no keyword
 
