@@ -148,6 +148,14 @@ async def watch(arguments, directory, running):
         return refreshes, counts
 
 
+def restart(running):
+    """Frees the nodes' memory for the central run, which then reads only what was on their disks."""
+    for name in running.configs:
+        running.processes[name].kill()
+        running.processes[name].wait()
+    running.start(*running.configs)
+
+
 def verified(directory, version):
     argv = [*SHOAL, "verify", "--cluster", str(directory), "--version", str(version), "--json"]
     started, report = time.time(), json.loads(subprocess.run(argv, stdout=subprocess.PIPE, check=False).stdout)
@@ -172,6 +180,8 @@ def main():
             print_acknowledgements(sent, counts[0][0], counts[1][0], refreshes)
         network = Network(Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed))
         right = print_answers(refreshes, network)
+        if running and arguments.verify:
+            restart(running)
         right &= not arguments.verify or verified(directory, refreshes[-1].result.version)
     print(f"counts and central check right: {right}; worst lag {max(refresh.lag_s for refresh in refreshes):.2f} s")
     sys.exit(not right)
