@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from shoal.windows.calendar import Calendar
 from shoal.windows.ports import Call, Disk, Handlers, Network, Unavailable
+from shoal.windows.sealed import digest_of
 from shoal.windows.settings import Window
 from shoal.windows.tasks import keep_trying, together
 
@@ -31,10 +32,11 @@ class Testimony(msgspec.Struct, array_like=True):
 
 
 class Fence(Call[Testimony]):
-    """After this the member confirms nothing more for the window."""
+    """After this the member confirms nothing more for the window. It leaves out the batches with these digests."""
 
     traffic = "sealing"
     window: Window
+    known: frozenset[str] = frozenset()
 
 
 class Recall(Call[list[bytes]]):
@@ -75,9 +77,10 @@ class CrewMember:
         batches, whole = await self._disk.read(call.window)
         if call.window.slot < self._calendar.page.alias_floor:
             raise Unavailable("the window is not retained")  # its batches may have been dropped unsealed
+        news = [batch for batch in batches if digest_of(batch) not in call.known] if call.known else batches
         if recalled is not None:
-            return Testimony(batches, whole and recalled <= set(map(hash, batches)))
-        return Testimony(batches, whole and self.was_present_for(call.window.slot))
+            return Testimony(news, whole and recalled <= set(map(hash, batches)))
+        return Testimony(news, whole and self.was_present_for(call.window.slot))
 
     async def recall(self, call: Recall) -> list[bytes]:
         await self._calendar.require(lambda page: page.epoch >= call.epoch, "the epoch has not begun")

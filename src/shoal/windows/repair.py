@@ -5,13 +5,15 @@ import contextlib
 import logging
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from shoal.ledger.interface import Ledger
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.catalog import Catalog, SealCatalog
 from shoal.windows.objects import Holds, Objects
 from shoal.windows.ports import Copy, Disk, Network, Unavailable
 from shoal.windows.seals import Seals, Stored, change_holders
-from shoal.windows.tasks import PASSING, or_none
+from shoal.windows.tasks import PASSING, first_done, or_none
 
 EVERY_S = 2.0
 AUDIT_EVERY_S = 30.0
@@ -42,16 +44,24 @@ class Repair:
         self._audit_at = 0.0
 
     async def run(self) -> None:
-        """Passes repeat while there is work, and otherwise follow the calendar. The pause lets sealing go first."""
+        """Passes repeat while there is work, and otherwise follow the calendar. The pauses let sealing go first."""
         while True:
-            seen, settled = self._calendar.changed.count, False
+            page, settled = self._calendar.page, False
             try:
                 settled = await self._pass()
             except PASSING as error:
                 log.warning("Repair will try again: %s", error)
             if settled:
-                await self._calendar.changed.after(seen, 5 * EVERY_S)
+                await first_done(self._change_from(page), timeout_s=5 * EVERY_S)
+            closed = self._calendar.page.closed
             await asyncio.sleep(EVERY_S)
+            if self._calendar.page.closed != closed:
+                await asyncio.sleep(EVERY_S)
+
+    async def _change_from(self, page: Page) -> None:
+        """A slot's opening does not count. It comes just before a close, when the ledger is at its busiest."""
+        while replace(self._calendar.page, opened=page.opened) == page:
+            await self._calendar.changed.after(self._calendar.changed.count)
 
     async def _pass(self) -> bool:
         """An audit trusts no memory: it reads the entries again, then each object over the passes that follow."""

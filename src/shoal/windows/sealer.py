@@ -21,6 +21,7 @@ from shoal.windows.settings import Window
 from shoal.windows.tasks import Once, Signal, first_answer, keep_trying, or_none, spawn
 
 OWNER_PATIENCE_S = 8.0
+OWN_COPY_WAIT_S = 0.5
 MOST_AT_ONCE = 8
 
 
@@ -40,6 +41,7 @@ class Sealer:
         self._sealing, self._tending = Once[Window, Seal](), Once[Window, None]()
         self._room = asyncio.Semaphore(MOST_AT_ONCE)
         self._tended_through: int | None = None
+        self._tried_slots: dict[int, int] = {}  # by lane
 
     async def run(self) -> None:
         """Sees to it that every window that this node crews is sealed once its slot closes."""
@@ -84,7 +86,9 @@ class Sealer:
     async def _seal(self, window: Window) -> Seal:
         await self._calendar.require(lambda page: window.slot <= page.closed, "the slot is not closed")
         async with self._room:
-            if seal := self._seals.known.get(window) or await self._seals.get(window):
+            if seal := self._seals.known.get(window):
+                return seal
+            if not self._is_first_try(window) and (seal := await self._seals.get(window)):
                 return seal
             if window.slot < self._calendar.page.alias_floor or self._calendar.page.span(window.slot) is None:
                 raise Unavailable("the window is not retained")
@@ -94,15 +98,29 @@ class Sealer:
                 return seal
             raise Unavailable("the window is not retained")
 
+    def _is_first_try(self, window: Window) -> bool:
+        """When a slot closes, every owner would ask the ledger at once for a seal that is almost never there."""
+        closed, owner = self._calendar.page.closed, self._calendar.layout(window.slot).owners(window)[0]
+        is_first = window.slot == closed and owner == self._name and self._tried_slots.get(window.lane) != closed
+        if is_first:
+            self._tried_slots[window.lane] = closed
+        return is_first
+
     async def _recover(self, window: Window, crew: Sequence[str]) -> list[bytes]:
-        """Batches that hold every acknowledged record."""
+        """Batches that hold every acknowledged record. This node's are read first, so its mates need not send them."""
         heard: list[Testimony] = []
-        fences = [spawn(or_none(self._network.call(name, Fence(window)))) for name in crew]
+        own: list[bytes] = []
+        if fences := [spawn(or_none(self._network.call(name, Fence(window)))) for name in crew if name == self._name]:
+            await asyncio.wait(fences, timeout=OWN_COPY_WAIT_S)
+            if fences[0].done() and (testimony := fences[0].result()):
+                own = testimony.batches
+        call = Fence(window, frozenset(map(digest_of, own)))
+        fences += [spawn(or_none(self._network.call(name, call))) for name in crew if name != self._name]
         for fence in asyncio.as_completed(fences):
             if testimony := await fence:
                 heard.append(testimony)
             if self.is_enough(heard, crew):
-                return list(dict.fromkeys(batch for testimony in heard for batch in testimony.batches))
+                return list(dict.fromkeys(itertools.chain(own, *(testimony.batches for testimony in heard))))
         vouching = sum(testimony.vouches for testimony in heard)
         raise Unavailable(f"{len(heard)} of {', '.join(crew)} answered, and {vouching} can vouch")
 

@@ -1,0 +1,76 @@
+"""What a slot's close costs, on the simulator."""
+
+import asyncio
+from unittest.mock import patch
+
+from shoal.windows.crew import Fence
+from shoal.windows.settings import Settings
+from tests.simulation.clients import Clients
+from tests.simulation.ledger import LedgerLink
+from tests.simulation.stage import WINDOW, perform
+from tests.simulation.world import World
+
+
+def test_a_mate_sends_only_the_batches_that_the_sealer_lacks():
+    async def script(stage):
+        crew, sent = {machine.name: machine for machine in (stage.a, stage.b, stage.c)}, []
+        owner = crew[stage.a.node.calendar.layout(WINDOW.slot).owners(WINDOW)[0]]
+        shared, missed, answered = stage.record(), stage.record(), stage.world.answered
+        assert await stage.save(shared)
+        await asyncio.sleep(0.1)
+        await stage.save_without(owner, missed)
+
+        def note(node, call, reply):
+            if isinstance(call, Fence) and node.machine is not owner:
+                sent.extend(reply.batches)
+            answered(node, call, reply)
+
+        stage.world.answered = note
+        await stage.close()
+        assert (await stage.seal(owner)).records == 2
+        assert sent
+        assert all(missed in batch and shared not in batch for batch in sent)
+
+    perform(script)
+
+
+def test_an_owner_that_slept_through_the_seal_learns_it():
+    async def script(stage):
+        crew = {machine.name: machine for machine in (stage.a, stage.b, stage.c)}
+        owner = crew[stage.a.node.calendar.layout(WINDOW.slot).owners(WINDOW)[0]]
+        assert await stage.save(stage.record())
+        stage.blame(owner)
+        owner.node.paused = True
+        await stage.close(through=stage.outsider)
+        await asyncio.sleep(20)
+        owner.node.resume()
+        seal = await stage.seal(owner)
+        assert (seal.records, seal.owner != owner.name) == (1, True)
+
+    perform(script)
+
+
+def test_nobody_reads_seals_from_the_ledger_while_a_slot_is_being_sealed():
+    reads = []
+
+    def noting(read):
+        async def noted(link, key, *rest):
+            reads.append((link._world.wall() % 30, key))
+            return await read(link, key, *rest)
+
+        return noted
+
+    async def play(world):
+        clients = Clients(world)
+        for _ in range(1000):
+            assert await clients.send(world.ready()[0], [clients.line(clients.now())])
+            await asyncio.sleep(0.1)
+        assert len(world.promises.history.seals) == 3 * 6
+
+    with (
+        patch.object(LedgerLink, "get", noting(LedgerLink.get)),
+        patch.object(LedgerLink, "scan", noting(LedgerLink.scan)),
+    ):
+        World(0, Settings(lanes=6, window_s=30), 6).run(play)
+    assert [key for at, key in reads if key.startswith("seal/")]
+    assert not [key for at, key in reads if key.startswith("seal/") and 2 <= at < 3]
