@@ -1,5 +1,6 @@
 """Work spread over the cores that this process may use, with large answers passed back through mapped files."""
 
+import io
 import mmap
 import multiprocessing
 import os
@@ -20,6 +21,7 @@ R = TypeVar("R")
 
 MOST_WORKERS = 16  # one process reads the files, and cannot feed more
 WORTH_WORKERS_BYTES = 8 << 20  # less input is done before a worker has started
+LONG_BYTES = 4096
 _ALIGNMENT = 64
 
 
@@ -37,8 +39,13 @@ class Workers:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    def stop(self) -> None:
+        """Ends the processes, and so frees their memory."""
         if self._pool:
             self._pool.shutdown(cancel_futures=True)
+            self._pool = None
 
     def map(self, work: Callable[[T], R], items: Iterable[T], size_bytes: Callable[[T], int]) -> Iterator[R]:
         """Answers in the order of the items, of which only a few are held at once."""
@@ -79,7 +86,10 @@ def _follow_parent(scratch: Path) -> None:
 
 @dataclass(frozen=True)
 class Parcel(Generic[T]):
-    """A value whose arrays wait in a file. They are mapped, so the system can drop them when memory is short."""
+    """A value whose arrays wait in a file. They are mapped, so the system can drop them when memory is short.
+
+    So are long bytes, which come back as something that can only be measured and sliced.
+    """
 
     path: Path
     outline: bytes
@@ -87,18 +97,43 @@ class Parcel(Generic[T]):
 
     @classmethod
     def of(cls, value: T, path: Path) -> "Parcel[T]":
-        spans: list[slice] = []
+        outline, spans = io.BytesIO(), list[slice]()
+
+        def write(buffer: pickle.PickleBuffer | bytes) -> slice:
+            file.write(bytes(_ALIGNMENT - file.tell() % _ALIGNMENT))
+            return slice(file.tell(), file.tell() + file.write(buffer))
+
+        class Packer(pickle.Pickler):
+            def persistent_id(self, part: object) -> slice | None:
+                return write(part) if isinstance(part, bytes) and len(part) >= LONG_BYTES else None
+
         with path.open("wb") as file:
-
-            def write(buffer: pickle.PickleBuffer) -> None:
-                file.write(bytes(_ALIGNMENT - file.tell() % _ALIGNMENT))
-                spans.append(slice(file.tell(), file.tell() + file.write(buffer)))
-
-            return cls(path, pickle.dumps(value, protocol=5, buffer_callback=write), spans)
+            Packer(outline, 5, buffer_callback=lambda buffer: spans.append(write(buffer))).dump(value)
+        return cls(path, outline.getvalue(), spans)
 
     def open(self) -> T:
         """The value, which outlives the file's name."""
         with self.path.open("rb") as file:
             view = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
         self.path.unlink()
-        return cast(T, pickle.loads(self.outline, buffers=[view[span] for span in self.spans]))
+        return cast(T, _Unpacker(self, view).load())
+
+
+class _Unpacker(pickle.Unpickler):
+    def __init__(self, parcel: Parcel[T], view: memoryview) -> None:
+        super().__init__(io.BytesIO(parcel.outline), buffers=[view[span] for span in parcel.spans])
+        self._view = view
+
+    def persistent_load(self, span: slice) -> "_MappedBytes":
+        return _MappedBytes(self._view[span])
+
+
+@dataclass(frozen=True)
+class _MappedBytes:
+    view: memoryview
+
+    def __len__(self) -> int:
+        return len(self.view)
+
+    def __getitem__(self, span: slice) -> bytes:
+        return self.view[span].tobytes()

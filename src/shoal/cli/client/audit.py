@@ -3,13 +3,17 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
 from shoal.analysis.copies import Earlier
+from shoal.analysis.findings import Question
+from shoal.analysis.people import Counted, counted
+from shoal.analysis.team import Team
 from shoal.cli.client.cluster import Cluster
 from shoal.cli.errors import CommandError
 from shoal.cli.terminal import moment, progress
@@ -17,7 +21,6 @@ from shoal.records.record import Alias, decode
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.records.workers import Parcel, Workers
-from shoal.refresh.examine import Holdings
 from shoal.refresh.result import Result
 from shoal.windows.sealed import digest_of, unpack
 from shoal.windows.settings import Settings
@@ -82,24 +85,43 @@ async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path) -> l
     return list(files.values())
 
 
-def pool(lanes: list[list[Path]], result: Result, workers: Workers) -> Holdings:
+def pool(lanes: list[list[Path]], result: Result, settings: Settings, workers: Workers) -> Counted:
+    """The messages that the result should count. They stay in files, which leaves memory to the analysis."""
+    people = _counted(lanes, result, settings, workers)
+    names, stores = people.table.names, people.table.stores
+    columns = Parcel.of(replace(people.table, names=[], stores=[]), workers.folder / "counted.table").open()
+    return replace(people, table=replace(columns, names=names, stores=stores))
+
+
+def _counted(lanes: list[list[Path]], result: Result, settings: Settings, workers: Workers) -> Counted:
     tables, stubs, aliases = [], [], []
     read = partial(_read_lane, result.since, result.start, result.end)
     with progress("reading", len(lanes), " lanes") as bar:
-        for parcel, their_aliases in workers.map(read, lanes, _size_bytes):
-            table, before = parcel.open()
-            tables.append(table)
+        for lane in workers.map(read, lanes, _size_bytes):
+            table, before = lane.columns.open()
+            tables.append(replace(table, stores=lane.stores.open()))
             stubs.append(before)
-            aliases += their_aliases
+            aliases += lane.aliases
             bar.update()
-    return Holdings(tables=tables, aliases=aliases, heard=[], earlier=Earlier(result.since, stubs))
+    workers.stop()
+    with progress("counting"):
+        question, earlier = Question(result.start, result.end), Earlier(result.since, stubs)
+        return counted(tables, aliases, question, settings.alias_life_s, Team.solo(), earlier)
 
 
 def _size_bytes(files: list[Path]) -> int:
     return _UNPACKED_PER_BYTE * sum(file.stat().st_size for file in files)
 
 
-def _read_lane(since: int, start: int, end: int, files: list[Path]) -> tuple[Parcel[tuple[Table, Stubs]], list[Alias]]:
+class _Lane(NamedTuple):
+    """The table's stores have a file of their own, since only they outlive the counting."""
+
+    columns: Parcel[tuple[Table, Stubs]]
+    stores: Parcel[list[Any]]
+    aliases: list[Alias]
+
+
+def _read_lane(since: int, start: int, end: int, files: list[Path]) -> _Lane:
     messages: dict[bytes, None] = {}  # a late copy repeats a record of an earlier window
     earlier: list[bytes] = []
     aliases: list[Alias] = []
@@ -112,4 +134,9 @@ def _read_lane(since: int, start: int, end: int, files: list[Path]) -> tuple[Par
             elif since <= ts < start:
                 earlier.append(record)
         aliases += contents.aliases
-    return Parcel.of((Table.of(list(messages)), Stubs.of(earlier)), files[0].with_suffix(".table")), aliases
+    table = Table.of(list(messages))
+    return _Lane(
+        Parcel.of((replace(table, stores=[]), Stubs.of(earlier)), files[0].with_suffix(".table")),
+        Parcel.of(table.stores, files[0].with_suffix(".stores")),
+        aliases,
+    )

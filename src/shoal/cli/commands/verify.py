@@ -7,14 +7,16 @@ from pathlib import Path
 import msgspec
 
 from shoal.analysis.agreement import FIT_TOLERANCE, LEAST_F1, TOLERANCE, Agreement, compare
-from shoal.analysis.findings import Group, Question
+from shoal.analysis.detect import detect
+from shoal.analysis.findings import Findings, Group, Question
+from shoal.analysis.people import Counted
+from shoal.analysis.team import Team
 from shoal.cli import options
 from shoal.cli.client import audit
 from shoal.cli.client.cluster import Cluster
 from shoal.cli.client.results import published
 from shoal.cli.errors import CommandError
-from shoal.cli.machine.central import examined_centrally
-from shoal.cli.machine.children import scratch_folder
+from shoal.cli.machine.children import raise_open_file_limit, scratch_folder
 from shoal.cli.signals import stop_on_signals
 from shoal.cli.terminal import counted, harmless, moment, progress, some, table
 from shoal.records.workers import Workers
@@ -35,10 +37,6 @@ class Totals(msgspec.Struct):
     users: int
     groups: int
     fit: float
-
-    @classmethod
-    def of(cls, result: Result) -> "Totals":
-        return cls(result.messages, result.users, len(result.groups), result.fit)
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -65,12 +63,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
+    raise_open_file_limit()  # each lane keeps two open
     with scratch_folder() as folder, Workers(folder) as workers:
         result, settings, lanes = asyncio.run(_fetch(arguments.cluster, arguments.version, folder))
-        holdings = audit.pool(lanes, result, workers)
+        people = audit.pool(lanes, result, settings, workers)
     with progress("running centrally"):
-        central = examined_centrally(holdings, Question(result.start, result.end), settings)
-    report = _report(result, central)
+        central = detect(people.table, Question(result.start, result.end), Team.solo())
+    assert central is not None  # a team of one is its own root
+    report = _report(result, people, central)
     print(msgspec.json.encode(report).decode() if arguments.json else _text(report, result, central))
     return 0 if report.ok else 1
 
@@ -86,24 +86,24 @@ async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Re
         return result, settings, await audit.fetch(objects, cluster, folder)
 
 
-def _report(result: Result, central: Result) -> Report:
+def _report(result: Result, people: Counted, central: Findings) -> Report:
     agreement = compare(result.groups, result.fit, central.groups, central.fit)
     missing = sum(window.state == "missing" for window in result.coverage.windows)
     return Report(
-        ok=agreement.agrees and (result.messages, result.users) == (central.messages, central.users),
+        ok=agreement.agrees and (result.messages, result.users) == (people.messages, people.users),
         version=result.version,
         start=result.start,
         end=result.end,
         tolerance={"member_f1": LEAST_F1, "fit": FIT_TOLERANCE},
         sealed_windows=len(result.coverage.windows) - missing,
         missing_windows=missing,
-        result=Totals.of(result),
-        central=Totals.of(central),
+        result=Totals(result.messages, result.users, len(result.groups), result.fit),
+        central=Totals(people.messages, people.users, len(central.groups), central.fit),
         agreement=agreement,
     )
 
 
-def _text(report: Report, result: Result, central: Result) -> str:
+def _text(report: Report, result: Result, central: Findings) -> str:
     sides = (("cluster", report.result), ("central", report.central))
     rows: list[list[str | int]] = [[name, t.messages, t.users, t.groups, f"{t.fit:.6f}"] for name, t in sides]
     missing = f", {report.missing_windows:,} missing and left out of both runs" if report.missing_windows else ""

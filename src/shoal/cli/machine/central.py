@@ -91,14 +91,9 @@ def central_result(
     windows = _windows(pool, settings, settings.slots(start, end))
     aliases = list(chain.from_iterable(pool.aliases))
     holdings = Holdings(pool.tables, aliases, list(heard), Earlier(look_back(start, settings)), windows)
-    result = examined_centrally(holdings, Question(start, end, merge=merge), settings)
-    return msgspec.structs.replace(result, version=1, cost=None)
-
-
-def examined_centrally(holdings: Holdings, question: Question, settings: Settings) -> Result:
-    result = examine(holdings, question, settings, Team.solo())
+    result = examine(holdings, Question(start, end, merge=merge), settings, Team.solo())
     assert result is not None  # a team of one is its own root
-    return result
+    return msgspec.structs.replace(result, version=1, cost=None)
 
 
 def _windows(pool: Pool, settings: Settings, slots: range) -> list[CoveredWindow]:
