@@ -6,7 +6,7 @@ from shoal.analysis.asks import Ask
 from shoal.analysis.chance import sigmas
 from shoal.analysis.index import Index
 from shoal.analysis.ordering import in_order
-from shoal.analysis.runs import firsts, runs
+from shoal.analysis.runs import blocks, firsts, runs
 from shoal.analysis.tensor import Array
 
 NEIGHBOURS = 4
@@ -21,15 +21,9 @@ def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array
     """For tokens in order of word: whether each is half of a pair that more users repeat than chance allows."""
     at = np.flatnonzero(repeated)
     at = np.sort(message.take(at) << 32 | at) & 0xFFFFFFFF
-    said, words = message.take(at), word.take(at)
-    gaps = range(1, NEIGHBOURS + 1)
-    lefts = [np.flatnonzero(said[gap:] == said[: max(len(said) - gap, 0)]) for gap in gaps]
-    left, right = np.concatenate(lefts), np.concatenate([places + gap for gap, places in zip(gaps, lefts, strict=True)])
-
-    pair = (words.take(left) * _MIX + words.take(right)) * _MIX >> _USER_BITS << _USER_BITS
-    key = pair ^ index.user.take(said).astype(np.uint64).take(left)
-    twice = _repeated(key)
-    halves = at.take(np.stack([left.take(twice), right.take(twice)]))
+    user = index.user.take(message.take(at)).astype(np.uint64)
+    parts = [_repeated_pairs(at[block], word, message, user[block]) for block in blocks(user, 0)]
+    pair, new_user, halves = (np.concatenate(column, axis=-1) for column in zip(*parts, strict=True))
 
     def by_token(users: Array) -> Array:
         some, totals = np.flatnonzero(users >= 2), index.totals
@@ -42,7 +36,22 @@ def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array
         result[halves[:, some[shared]]] = True
         return result
 
-    return Ask.of(pair.take(twice), firsts(key.take(twice)), lambda _, users: users).then(by_token)
+    return Ask.of(pair, new_user, lambda _, users: users).then(by_token)
+
+
+def _repeated_pairs(at: Array, word: Array, message: Array, user: Array) -> tuple[Array, Array, Array]:
+    """Each use of a pair that its user repeats: the pair's hash, whether it is that user's first, and its two tokens.
+
+    `at` is all the repeated tokens of some users, in order of message.
+    """
+    said, words = message.take(at), word.take(at)
+    gaps = range(1, NEIGHBOURS + 1)
+    lefts = [np.flatnonzero(said[gap:] == said[: max(len(said) - gap, 0)]) for gap in gaps]
+    left, right = np.concatenate(lefts), np.concatenate([places + gap for gap, places in zip(gaps, lefts, strict=True)])
+    pair = (words.take(left) * _MIX + words.take(right)) * _MIX >> _USER_BITS << _USER_BITS
+    key = pair ^ user.take(left)
+    twice = _repeated(key)
+    return pair.take(twice), firsts(key.take(twice)), at.take(np.stack([left.take(twice), right.take(twice)]))
 
 
 def _repeated(keys: Array) -> Array:
