@@ -204,3 +204,17 @@ async def test_a_wrong_token_or_name_reaches_no_handler(connect, peer, token, no
     with pytest.raises(Unavailable, match=f"\\({status}"):
         await connect(token).call(node, Echo(b""))
     assert not peer.switchboard.received
+
+
+async def test_sounding_an_idle_link_finds_a_silent_peer_and_spares_a_live_one(peer, connect):
+    network = connect()
+    network.sound("b")
+    assert await network.call("b", Echo(b"live")) == b"live"
+    await asyncio.sleep((links.DOWN_AFTER_TICKS + 2) * links.TICK_S)
+    assert not network.is_down("b")
+    peer.flowing.clear()
+    network.sound("b")
+    while not network.is_down("b"):
+        await asyncio.sleep(0.02)
+    peer.flowing.set()
+    assert await answers_again(network)

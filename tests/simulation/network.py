@@ -43,6 +43,14 @@ class Links:
             raise Unavailable(f"{name} refused the link")
         return await _Exchange(self, target.node, request).run()
 
+    def sound(self, name):
+        def judge():
+            if target.node is None or not self.hears(target.node):
+                self.mark_down(target, RECONNECT_S)
+
+        if name != self.node.name and (target := self._machine(name)) and not (target.node and self.hears(target.node)):
+            self.world.loop.call_later(SILENCE_S, judge)
+
     def is_down(self, name):
         target, now = self._machine(name), self.world.loop.now
         if target in self._retry_at and now >= self._retry_at[target]:

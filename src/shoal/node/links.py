@@ -24,7 +24,7 @@ PATH = "/peer/2"  # the number is the wire format's version
 TICK_S = 0.25
 PING_AFTER_TICKS = 2
 DOWN_AFTER_TICKS = 8
-FORGET_DOWN_AFTER_TICKS = 40
+FORGET_DOWN_AFTER_TICKS = 120  # longer than a hub waits for its next turn
 FORGET_IDLE_AFTER_TICKS = 14_400
 CONNECT_TIMEOUT_S = 5.0
 RECONNECT_PAUSE_S = 0.3
@@ -65,13 +65,16 @@ class _Link:
                 channel.send(Kind.CANCEL, number)
 
     def tell(self, note: bytes, lost: asyncio.Future[str]) -> None:
-        self.unused_ticks, self._told = 0, True
+        self.sound()
         if lost not in self._tellers:
             self._tellers = {lost, *(other for other in self._tellers if not other.done())}
         if self.down:
             self._warn_tellers()
         else:
             self._channel.send(Kind.NOTE, next(self._numbers), note)
+
+    def sound(self) -> None:
+        self.unused_ticks, self._told = 0, True
 
     def _warn_tellers(self) -> None:
         while self._tellers:
@@ -171,6 +174,10 @@ class Links:
 
     def listen(self, accept: Callable[[bytes], None]) -> None:
         self._switchboard.accept_note = accept
+
+    def sound(self, node: str) -> None:
+        if node != self._name and self._url_of(node):
+            (self._links.get(node) or self._link(node)).sound()
 
     def is_down(self, node: str) -> bool:
         return node in self._links and self._links[node].down is not None

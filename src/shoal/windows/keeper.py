@@ -43,7 +43,7 @@ class Keeper:
         self.objects = Objects(me.name, calendar, network, disk)
         self.steward = Steward(me.name, calendar, network, wall)
         self.owner = Owner(calendar, network, self._gap_s)
-        self.router = Router(me.name, calendar, network, self._gap_s)
+        self.router = Router(me.name, calendar, network, self._gap_s, wall)
         self.intake = Intake(calendar, self.router, self.steward.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
         self.witness = Witness(calendar, network, self.steward, self.sealer, self.objects)
@@ -66,7 +66,7 @@ class Keeper:
 
     @property
     def backlog(self) -> int:
-        return self.router.entering.backlog + self.router.passing.backlog + self.owner.waves.backlog
+        return self.router.backlog + self.owner.waves.backlog
 
     async def _while_listed(self, handler: Callable[[Any], Any], call: object) -> object:
         """A replaced node must not answer for its successor. It learns of the move with any later slot's fate."""
@@ -84,6 +84,7 @@ class Keeper:
             steward.watch_mates(),
             steward.mark_absences(),
             steward.close_slots(),
+            self.router.look_ahead(),
             self.sealer.run(),
             self.repair.run(),
             self._leaving.see_off_the_dead(),

@@ -37,6 +37,9 @@ class Network(Protocol):
     def listen(self, accept: Callable[[bytes], None]) -> None:
         """Names what takes this node's notes."""
 
+    def sound(self, node: str) -> None:
+        """Starts finding out whether the node is silent, so that a later call need not."""
+
     def is_down(self, node: str) -> bool:
         """A hint that saves time. No answer's correctness depends on it."""
 

@@ -13,14 +13,25 @@ Unsaved = dict[Window, Literal["closed", "unknown"]]
 
 MOST_RECORDS = 1_000_000
 FULL_WAVE = 10_000
+LONE_WAVES = 2
 
 
 class Waves:
-    """Starts a wave at once when idle, and otherwise at most one in each gap. Waves may overlap."""
+    """Starts a wave at once when idle, and otherwise at most one in each gap. Waves may overlap.
 
-    def __init__(self, send: Callable[[Parcels], Awaitable[Unsaved]], gap_s: Callable[[], float]) -> None:
+    Where senders come in bursts, the first of them lingers for the rest, unless the last few waves had one sender each.
+    """
+
+    def __init__(
+        self,
+        send: Callable[[Parcels], Awaitable[Unsaved]],
+        gap_s: Callable[[], float],
+        linger_s: Callable[[], float] | None = None,
+        full: int = FULL_WAVE,
+    ) -> None:
         self.backlog = 0
-        self._send, self._gap_s = send, gap_s
+        self._send, self._gap_s, self._linger_s, self._full = send, gap_s, linger_s, full
+        self._lone_waves = LONE_WAVES
         self._parcels: Parcels = {}
         self._waiters: list[asyncio.Future[Unsaved]] = []
         self._size = 0
@@ -40,7 +51,9 @@ class Waves:
         self.backlog += size
         waiter: asyncio.Future[Unsaved] = asyncio.get_running_loop().create_future()
         self._waiters.append(waiter)
-        if self._timer is None or self._size >= FULL_WAVE:
+        if self._timer is None and self._linger_s and self._lone_waves < LONE_WAVES:
+            self._timer = asyncio.get_running_loop().call_later(self._linger_s(), self._start)
+        if self._timer is None or self._size >= self._full:
             self._start()
         return {window: why for window, why in (await waiter).items() if window in parcels}
 
@@ -50,6 +63,7 @@ class Waves:
             self._timer = None
         if self._waiters:
             spawn(self._run(self._parcels, self._waiters, self._size))
+            self._lone_waves = self._lone_waves + 1 if len(self._waiters) == 1 else 0
             self._parcels, self._waiters, self._size = {}, [], 0
             self._timer = asyncio.get_running_loop().call_later(self._gap_s(), self._start)
 

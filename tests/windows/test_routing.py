@@ -1,0 +1,112 @@
+"""Routing in a simulated cluster of 52 nodes: a grid eight wide, whose last row is short."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from shoal.windows import routing
+from shoal.windows.settings import Settings
+from tests.simulation.clients import Clients
+from tests.simulation.faults import in_force
+from tests.simulation.world import World
+
+NODES, BATCH_EVERY_S = 52, 0.4
+
+
+class Relays:
+    """One for each node. The world's checker holds every receipt to two synced copies."""
+
+    def __init__(self, world):
+        self.world, self.clients, self.machines = world, Clients(world), list(world.machines.values())
+        self.waits_s, self.calls = [], Counter()
+        answered = world.answered
+
+        def count(node, call, reply):
+            self.calls[type(call).__name__, node.name] += 1
+            answered(node, call, reply)
+
+        world.answered = count
+
+    def total(self, *kinds):
+        return sum(count for (kind, _), count in self.calls.items() if kind in kinds)
+
+    async def send(self, machine, after_s=0.0):
+        await asyncio.sleep(after_s)
+        started = self.world.loop.now
+        assert await self.clients.send(machine.node, [self.clients.line(self.clients.now()) for _ in range(12)])
+        self.waits_s.append(self.world.loop.now - started)
+
+    async def feed(self, for_s, without=None):
+        await asyncio.gather(
+            *(
+                self.send(machine, (batch + seat * 0.37 % 1) * BATCH_EVERY_S)
+                for seat, machine in enumerate(self.machines)
+                for batch in range(round(for_s / BATCH_EVERY_S))
+                if machine is not without
+            )
+        )
+
+
+def run(script):
+    async def play(world):
+        await asyncio.sleep(35)  # past every allowance for starting up
+        relays = Relays(world)
+        await script(relays)
+        return relays
+
+    return World(0, Settings(lanes=NODES), NODES).run(play)
+
+
+def test_hubs_save_most_calls_and_every_node_takes_its_turn(monkeypatch):
+    pooled = run(lambda relays: relays.feed(12))
+    monkeypatch.setattr(routing, "MOST_POOLED_BYTES", 0)
+    direct = run(lambda relays: relays.feed(12))
+    kinds = ("Pool", "Spread", "Forward", "Save")
+    assert direct.total("Pool", "Spread") == pooled.total("Forward") == 0
+    assert pooled.total(*kinds) < direct.total(*kinds) / 3
+    assert max(pooled.waits_s) < 1.3  # a turn and three gaps
+    pools = sorted(pooled.calls["Pool", machine.name] for machine in pooled.machines)
+    assert 0 < pools[0] <= pools[-1] <= 2 * pools[NODES // 2]
+
+
+def test_a_lone_sender_waits_for_nobody():
+    async def one_after_another(relays):
+        for _ in range(30):
+            await relays.send(relays.machines[3])
+
+    assert max(run(one_after_another).waits_s) < 0.2
+
+
+def test_wrong_clocks_cost_no_record_and_little_time():
+    async def skewed(relays):
+        for machine in relays.machines:
+            machine.skew_s = relays.world.random.uniform(-3, 3)
+        await relays.feed(6)
+
+    assert max(run(skewed).waits_s) < 1.5
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "cut"])
+@pytest.mark.parametrize("seat", [2, 50])
+def test_a_node_that_goes_down_delays_only_what_is_sent_in_the_next_two_seconds(fault, seat):
+    """Its own relay takes at least that long to give up on it, and must not have to wait as long again."""
+
+    async def with_a_node_down(relays):
+        world, victim = relays.world, relays.machines[seat]
+        await relays.feed(4)
+        feeding = asyncio.create_task(relays.feed(2.8, without=victim))
+        await asyncio.sleep(0.8)
+        world.promises.faulty.add(victim.name)
+        if fault == "kill":
+            world.stop(victim)
+        elif fault == "pause":
+            victim.node.paused = True
+        with in_force(world.weather.cuts, {(victim, other) for other in relays.machines if fault == "cut"}):
+            await asyncio.sleep(2)
+            later = Relays(world)
+            await asyncio.gather(feeding, later.feed(8, without=victim))
+        assert max(relays.waits_s) < 4
+        assert max(later.waits_s) < 2
+
+    run(with_a_node_down)
