@@ -1,6 +1,6 @@
 """Times each everyday command and call on generated traffic of several sizes, and checks every answer.
 
-python -m benchmarks.commands [--users 300 10000 100000] [--nodes 3]
+python -m benchmarks.commands [--users 300 10000 100000] [--nodes 3] [--seed 0]
 
 Linux only. Memory is the peak of a command's largest process, and never reads less than this program's own. A call's
 work is done by the nodes, whose peak has its own line.
@@ -118,15 +118,15 @@ def use_cluster(cluster: local.LocalCluster, files: list[Path], lines: int, cent
     print(f"  the largest node's peak was {max(int(peak.split()[0]) for peak in peaks) >> 10:,} MiB")
 
 
-def measure(users: int, nodes: int, folder: Path) -> None:
+def measure(users: int, nodes: int, seed: int, folder: Path) -> None:
     print(f"{users:,} users, {nodes} nodes")
-    shoal("generate", "generate", "--out", folder, "--users", users, "--seed", users)
+    shoal("generate", "generate", "--out", folder, "--users", users, "--seed", seed)
     files, truth = sorted(folder.glob("*.jsonl")), json.loads((folder / "truth.json").read_bytes())
     lines = sum(1 for _ in lines_of(files))
     print(f"  {lines:,} lines, {truth['unique_messages']:,} messages")
     central = msgspec.json.decode(shoal("analyze --central", "analyze", *files, "--central", "--json"), type=Result)
     assert (central.messages, central.users) == (truth["unique_messages"], truth["users"])
-    check(shoal("analyze on nodes", "analyze", *files, "--nodes", nodes, "--json"), central)
+    check(shoal("analyze on nodes", "analyze", *files, "--json"), central)
     with local.temporary(nodes, clock=float(START)) as cluster:
         use_cluster(cluster, files, lines, central)
     for size in BATCH_LINES:
@@ -136,11 +136,12 @@ def measure(users: int, nodes: int, folder: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--users", type=int, nargs="+", default=[300, 10_000, 100_000])
-    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--nodes", type=int, default=3, help="for all but `analyze`, which chooses its own")
+    parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     for users in arguments.users:
         with tempfile.TemporaryDirectory() as folder:
-            measure(users, arguments.nodes, Path(folder))
+            measure(users, arguments.nodes, arguments.seed, Path(folder))
 
 
 if __name__ == "__main__":

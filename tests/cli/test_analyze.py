@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from shoal.cli.commands.analyze import fitting_nodes
 from tests.support.cluster import SHOAL, json_lines, shoal, wait_for
 from tests.support.scripted import START, sighting
 
@@ -49,3 +50,18 @@ def test_no_text_stays_on_disk_after_a_kill(tmp_path):
         wait_for(lambda: any(file.stat().st_size for file in tmp_path.glob("*/*")), "text to reach the disk")
         process.kill()
     wait_for(lambda: not any(tmp_path.iterdir()), "the folder to go", 30)
+
+
+@pytest.mark.parametrize(
+    ("sightings", "cores", "merge", "nodes"),
+    [
+        (0, 32, "rounds", 3),
+        (1_300_000, 32, "rounds", 5),
+        (7_000_000, 1, "rounds", 3),
+        (7_000_000, 8, "rounds", 8),
+        (7_000_000, 32, "rounds", 12),
+        (7_000_000, 32, "once", 3),
+    ],
+)
+def test_the_default_cluster_grows_with_the_input_and_the_cores(sightings, cores, merge, nodes):
+    assert fitting_nodes(sightings, cores, merge) == nodes

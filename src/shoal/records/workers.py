@@ -25,12 +25,15 @@ LONG_BYTES = 4096
 _ALIGNMENT = 64
 
 
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
 class Workers:
     """Starts its processes only once it has been given enough work to repay them. `folder` is for scratch files."""
 
     def __init__(self, folder: Path) -> None:
-        cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-        self._count = min(cores, MOST_WORKERS)
+        self._count = min(usable_cores(), MOST_WORKERS)
         self._pool: ProcessPoolExecutor | None = None
         self._given_bytes = 0
         self.folder = folder

@@ -17,13 +17,17 @@ from shoal.cli.client.cluster import Cluster
 from shoal.cli.client.sender import CHUNK_BYTES, send_chunks
 from shoal.cli.errors import CommandError
 from shoal.cli.machine import local
-from shoal.cli.machine.central import central_result, surveyed_plan
+from shoal.cli.machine.central import central_result, plan_for, survey
 from shoal.cli.machine.replay import drive, is_one_refresh, whole_result
 from shoal.cli.rejects import Rejects
 from shoal.cli.signals import stop_on_signals
 from shoal.cli.terminal import counted, note, progress
 from shoal.records.files import BadFile, Chunk, chunks
+from shoal.records.workers import usable_cores
 from shoal.refresh.result import Result
+from shoal.windows.settings import LEAST_LANES
+
+SIGHTINGS_WORTH_A_NODE = 250_000
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -33,7 +37,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--nodes",
         type=options.node_count,
         metavar="N",
-        help=f"replay through a temporary cluster of this many nodes (default: {local.DEFAULT_NODES})",
+        help="replay through a temporary cluster of this many nodes "
+        f"(default: {local.DEFAULT_NODES}, or for large files one a core, up to {LEAST_LANES})",
     )
     where.add_argument("--central", action="store_true", help="pool the files, with no cluster")
     options.add_merge(parser)
@@ -47,7 +52,7 @@ def run(arguments: argparse.Namespace) -> int:
     else:
         with contextlib.ExitStack() as stack:
             inputs = [stack.enter_context(_rereadable(path)) for path in arguments.files]
-            result, rejected = _on_cluster(inputs, arguments.nodes or local.DEFAULT_NODES, arguments.merge)
+            result, rejected = _on_cluster(inputs, arguments.nodes, arguments.merge)
     if rejected:
         note(f"{counted(rejected, 'line')} rejected")
     if not result.messages:
@@ -97,9 +102,17 @@ def _rereadable(path: str) -> Iterator[_Input]:
             raise CommandError(str(error).replace(reopened, name)) from None
 
 
-def _on_cluster(inputs: Sequence[_Input], nodes: int, merge: Merge) -> tuple[Result, int]:
+def fitting_nodes(sightings: int, cores: int, merge: Merge) -> int:
+    """A node uses one core. The groups of `once` depend on the number of nodes, so there it is the same anywhere."""
+    useful = 0 if merge == "once" else min(sightings // SIGHTINGS_WORTH_A_NODE, cores, LEAST_LANES)
+    return max(useful, local.DEFAULT_NODES)
+
+
+def _on_cluster(inputs: Sequence[_Input], nodes: int | None, merge: Merge) -> tuple[Result, int]:
     with progress("finding the files' first and last times"):
-        settings, start, end = surveyed_plan([each.rewound() for each in inputs])
+        counts = survey([each.rewound() for each in inputs])
+    settings, start, end = plan_for(counts)
+    nodes = nodes or fitting_nodes(counts.total(), usable_cores(), merge)
     settings = msgspec.structs.replace(settings, merge=merge, lanes=max(settings.lanes, nodes))
     if not is_one_refresh(settings, start, end):
         # A query will answer, so no refresh may fall due and do the work again.

@@ -26,13 +26,14 @@ MOST_STRAYS_NAMED = 5
 _USUAL = Settings(lanes=LEAST_LANES)
 
 
-def surveyed_plan(paths: Sequence[str]) -> tuple[Settings, int, int]:
-    """The `replay_plan` for the files' messages. This uses up a pipe."""
+def survey(paths: Sequence[str]) -> Counter[int]:
+    """How many sightings the files have in each period. This uses up a pipe."""
     with scratch_folder() as folder, Workers(folder) as workers:
-        return _plan(message_counts(workers, paths, _USUAL.horizon_s))
+        return message_counts(workers, paths, _USUAL.horizon_s)
 
 
-def _plan(counts: Counter[int]) -> tuple[Settings, int, int]:
+def plan_for(counts: Counter[int]) -> tuple[Settings, int, int]:
+    """The `replay_plan` for these periods, with a warning if strays stretch it."""
     settings, start, end = replay_plan(min(counts, default=None), max(counts, default=None))
     if strays := _strays(counts):
         rest = counts.keys() - strays
@@ -86,7 +87,7 @@ def central_result(
     with scratch_folder() as folder, Workers(folder) as workers:
         pool = pooled(workers, paths, _USUAL.lanes, _USUAL.window_s, on_rejected, on_progress)
     counts = sum((Counter(by_period(table.ts, _USUAL.horizon_s)) for table in pool.tables), Counter[int]())
-    settings, start, end = _plan(counts)
+    settings, start, end = plan_for(counts)
     heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
     windows = _windows(pool, settings, settings.slots(start, end))
     aliases = list(chain.from_iterable(pool.aliases))
