@@ -1,6 +1,7 @@
 # A shorter path through the index and the screen
 
-We wanted half the critical path, with the same output. We got about three fifths of it, and a third of the memory.
+We wanted half the critical path, with the same output. We missed that: the path is 0.6 of what it was on a crowded
+machine, and 0.74 on a quiet one. A seat of 5,000 users needs a third of the memory, and 0.57 of the payloads.
 
 ## The problem
 
@@ -32,7 +33,7 @@ That seat has 1.11 million tokens, and 86% of them belong to the 4,001 words tha
 
 **We expected the hottest word's seat to be the trouble. It is a small part.** That word has 16 million uses but only
 128,000 keys, because small rooms are pooled. Its owner holds 387,000 keys. Over the whole screen, the busiest seat
-computes about a quarter longer than the median one.
+computes 15% to 30% longer than the median one.
 
 **Our first profile was wrong.** One seat of 100 took 0.30 s, and 0.17 s once `malloc` kept its pages as a node's does.
 The benchmark's command sets that.
@@ -60,17 +61,22 @@ Counts and marks still get zstd, since they shrink to a fifth of a byte each. Ke
 
 ## Results
 
-Old (commit 1553d63) and new took turns, three runs each. Pairs are the median and the busiest seat. The hundreds of seats
-shared 24 cores of an otherwise idle machine, which slows each; the 20 seats shared 8 cores of a busy one.
+Old (commit 1553d63) and new took turns, three runs each. Pairs are the median and the busiest seat. The 256 seats
+ran 24 at a time on 32 cores, which slows each. The others ran 8 at a time: the 20 on a busy machine, the rest on a quiet
+one.
 
 | | Path, s | Measured CPU, median seat, s | Payloads | MB received | Peak MB beyond the table |
 |---|---|---|---|---|---|
 | 256 seats of 5,000 users, old | 1.06, 1.21, 1.25 | 0.58 to 0.69 | 422 | 4.0 / 4.5 | 154 / 170 |
 | New | 0.62, 0.72, 0.75 | 0.37 to 0.47 | 241 | 3.4 / 4.0 | 50 / 59 |
+| 144 seats of 5,000 users, old | 0.52, 0.61, 0.66 | 0.21 to 0.31 | 310 | 3.9 / 4.4 | 158 / 174 |
+| New | 0.44, 0.45, 0.46 | 0.22 to 0.23 | 177 | 3.3 / 3.9 | 50 / 61 |
+| 400 seats of 5,000 users, new only | 0.39, 0.39, 0.39 | 0.18 | 305 | 3.4 / 4.0 | 50 / 63 |
 | 20 seats of 100,000 users, old | 8.5, 8.7, 9.7 | 5.5 to 5.8 | 240 | 39 / 40 | 654 / 690 |
 | New | 5.8, 6.8, 6.8 | 3.9 to 5.1 | 127 | 35 / 36 | 664 / 688 |
 
-Pairing words in blocks came last, and took one of the 20 seats from 659 MB to 540 MB.
+Blocks save CPU when many seats compete for the memory, and little when they do not. Pairing words in blocks came last,
+and took one of the 20 seats from 659 MB to 540 MB.
 
 At 1,000 seats of only 500 users, in one run each, the path went from 0.48 to 0.39 s and payloads from 856 to 489. CPU
 stayed at 0.11 s: there, half of it is the fixed cost of packing many small arrays.
