@@ -48,6 +48,7 @@ def read_arguments():
     add("--seed", type=int, default=0)
     add("--window", type=int, default=150, help="also the time between refreshes")
     add("--horizon", type=int, default=900, help="this much is sent first, so that every refresh is full size")
+    add("--backfill", action=argparse.BooleanOptionalAction, default=True, help="send it at once, and not live")
     add("--refreshes", type=int, default=4, help="with no fault")
     add("--faults", type=lambda text: text.split(","), default=[], help=f"one more refresh for each: {FAULTS}")
     add("--feeders", type=int, default=4, help="processes that play the relays")
@@ -64,7 +65,9 @@ def relays_feeding(arguments, directory):
     arguments.reports, feeders = str(directory / "report-*.json"), []
     bounds = [arguments.relays * part // arguments.feeders for part in range(arguments.feeders + 1)]
     network = ["--users", arguments.users, "--relays", arguments.relays, "--seed", arguments.seed]
-    span = ["--start", int(time.time()), "--backfill", arguments.horizon]
+    start, backfill_s = int(time.time()), arguments.horizon * arguments.backfill
+    span = ["--start", start, "--backfill", backfill_s]
+    full_from = start - backfill_s + arguments.horizon
     try:
         for first, stop in itertools.pairwise(bounds):
             part = ["--relay", f"{first}-{stop - 1}", "--report", directory / f"report-{first}.json"]
@@ -73,6 +76,7 @@ def relays_feeding(arguments, directory):
         while len(sent := reports(arguments)) < len(feeders) or not all(map(has_caught_up, sent)):
             assert all(feeder.poll() is None for feeder in feeders), "a relay stopped"
             time.sleep(1)
+        time.sleep(max(0, full_from - time.time()))
         yield
     finally:
         for feeder in feeders:
