@@ -65,9 +65,9 @@ def relays_feeding(arguments, directory):
     arguments.reports, feeders = str(directory / "report-*.json"), []
     bounds = [arguments.relays * part // arguments.feeders for part in range(arguments.feeders + 1)]
     network = ["--users", arguments.users, "--relays", arguments.relays, "--seed", arguments.seed]
-    start, backfill_s = int(time.time()), arguments.horizon * arguments.backfill
-    span = ["--start", start, "--backfill", backfill_s]
-    full_from = start - backfill_s + arguments.horizon
+    start = int(time.time())
+    span = ["--start", start, *(["--backfill", arguments.horizon] if arguments.backfill else [])]
+    full_from = start if arguments.backfill else start + arguments.horizon
     try:
         for first, stop in itertools.pairwise(bounds):
             part = ["--relay", f"{first}-{stop - 1}", "--report", directory / f"report-{first}.json"]
