@@ -218,3 +218,16 @@ async def test_sounding_an_idle_link_finds_a_silent_peer_and_spares_a_live_one(p
         await asyncio.sleep(0.02)
     peer.flowing.set()
     assert await answers_again(network)
+
+
+async def test_a_peer_with_another_wire_version_is_named_in_the_log_even_if_it_was_down(
+    connect, peer, monkeypatch, caplog
+):
+    network = connect()
+    await network.call("b", Echo(b"first"))
+    monkeypatch.setattr(links, "PATH", "/peer/0")
+    peer.cut()
+    while "another release" not in caplog.text:
+        await asyncio.sleep(0.02)
+    with pytest.raises(Unavailable, match="another release"):
+        await network.call("b", Echo(b""))

@@ -21,6 +21,7 @@ from shoal.windows.ports import Call, Reply, Unavailable
 from shoal.windows.tasks import spawn
 
 PATH = "/peer/2"  # the number is the wire format's version
+STRANGER = f"refuses {PATH} (404): it runs another release (upgrade all nodes at once), or has lost its address"
 TICK_S = 0.25
 PING_AFTER_TICKS = 2
 DOWN_AFTER_TICKS = 8
@@ -113,7 +114,7 @@ class _Link:
                 reply.set_exception(Unavailable(f"{self.name} says: {payload.decode(errors='replace')}"))
 
     def _fail(self, why: str, quietly: bool = False) -> None:
-        if not self.down and not quietly:
+        if (not self.down or why == STRANGER != self.down) and not quietly:
             log.warning("%s %s.", self.name, why)
         waiting, self._waiting, self.down = self._waiting, {}, why
         self._channel, self._told, self._pinged = Channel(self._receive), False, False
@@ -135,7 +136,8 @@ class _Link:
                     await self._channel.run(socket)
                 self._fail("closed the link")
             except (aiohttp.ClientError, OSError) as error:
-                self._fail(f"cannot be reached ({str(error) or 'timed out'})")
+                is_stranger = isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 404
+                self._fail(STRANGER if is_stranger else f"cannot be reached ({str(error) or 'timed out'})")
             self._connected = False
             await asyncio.sleep(RECONNECT_PAUSE_S)
 
