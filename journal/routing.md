@@ -6,7 +6,8 @@ Sent directly, that is a call to each of 399 peers for about three records. On a
 nodes and 4% for the grid, from a cost of about 25 us a call.
 
 That cost was the first wrong guess. In a running node, with cold caches on a busy machine, a call cost about 600 us.
-So both sides were measured on real clusters.
+So both sides were measured on real clusters. The grid now carries only large waves: small ones go through
+[hubs](hubs.md), which came after the figures here.
 
 ## What was built
 
