@@ -45,6 +45,24 @@ def test_a_late_record_reissues_its_range_and_leaves_latest_alone():
     perform(script)
 
 
+def test_a_lead_whose_calendar_is_behind_still_finds_the_late_records():
+    async def script(stage):
+        assert await stage.clients.send(stage.a.node, [stage.clients.line(EPOCH + 1.0)])
+        await refreshed(stage, 1)
+        old_page = stage.a.node.keeper.calendar.page
+        assert await stage.clients.send(stage.b.node, [stage.clients.line(EPOCH + 2.0)])
+        await refreshed(stage, 2)
+
+        async def review_after_a_pause(node):
+            node.keeper.calendar.page, node.keeper.calendar._revision = old_page, 0
+            head = replace(await node.archive.fresh_head(), reviewed=EPOCH + 10)
+            return await Review(node.keeper, node.archive).after_refresh(head)
+
+        assert (await stage.on(stage.a, review_after_a_pause)).stale == (EPOCH + 10,)
+
+    perform(script)
+
+
 def test_a_late_copy_of_a_counted_record_reissues_nothing():
     async def script(stage):
         line = stage.clients.line(EPOCH + 1.0)

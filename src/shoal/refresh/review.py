@@ -22,7 +22,7 @@ class Review:
 
     async def after_refresh(self, head: Head) -> Head:
         """The head once every window up to the newest range's end has been looked at."""
-        page = self._keeper.calendar.page
+        page = await self._keeper.calendar.refresh()  # a lead that was paused may have a newer head than page
         settings = page.settings
         slots = list(page.opened_in(max(settings.slot(head.reviewed), page.floor), settings.slot(head.done)))
         windows = {Window(lane, slot) for slot in slots for lane in range(settings.lanes)}
