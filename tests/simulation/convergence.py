@@ -82,7 +82,7 @@ def _about_results(history, settings):
             yield f"no result covers slot {slot}"
     saved = set().union(*history.acknowledged.values())
     for result in history.newest.values():
-        if settings.slot(result.start) < history.page.range_floor:
+        if settings.slot(result.start) < history.page.floor + settings.slot(settings.horizon_s):
             continue
         if result.coverage.alias_gaps or any(window.state == "missing" for window in result.coverage.windows):
             yield f"version {result.version} has missing windows, and is the newest of its range"

@@ -11,6 +11,8 @@ from tests.simulation.disk import Platter
 from tests.simulation.weather import Storm
 
 CALLS = ("Append", "Fence", "Put", "Recall", "Settle", "Save", "Forward", "Get", "Holds", "Probe", "IsLeading")
+HOPS = ("Pool", "Spread")
+MOST_SMALL = 9
 LEDGER = "the ledger"
 
 
@@ -30,6 +32,10 @@ class Faults:
         self._world, self._random, self._weather, self._promises = world, world.random, world.weather, world.promises
         self._alone, self._victim = alone, self._random.choice(world.listed()).name
         self._backups = [Platter()]
+        is_large = len(world.founders) > MOST_SMALL
+        self._most_machines = len(world.founders) + 4 if is_large else MOST_SMALL
+        self._key_calls = CALLS[:3] + HOPS * 2 * is_large
+        self._calls = CALLS + (*HOPS, "CanRead", "CanFetch") * is_large
         kinds = [self.crash, self.pause, self.partition, self.storm, self.starve, self.cut_ledger, self.lag_watch]
         kinds += [self.skew, self.fill_disk, self.slow_disk, self.spoil_disk, self.rot, self.replace]
         kinds += [self.add, self.drain] + (
@@ -54,7 +60,7 @@ class Faults:
                 return
             machine = victims[0]
         if self._random.random() < 0.5:
-            moments = ["calendar", "calendar", "seal", "head", *((call, machine) for call in CALLS[:3])]
+            moments = ["calendar", "calendar", "seal", "head", *((call, machine) for call in self._key_calls)]
             await self._world.moment(self._random.choice(moments), 5.0)
         if kind not in (self.add, self.drain, self.ledger_outage):
             self._promises.faulty.add(machine.name)
@@ -119,7 +125,7 @@ class Faults:
 
     async def starve(self, machine):
         """Only some kinds of call suffer, so that the machine does not look dead."""
-        calls = (self._random.choice(CALLS[:3]), self._random.choice(CALLS))
+        calls = (self._random.choice(self._key_calls), self._random.choice(self._calls))
         with in_force(
             self._random.choice([self._weather.requests, self._weather.replies]), self._storm(machine, calls)
         ):
@@ -199,7 +205,7 @@ class Faults:
     async def add(self, machine):
         """A new node, or else one that is draining is asked to stay."""
         if machine.name not in self._promises.history.roster.draining:
-            if len(self._world.machines) >= 9:
+            if len(self._world.machines) >= self._most_machines:
                 return
             self._world.start(machine := self._world.new_machine(f"n{len(self._world.machines)}"))
         await self._change_roster(

@@ -19,6 +19,7 @@ TOO_FEW_COPIES = "a sealed object would not survive one failure"
 SEAL_CHANGED = "a seal changed"
 MISCOUNTED = "a result does not count each window once or list it missing"
 MISSING = "one fault made a window missing"
+FORGOT_EARLY = "the floor passed a retained range or its look-back"
 WENT_BACK = "something went back"
 UNSEALED = "an unsealed window was answered for"
 
@@ -124,6 +125,8 @@ class Promises:
         history, before = self.history, self.history.page or page
         opened = set(page.opened_in(page.alias_floor, 1 << 62))
         self._check(page.closed >= before.closed and page.floor >= before.floor, WENT_BACK, page)
+        kept_from = history.head.done - self._settings.retain_s - self._settings.horizon_s
+        self._check(page.floor <= max(before.floor, self._settings.slot(kept_from)), FORGOT_EARLY, page, history.head)
         self._check(all(slot > before.closed for slot in opened - history.opened), WENT_BACK, "a closed slot opened")
         for slot in before.opened_in(page.alias_floor, 1 << 62):
             was, now = before.span(slot), page.span(slot)

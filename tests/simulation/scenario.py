@@ -3,11 +3,16 @@
 import asyncio
 from random import Random
 
+from msgspec.structs import replace
+
+from shoal.analysis.grid import DIRECT_UP_TO
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge, recover
 from tests.simulation.faults import Faults
 from tests.simulation.world import EPOCH, World
+
+FIRST_LARGE_SEED = 1_000_000
 
 
 def world_for(seed):
@@ -26,7 +31,11 @@ def world_for(seed):
         oldest_s=random.choice([15, 60]),
         clock=float(EPOCH) if random.random() < 0.3 else None,
     )
-    return World(seed, settings, random.choice([3, 3, 4, 4, 5, 6]), analysis_s=random.choice([0.05, 0.05, 2.0]))
+    nodes, analysis_s = random.choice([3, 3, 4, 4, 5, 6]), random.choice([0.05, 0.05, 2.0])
+    if seed >= FIRST_LARGE_SEED:  # with full rows, with a short one, or one node away from having rows at all
+        nodes = DIRECT_UP_TO + random.choice([0, 1, 1, 2, 4, 5, 10])
+        settings = replace(settings, lanes=random.choice([7, 12, nodes]))
+    return World(seed, settings, nodes, analysis_s)
 
 
 async def _keep_starting(world, work, mean_gap_s, for_s):
@@ -54,6 +63,7 @@ async def _drive_clock(world, clients):
 
 async def play(world):
     random, clients = world.random, Clients(world)
+    crowd = max(1, len(world.founders) // 4)  # so that several senders meet at a hub
     if world.settings.clock is not None:
         world.loop.outside.start(_drive_clock(world, clients))
     for _ in range(random.choice([1, 1, 2])):
@@ -63,7 +73,7 @@ async def play(world):
             _one_after_another(world, for_s)
             if whom == "each in turn"
             else _keep_starting(world, Faults(world, whom == "one node").strike, random.choice([1.5, 3, 6]), for_s),
-            _keep_starting(world, clients.relay_once, random.choice([0.4, 1, 3]), for_s + 5),
+            _keep_starting(world, clients.relay_once, random.choice([0.4, 1, 3]) / crowd, for_s + 5),
             _keep_starting(world, clients.own_once, random.choice([0.3, 3]), for_s + 5),
             _keep_starting(world, clients.analyse_once, 1.5, for_s + 5),
         )

@@ -6,9 +6,10 @@ from pathlib import Path
 import pytest
 
 from shoal.analysis import grid
-from tests.simulation.scenario import play, world_for
+from tests.simulation.scenario import FIRST_LARGE_SEED, play, world_for
 
 SEEDS_A_TEST = 20
+LARGE_SEEDS_A_TEST = 4
 
 
 @pytest.mark.parametrize("first", range(0, 200, SEEDS_A_TEST))
@@ -23,6 +24,17 @@ def test_the_promises_hold_and_the_cluster_converges(first):
         published += len(world.promises.history.results)
     assert saved > 50 * SEEDS_A_TEST
     assert published > 5 * SEEDS_A_TEST
+
+
+@pytest.mark.parametrize("first", range(FIRST_LARGE_SEED, FIRST_LARGE_SEED + 8, LARGE_SEEDS_A_TEST))
+def test_the_promises_hold_with_hubs(first):
+    spread = 0
+    for seed in range(first, first + LARGE_SEEDS_A_TEST):
+        print("seed", seed)
+        world = world_for(seed)
+        world.run(play)
+        spread += world.answers["Spread"]
+    assert spread > 50 * LARGE_SEEDS_A_TEST
 
 
 def test_a_seed_replays_exactly_whatever_ran_before_and_whatever_the_hash_order():

@@ -5,6 +5,7 @@ import gc
 import logging
 import traceback
 import warnings
+from collections import Counter
 from random import Random
 
 from shoal.refresh.archive import Replaced
@@ -31,6 +32,7 @@ class World:
         self.promises = Promises(self)
         self.book.observers += [self.promises.ledger_changed, lambda key, _: self._happened(key.partition("/")[0])]
         self.machines, self.story, self.violation = {}, [], None
+        self.answers = Counter()  # by the call's name
         self.abandoned, self._lives, self._waiting = set(), [], {}
         self.founders = [self.new_machine(f"n{number}").member for number in range(nodes)]
 
@@ -132,6 +134,7 @@ class World:
 
     def answered(self, node, call, reply):
         self.promises.call_answered(call, reply)
+        self.answers[type(call).__name__] += 1
         self._happened((type(call).__name__, node.machine))
 
     async def moment(self, event, patience_s):
