@@ -64,6 +64,7 @@ def figures(history):
         "acknowledged": sum(receipt["saved"] for receipt in receipts),
         "late": sum(receipt["late"] for receipt in receipts),
         "rejected": sum(len(receipt["rejected"]) for receipt in receipts),
+        "straddling": sum(result["coverage"].get("counted_earlier", 0) for result in published),
         "calls": len(history.of(*results.ANSWERS)),
         "versions": len(versions),
         "with_missing": sum(has_gaps(result) for result in published),

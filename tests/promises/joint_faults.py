@@ -42,12 +42,12 @@ async def one_link_cut(stage):
     stage.note(f"cut {one.name} from {other.name}")
     await stage.carries_on()
     await stage.carries_on()
-    network.heal()
+    network.heal(stage.nodes)
     stage.note("healed")
 
 
 async def two_of_a_crew_down(stage):
-    pair = stage.random.sample(stage.nodes, 2)  # of five nodes in a ring, any two share a crew
+    pair = _crew_mates(stage, lambda: stage.random.sample(stage.nodes, 2))
     await stage.mid_window()
     for node in pair:
         node.kill()
@@ -56,6 +56,14 @@ async def two_of_a_crew_down(stage):
     for node in pair:
         node.start()
     stage.note("started them")
+
+
+def _crew_mates(stage, draw):
+    """Draws until the two are at most two apart in the ring, as any two of five are."""
+    while True:
+        one, other = map(stage.nodes.index, pair := draw())
+        if min((one - other) % len(stage.nodes), (other - one) % len(stage.nodes)) <= 2:
+            return pair
 
 
 async def _carries_on_with_gaps(stage):
@@ -83,15 +91,15 @@ async def only_copy_away(stage):
 
 
 async def netsplit(stage):
-    """Two hosts of five are cut off, one with an etcd member."""
-    few = [stage.random.choice(stage.nodes[:3]), stage.random.choice(stage.nodes[3:])]
+    """Two hosts of a crew are cut off, one with an etcd member."""
+    few = _crew_mates(stage, lambda: [stage.random.choice(stage.nodes[:3]), stage.random.choice(stage.nodes[3:])])
     await stage.mid_window()
     network.cut(few, stage.others(*few))
     network.cut(stage.others(*few), few)
     stage.note(f"cut off {few[0].name} and {few[1].name}")
     await _carries_on_with_gaps(stage)
     await stage.carries_on()
-    network.heal()
+    network.heal(stage.nodes)
     stage.note("healed")
 
 

@@ -127,9 +127,9 @@ class Site:
 
 
 @contextlib.contextmanager
-def local_site(folder, etcd):
+def local_site(folder, etcd, nodes=NODES):
     directory = folder / "cluster"
-    argv = [*SHOAL, "up", "--nodes", str(NODES), "--dir", str(directory), *SETTINGS, *["--etcd"] * etcd]
+    argv = [*SHOAL, "up", "--nodes", str(nodes), "--dir", str(directory), *SETTINGS, *["--etcd"] * etcd]
     with (folder / "up.log").open("wb") as log:
         up = subprocess.Popen(argv, stdout=log, stderr=log)
     site = Site(directory, [])
@@ -153,9 +153,9 @@ def _listed(directory, entry, supervises):
 
 
 @contextlib.contextmanager
-def small_disks(folder, etcd):
+def small_disks(folder, etcd, nodes):
     """A local site whose nodes each have a file system of their own. Needs a private mount namespace."""
-    with local_site(folder, etcd) as site:
+    with local_site(folder, etcd, nodes) as site:
         for node in site.nodes:
             node.kill()
             node.back_up()

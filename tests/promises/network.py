@@ -7,10 +7,12 @@ Clients sit on the bridge, and reach every host whatever is cut.
 import contextlib
 import subprocess
 
-from tests.promises.machines import NODES, SETTINGS, Machine, Site
+from tests.promises.machines import SETTINGS, Machine, Site
 from tests.promises.readback import SHOAL
 
-ADDRESSES = {f"n{number}": f"192.168.77.{number + 1}" for number in range(NODES)}
+
+def _address(name):
+    return f"192.168.77.{int(name[1:]) + 1}"
 
 
 def _run(command, **options):
@@ -18,18 +20,19 @@ def _run(command, **options):
 
 
 @contextlib.contextmanager
-def networked_site(folder, etcd):
+def networked_site(folder, etcd, nodes):
     """The first three hosts also run the etcd members."""
     assert etcd, "hosts share no SQLite file"
-    _wire()
+    names = [f"n{number}" for number in range(nodes)]
+    _wire(names)
     directory = folder / "cluster"
-    init = [*SHOAL, "init", *ADDRESSES.values(), "--dir", str(directory), *SETTINGS]
+    init = [*SHOAL, "init", *map(_address, names), "--dir", str(directory), *SETTINGS]
     subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
     (directory / "logs").mkdir()
     hosts = []
     try:
-        for name, address in ADDRESSES.items():
-            home = directory / "hosts" / address
+        for name in names:
+            home = directory / "hosts" / _address(name)
             argv = ["ip", "netns", "exec", name, *SHOAL, "host", str(home)]
             hosts.append(Machine(name, argv, home / "data", directory / "logs" / f"{name}.log", supervises=True))
             hosts[-1].start()
@@ -39,28 +42,38 @@ def networked_site(folder, etcd):
             host.kill()
 
 
-def _wire():
+def _wire(names):
     _run("mount --mkdir -t tmpfs tmpfs /run/netns")
     _run("ip link add name hub type bridge")
     _run("ip address add 192.168.77.254/24 dev hub")
     _run("ip link set dev hub up")
-    for name, address in ADDRESSES.items():
+    for name in names:
         _run(f"ip netns add {name}")
         _run(f"ip link add name to-{name} type veth peer name eth0 netns {name}")
         _run(f"ip link set dev to-{name} master hub up")
-        _run(f"ip -n {name} address add {address}/24 dev eth0")
+        _run(f"ip -n {name} address add {_address(name)}/24 dev eth0")
         _run(f"ip -n {name} link set dev eth0 up")
         _run(f"ip -n {name} link set dev lo up")
 
 
 def cut(senders, receivers):
     """Silently drops every packet in this one direction."""
-    sources = ", ".join(ADDRESSES[host.name] for host in senders)
+    sources = ", ".join(_address(host.name) for host in senders)
     rules = f"table ip cut {{ chain input {{ type filter hook input priority 0; ip saddr {{ {sources} }} drop; }}; }}\n"
     for host in receivers:
         _run(f"ip netns exec {host.name} nft -f -", input=rules)
 
 
-def heal():
-    for name in ADDRESSES:
-        _run(f"ip netns exec {name} nft flush ruleset")
+def isolate(host, others):
+    """Both ways in one step, where `cut` takes one for each receiver."""
+    peers = ", ".join(_address(other.name) for other in others)
+    chains = (
+        f"chain {hook} {{ type filter hook {hook} priority 0; ip {end} {{ {peers} }} drop; }};"
+        for hook, end in (("input", "saddr"), ("output", "daddr"))
+    )
+    _run(f"ip netns exec {host.name} nft -f -", input=f"table ip cut {{ {' '.join(chains)} }}\n")
+
+
+def heal(hosts):
+    for host in hosts:
+        _run(f"ip netns exec {host.name} nft flush ruleset")

@@ -4,8 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from tests.promises import joint_faults, single_faults
-from tests.promises.machines import local_site, small_disks
+from tests.promises import hub_faults, joint_faults, single_faults
+from tests.promises.machines import NODES, local_site, small_disks
 from tests.promises.network import networked_site
 
 ETCD = ("etcd",)
@@ -17,8 +17,9 @@ class Scenario:
     one_at_a_time: bool = True  # so no window may ever be missing
     site: Callable = local_site
     ledgers: tuple = ("sqlite", "etcd")
+    nodes: int = NODES
     soak_only: bool = False
-    on_one_core: bool = False  # so that queries compete with the refresh
+    on_one_core: bool = False  # for each five nodes, so that queries compete with the refresh
 
     @property
     def needs_root(self):
@@ -28,6 +29,10 @@ class Scenario:
 SCENARIOS = {
     "random-single-faults": Scenario(single_faults.at_random, soak_only=True),
     "random-joint-faults": Scenario(joint_faults.at_random, one_at_a_time=False, soak_only=True),
+    "hubs-fail": Scenario(
+        hub_faults.killed_paused_and_cut_off, site=networked_site, ledgers=ETCD, nodes=hub_faults.NODES
+    ),
+    "hubs-killed-and-paused": Scenario(hub_faults.killed_and_paused, nodes=hub_faults.NODES, soak_only=True),
     "lead-killed-1": Scenario(partial(single_faults.lead_killed, third=0)),
     "lead-killed-2": Scenario(partial(single_faults.lead_killed, third=1)),
     "lead-killed-3": Scenario(partial(single_faults.lead_killed, third=2)),

@@ -198,7 +198,7 @@ async def one_way_cuts(stage):
         network.cut(*([host], stage.others(host))[:: 1 if mute else -1])
         stage.note(f"dropped what {host.name} {'sends to' if mute else 'gets from'} the others")
         await stage.carries_on()
-        network.heal()
+        network.heal(stage.nodes)
         stage.note("healed")
         await stage.healthy()
 

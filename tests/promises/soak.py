@@ -11,16 +11,16 @@ from tests.promises import trial
 from tests.promises.recorder import RATE
 from tests.promises.scenarios import SCENARIOS
 
-SHOWN = ["acknowledged", "versions", "with_missing", "verified", "longest_ack_s", "longest_refresh_s"]
+SHOWN = ["acknowledged", "straddling", "versions", "with_missing", "verified", "longest_ack_s", "longest_refresh_s"]
 
 
-def _attempt(name, ledger, seed, rate):
+def _attempt(name, ledger, seed, rate, nodes):
     label = f"{name} {ledger} seed {seed}"
     if SCENARIOS[name].needs_root and (reason := trial.cannot_isolate()):
         print(f"skipped {label}: {reason}", flush=True)
         return True
     folder = Path(tempfile.mkdtemp(prefix=f"promises-{name}-{ledger}-{seed}-"))
-    outcome = trial.run(name, ledger, seed, folder, rate)
+    outcome = trial.run(name, ledger, seed, folder, rate, nodes)
     if outcome.passed:
         print(f"held {label}: " + ", ".join(f"{figure} {outcome.figures[figure]}" for figure in SHOWN), flush=True)
         shutil.rmtree(folder)
@@ -35,10 +35,11 @@ def main():
     parser.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="SCENARIO")
     parser.add_argument("--ledger", choices=["sqlite", "etcd"], help="default: both")
     parser.add_argument("--rate", type=float, default=RATE, help="messages a second, each sighted about twice")
+    parser.add_argument("--nodes", type=int, default=0, help="at least this many in each cluster; over 16 have hubs")
     parser.add_argument("--jobs", type=int, default=1, help="clusters at a time; each keeps about 1.5 cores busy")
     arguments = parser.parse_args()
     trials = [
-        (name, ledger, seed, arguments.rate)
+        (name, ledger, seed, arguments.rate, arguments.nodes)
         for seed in arguments.seeds
         for name in arguments.only
         for ledger in SCENARIOS[name].ledgers

@@ -41,7 +41,7 @@ def test_the_promises_hold(name, ledger, tmp_path):
     outcome = trial.run(name, ledger, SEED, tmp_path)
 
     assert outcome.passed, f"{outcome.report}\nThe history and the logs are in {tmp_path}."
-    for exercised in ("acknowledged", "late", "with_groups", "verified", "queries_answered"):
+    for exercised in ("acknowledged", "late", "straddling", "with_groups", "verified", "queries_answered"):
         assert outcome.figures[exercised] > 0, outcome.report
     shutil.rmtree(tmp_path)
 

@@ -7,6 +7,7 @@ from collections import defaultdict
 
 TICK_S = 0.25
 DRIFT_S = 0.5  # how far two copies may disagree on `ts`
+ECHOES_A_TICK = 2  # messages with a second copy up to 1.3 horizons later, most of them in another period
 RELAYS = ["r0", "r1", "r2", "r3", "r4"]
 RELAY_WEIGHTS = [8, 4, 2, 1, 1]
 SILENCED = "r4"  # sights nothing in two slots of every five
@@ -34,7 +35,8 @@ class Traffic:
         self.guests = []  # (a name with an alias, the name that it points to)
         self.ids = itertools.count(int(origin) * 10**8)
         self.due = defaultdict(lambda: defaultdict(list))  # tick -> stream -> lines
-        self.tick = 0
+        self.echoes = defaultdict(list)  # tick -> messages that are sighted again then, with that time
+        self.horizon_s, self.tick = settings["horizon_s"], 0
 
     def next_batches(self):
         """What is to be sent one tick after this tick's start."""
@@ -48,6 +50,10 @@ class Traffic:
         for number, members in enumerate(self.groups):
             if self.random.random() < 3 * TICK_S / self.every_s:
                 self._turn(number, members, start)
+        for _ in range(ECHOES_A_TICK):
+            self._first_of_two(self._moment(start))
+        for message in self.echoes.pop(self.tick, ()):
+            self._sight(message | {"ts": self._moment(start)})
         batches = list(self.due.pop(self.tick, {}).values())
         self.tick += 1
         return batches
@@ -74,6 +80,16 @@ class Traffic:
         self._sight(message)
         for _ in range(self.random.choice([0, 0, 0, 1, 1, 4])):
             self._sight(message | (self._disagreement(message) if chance() < 0.1 else {}))
+
+    def _first_of_two(self, ts):
+        """Either copy may be under a guest's name, and the first often arrives after the second."""
+        names = [self.random.choice(self.users)] * 2
+        if self.guests and self.random.random() < 0.3:
+            names = self.random.sample(self.random.choice(self.guests[-30:]), 2)
+        message = {"id": next(self.ids), "ts": ts, "room": self.random.choice(ROOMS), "text": "again"}
+        self._sight(message | {"user": names[0]}, 0.3)
+        ticks = self.random.randint(1, int(1.3 * self.horizon_s / TICK_S))
+        self.echoes[self.tick + ticks].append(message | {"user": names[1]})
 
     def _disagreement(self, message):
         shifted = max(self.origin, round(message["ts"] + self.random.uniform(-DRIFT_S, 0.4 * DRIFT_S), 3))

@@ -14,6 +14,7 @@ import psutil
 
 from tests.promises.checker import figures, report, violations
 from tests.promises.history import History
+from tests.promises.machines import NODES
 from tests.promises.recorder import RATE, recording
 from tests.promises.scenarios import SCENARIOS
 from tests.promises.stage import Stage
@@ -39,10 +40,11 @@ class Outcome:
     figures: dict
 
 
-def run(name, ledger, seed, folder, rate=RATE):
+def run(name, ledger, seed, folder, rate=RATE, least_nodes=0):
     """Leaves the history, the nodes' logs and their disks in `folder`."""
     scenario = SCENARIOS[name]
-    argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate))]
+    nodes = max(scenario.nodes, least_nodes)
+    argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate, nodes))]
     with (folder / "trial.log").open("w+") as log:
         status = subprocess.run(ISOLATED * scenario.needs_root + argv, cwd=ROOT, stdout=log, stderr=log).returncode
         log.seek(0)
@@ -65,15 +67,15 @@ async def _play(scenario, site, seed, folder, rate):
         await asyncio.sleep(stage.window_s)  # those who came back serve a whole window of traffic
 
 
-def _main(name, ledger, seed, folder, rate):
+def _main(name, ledger, seed, folder, rate, nodes):
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     scenario = SCENARIOS[name]
     if scenario.needs_root:
         assert os.getpid() == 1, "this scenario mounts and wires things, and runs only in namespaces of its own"
         subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
     if scenario.on_one_core and psutil.LINUX:
-        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
-    with scenario.site(Path(folder), ledger == "etcd") as site:
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-(int(nodes) // NODES) :])
+    with scenario.site(Path(folder), ledger == "etcd", int(nodes)) as site:
         asyncio.run(_play(scenario, site, int(seed), Path(folder), float(rate)))
 
 
