@@ -48,3 +48,11 @@ taken 0.19 s at 400 nodes and told us nothing, because it never reached the time
 Now a node has at most three calls out to each member, and asks each member once for a read. A call that has been sent
 keeps its connection for 15 s after its caller gives up. Nodes that lose a race for the calendar also back off. With that
 build, all 319 were killed at once under a larger backlog, and 40 s later they were all up and saving.
+
+## Patience learned from a pause
+
+A paused node answers the waiting probe when it wakes, and the client took that for a slow cluster. An independent check
+paused one node after another among 52, every 16 s. The paused node's own relay waited 3.8 s the first time, and then 5.4
+to 7.1 s in nine of ten, against a target of 5 s. We had suspected the hubs, but with patience fixed at a second the same
+pauses cost 2.7 to 3.9 s. With the second largest of the nodes' patiences they cost 3.3 to 4.55 s. The client now takes that,
+or the node's own if it is larger, so that a busy relay still learns to wait for its one busy node.

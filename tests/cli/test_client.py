@@ -9,7 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from shoal.cli.client.cluster import Cluster, Refused, Unavailable
+from shoal.cli.client.cluster import QUIET_S, Cluster, Refused, Unavailable
 from shoal.cli.client.sender import send_chunks
 from shoal.cli.errors import CommandError
 from shoal.records.files import BadFile, Chunk
@@ -74,6 +74,21 @@ async def test_a_slow_node_that_is_alive_keeps_its_request(serve):
     async with Cluster.connect([await serve(slow)], "t") as cluster:
         await cluster.save(b"{}")
     assert calls.count("/v1/records") == 1
+
+
+async def test_one_slow_node_earns_patience_only_for_itself_and_two_for_all(serve):
+    async def stalled(request):
+        await asyncio.sleep(1.5 if request.path == "/healthz" else 3)
+        return web.json_response(SAVED)
+
+    async with Cluster.connect([await serve(stalled), await serve(saves), await serve(stalled)], "t") as cluster:
+        first, healthy, second = cluster._nodes
+        await cluster.save(b"{}", prefer=0)
+        await first.probe
+        assert cluster._probe_patience_s(first) > cluster._probe_patience_s(healthy) == QUIET_S
+        await cluster.save(b"{}", prefer=2)
+        await second.probe
+        assert cluster._probe_patience_s(healthy) > QUIET_S
 
 
 async def test_a_cut_connection_is_retried_with_the_whole_body(serve):

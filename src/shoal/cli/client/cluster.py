@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import heapq
 import io
 import math
 import os
@@ -64,6 +65,13 @@ class _Node:
     heard_at: float = -math.inf
     shunned_until: float = 0.0
     probe: asyncio.Task[None] | None = None
+    slowness: tuple[float, float] = 0.0, -math.inf
+
+    @property
+    def earned_patience_s(self) -> float:
+        """Several times its slowest recent answer to a probe."""
+        patience_s, set_at = self.slowness
+        return min(patience_s, SHUN_S) * math.exp2((set_at - time.monotonic()) / SHUN_S)
 
 
 class Cluster:
@@ -75,7 +83,6 @@ class Cluster:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._nodes = [_Node(url.rstrip("/")) for url in urls]
         self._warned_at = -math.inf
-        self._probe_patience = QUIET_S, time.monotonic()
 
     @classmethod
     @contextlib.asynccontextmanager
@@ -187,7 +194,7 @@ class Cluster:
                 node.probe = asyncio.create_task(self._probe(node))
             naps = 0
             while node.heard_at < asked_at:
-                if naps * NAP_S >= self._probe_patience_s():
+                if naps * NAP_S >= self._probe_patience_s(node):
                     raise TimeoutError
                 await asyncio.sleep(NAP_S)
                 naps += 1
@@ -199,12 +206,15 @@ class Cluster:
             async with asyncio.timeout(SHUN_S), self._session.get(f"{node.url}/healthz") as response:
                 await response.read()
             node.heard_at = time.monotonic()
-            self._probe_patience = max(self._probe_patience_s(), 4 * (node.heard_at - asked_at)), node.heard_at
+            node.slowness = max(node.earned_patience_s, 4 * (node.heard_at - asked_at)), node.heard_at
 
-    def _probe_patience_s(self) -> float:
-        """Leaving a node that is only busy repeats its work elsewhere, which would bring a busy cluster to a halt."""
-        patience_s, set_at = self._probe_patience
-        return max(QUIET_S, min(patience_s, SHUN_S) * math.exp2((set_at - time.monotonic()) / SHUN_S))
+    def _probe_patience_s(self, node: _Node) -> float:
+        """Leaving a node that is only busy repeats its work elsewhere, which would bring a busy cluster to a halt.
+
+        Two slow nodes earn patience for all. One may only have been paused, and earns it for itself.
+        """
+        slowest = heapq.nlargest(2, (each.earned_patience_s for each in self._nodes if each.probe))
+        return max(QUIET_S, node.earned_patience_s, *slowest[1:])
 
     async def _ask(self, node: _Node, method: str, path: str, params: Params | None, body: bytes | None) -> bytes:
         url, data = node.url + path, None if body is None else io.BytesIO(body)
