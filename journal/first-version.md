@@ -64,3 +64,25 @@ and costs a bulk sender its speed. To test that reading, we let it keep two batc
 | 50 (1829b2c with that change) | 8.6, 9.6, 8.6 |
 
 We kept that change.
+
+## Again, after the work on scale
+
+The tag and commit 26f7f63 took turns by the same method, on the same kind of machine, with seeds 86401 to 86403: 2.8
+million messages in 8.3 to 8.4 million lines. All 18 results counted every message and had no missing window and no false
+group. The scores were equal with and without the kill.
+
+| | First version, `once` | First version, `rounds` | 26f7f63 |
+|---|---|---|---|
+| Seconds to a result | 7.63, 7.70, 6.41 | 6.49, 7.57, 6.11 | 3.77, 3.52, 3.44 |
+| The same, with the lead killed | 7.17, 9.13, 7.25 | 7.09, 8.63, 8.02 | 4.59, 4.35, 4.64 |
+| Seconds to send, over six clusters | 10.1 to 11.1 | 9.7 to 11.6 | 7.8 to 8.3 |
+| Groups reported, of 28 | 26, 27, 25 | 26, 26, 26 | 28, 28, 28 |
+| Mean F1, plain groups | 0.942, 0.998, 0.940 | 0.997, 0.926, 0.922 | 0.999, 1.000, 0.999 |
+| Mean F1, hard groups | 0.890, 0.891, 0.800 | 0.786, 0.886, 0.896 | 0.995, 0.995, 1.000 |
+
+By the medians, a result comes 2.2 times as fast as with `once` and 1.8 times as fast as with `rounds`. With the lead
+killed, that is 1.6 and 1.7 times. The worst new run beats the best old one in every row of seconds. The host was busiest
+during the tag's second turn, which has its worst times.
+
+Screening took 0.42 to 0.47 s, against 0.67 to 1.19 s at the tag. Sealing and reading, about 1.1 s, gained little and is
+the longest phase.

@@ -30,7 +30,7 @@ What is left is the detector's index, about 1,050 MiB here, and the screen, whic
 words. We did not try splitting the run among several seats: it would no longer be the central run that a result is held
 to.
 
-## Why analyze was slow on nodes
+## More nodes for analyze
 
 A node saves on one core, and there were always three, while `--central` reads on up to 16. On 6 cores and 2.3 million
 messages, in turn, while the machine's other load fell:
@@ -46,4 +46,22 @@ three, because its groups depend on the number of nodes.
 
 The first pass, which only finds the files' times, parses every line: 7.2 s for 11 million lines on 6 cores. We left it.
 A pass that read only `ts` would need its own copy of the rules for a bad line, or a rejected line could move the range.
-[Commands](../docs/commands.md#speed) has today's figures.
+
+## Against 0.1.0
+
+Release 0.1.0 and d180b57 took turns on an idle 32-core AMD EPYC machine, at 100,000 users with seeds 86501 to 86503.
+Other changes lie between the two as well.
+
+| | 0.1.0 | d180b57 |
+|---|---|---|
+| `verify`, MiB | 1,602, 1,598, 1,609 | 1,007, 1,031, 1,054 |
+| `verify`, s | 11.6, 10.5, 10.8 | 9.1, 10.4, 9.1 |
+| `analyze --central`, MiB | 1,680, 1,727, 1,721 | 1,387, 1,406, 1,405 |
+| `analyze --central`, s | 15.9, 12.7, 13.2 | 10.9, 13.0, 12.5 |
+| `analyze`, s | 33.8, 31.3, 33.9 | 31.8, 31.6, 31.3 |
+| `analyze`, core-s | 112, 104, 115 | 134, 128, 129 |
+| `analyze`, MiB of the largest process | 963, 972, 967 | 296, 294, 294 |
+
+Our guess about `analyze` was wrong, or not the whole cause. Twelve nodes were no faster than three beyond the spread of
+the runs, and used about a sixth more CPU. The gap to `--central` stands at about 2.5 times, and we have not timed its
+phases at twelve nodes. [Commands](../docs/commands.md#speed) has today's figures.

@@ -83,14 +83,15 @@ whole detector as eight did, at both sizes, and send a quarter less.
 
 ## Against pyttb
 
-`python -m benchmarks.tucker_peer --seed 21` has a 3,000 x 2,000 x 30 tensor with 52,561 entries, on one core. pyttb
-1.8.6 is stopped at the first sweep that reaches our fit, which is its third.
+`python -m benchmarks.tucker_peer --seed 86604` has a 3,000 x 2,000 x 30 tensor with 53,099 entries, on one core of a
+32-core AMD EPYC machine, while another benchmark used 12 others. pyttb 1.8.6 is stopped at the first sweep that reaches
+our fit, which is its third.
 
-| Run | Shoal, s | pyttb, s | Ratio |
+| Run | Shoal (d180b57), s | pyttb, s | Ratio |
 |---|---|---|---|
-| 1 | 0.097 | 13.9 | 145 |
-| 2 | 0.180 | 17.8 | 98 |
-| 3 | 0.176 | 11.6 | 66 |
+| 1 | 0.184 | 12.3 | 67 |
+| 2 | 0.091 | 11.2 | 123 |
+| 3 | 0.081 | 10.8 | 134 |
 
 Our fit is 98.5% of pyttb's after 30 sweeps, and the groups are the same (mean F1 1.000). In an earlier run, giving pyttb
 a dense tensor made it slower.
