@@ -187,7 +187,8 @@ def main():
         if running and arguments.verify:
             restart(running)
         right &= not arguments.verify or verified(directory, refreshes[-1].result.version)
-    print(f"counts and central check right: {right}; worst lag {max(refresh.lag_s for refresh in refreshes):.2f} s")
+    checked = "counts and central check" if arguments.verify else "counts"
+    print(f"{checked} right: {right}; worst lag {max(refresh.lag_s for refresh in refreshes):.2f} s")
     sys.exit(not right)
 
 
