@@ -62,10 +62,10 @@ grew most. Their bytes rose sevenfold for 2.5 times the users, and each link of 
 sum; I did not count the rounds. Next I would try a fan-in of 6 for wide grids, and let an exchange carry the flag that
 ends the walk. Neither is built, because there was no budget left to measure them.
 
-The first refresh took 46.8 s. Eighteen seconds into it, 34 links between otherwise healthy nodes fell silent within three
-seconds, many in both directions at once. I take that for the tunnels, but did not prove it. Each silent link ends an attempt and
-blames a node, so the fifth and last attempt gave the result. The answer was whole. A design that resent lost payloads
-would have lost two seconds there, not 26.
+The first refresh took 46.8 s. Twenty seconds into it, healthy nodes found a link silent 34 times within three seconds,
+many from both ends at once. I take that for the tunnels, but did not prove it. Each silent link ends an attempt and blames
+a node, so the fifth and last attempt gave the result. The answer was whole. Resending lost payloads might have saved most
+of the 24 s.
 
 The run had a flaw of my making. With 400 relays for 5,000,000 users, a hot relay has 2.5 times Lanternet's load, and up to
 seven of them never finished their first backlog. Their late copies also set off more reissues.
