@@ -11,6 +11,10 @@ from shoal.analysis.tree import Branch
 SIZES = [1, 3, 8, 17, 24, 50]
 
 
+def keyed_sum(team, keys, values):
+    return team.keyed(keys, values, lambda _, totals: totals)
+
+
 def joined(parts):
     return [item for part in parts for item in part]
 
@@ -82,8 +86,8 @@ def test_keyed_sums_equal_pooled_counts(size):
     def work(team):
         keys, values = zipf_keys(team.seat)
         wanted = [expected[key] for key in keys.tolist()]
-        assert team.keyed_sum(keys, values).tolist() == wanted
-        assert team.keyed_sum(keys, np.c_[values, -values]).tolist() == [[total, -total] for total in wanted]
+        assert keyed_sum(team, keys, values).tolist() == wanted
+        assert keyed_sum(team, keys, np.c_[values, -values]).tolist() == [[total, -total] for total in wanted]
 
     run_team(size, work)
 
@@ -107,13 +111,13 @@ def test_keys_that_share_their_high_bits_are_answered_together(size):
 
 
 def test_narrow_counts_do_not_overflow():
-    totals = run_team(3, lambda team: team.keyed_sum(np.zeros(2, np.uint64), np.full(2, 200, np.uint8)))
+    totals = run_team(3, lambda team: keyed_sum(team, np.zeros(2, np.uint64), np.full(2, 200, np.uint8)))
     assert totals[0].tolist() == [1200, 1200]
 
 
 def test_a_keyed_sum_refuses_keys_without_values():
     with pytest.raises(ValueError, match="for each"):
-        Team.solo().keyed_sum(np.zeros(2, np.uint64), np.ones(3, int))
+        keyed_sum(Team.solo(), np.zeros(2, np.uint64), np.ones(3, int))
 
 
 @pytest.mark.parametrize("size", SIZES)
@@ -133,7 +137,7 @@ def test_all_traffic_keeps_to_the_grid(size):
         send = team._wire.send
         team._wire.send = lambda target, payload: (links.add((team.seat, target)), send(target, payload))
         team.sum(np.ones(1))
-        team.keyed_sum(*zipf_keys(team.seat))
+        keyed_sum(team, *zipf_keys(team.seat))
         team.exchange({target: [0] for target in range(size)})
 
     for root in 0, size - 1:

@@ -108,13 +108,10 @@ class Team:
             self._wire.send(child, payload)
         return cast(T, codec.decode(payload))
 
-    def keyed_sum(self, keys: Keys, values: Array) -> Array:
-        """The team's totals for these keys, which may repeat. `values` has a number or a row a key; integers widen."""
-        return self.keyed(keys, values, lambda _, totals: totals)
-
     def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> Array:
         """Add values up by key, and return the row that `answer(distinct sorted keys, totals)` gives each of ours.
 
+        Keys may repeat. `values` has a number or a row for each, and integers widen.
         Keys with equal `key >> route_shift` meet in one call. Every seat runs `answer`, perhaps on no keys.
         """
         return self.ask(Ask.scrambled(keys, values, answer, route_shift))[0]

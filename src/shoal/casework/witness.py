@@ -54,7 +54,6 @@ class Witness:
 
     async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Table:
         """A name may belong to a person for only part of the range, so names are resolved afresh, as the result did."""
-        await self.require_retained(result)
         asked = {*people, *(name for person in people for name in result.other_names.get(person, ()))}
         excerpts = await self._ask(asked, result, with_messages=True)
         records = [record for excerpt in excerpts for record in excerpt.messages]
