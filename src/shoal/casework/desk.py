@@ -6,12 +6,12 @@ from pathlib import Path
 from typing import Any
 
 from shoal.casework.decisions import Decisions
+from shoal.casework.excerpts import Excerpts
 from shoal.casework.history import History
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search
 from shoal.casework.sightings import Sightings
-from shoal.casework.witness import Witness
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
 from shoal.windows.keeper import Keeper
@@ -22,13 +22,13 @@ MOST_QUERIES_KEPT = 4
 
 class Desk:
     def __init__(self, keeper: Keeper, refresher: Refresher, folder: Path, wall: Callable[[], float]) -> None:
-        witness = Witness(keeper, refresher.reader, refresher.tables)
+        excerpts = Excerpts(keeper, refresher.reader, refresher.tables)
         self._search = Search(keeper, refresher.archive)
         self.sightings = Sightings(keeper, folder / "sightings")
-        self.inquiry = Inquiry(witness, self.sightings, keeper.calendar.settings.lanes)
+        self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar.settings.lanes)
         self.history = History(refresher.archive, self._search)
         self.decisions = Decisions(keeper.ledger, wall)
-        self.handlers: Handlers = witness.handlers | self._search.handlers | self.sightings.handlers
+        self.handlers: Handlers = excerpts.handlers | self._search.handlers | self.sightings.handlers
         self._refresher = refresher
         self._answers = OrderedDict[Hashable, Result]()
 

@@ -8,8 +8,8 @@ import numpy as np
 
 from shoal.analysis.findings import Group
 from shoal.casework.evidence import Evidence, MissingWindow, Sample, SilentRelay, Tally
+from shoal.casework.excerpts import Excerpts
 from shoal.casework.sightings import Sightings
-from shoal.casework.witness import Witness
 from shoal.records.record import stable_hash, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result
@@ -21,8 +21,8 @@ MOST_TRACED = 500
 
 
 class Inquiry:
-    def __init__(self, witness: Witness, sightings: Sightings, lanes: int) -> None:
-        self._witness, self._sightings, self._lanes = witness, sightings, lanes
+    def __init__(self, excerpts: Excerpts, sightings: Sightings, lanes: int) -> None:
+        self._excerpts, self._sightings, self._lanes = excerpts, sightings, lanes
         self._cache = OrderedDict[Hashable, Table]()
         self._fetching = Once[Hashable, Table]()
         self._room = asyncio.Semaphore(MOST_AT_ONCE)
@@ -61,12 +61,12 @@ class Inquiry:
 
     async def _messages(self, result: Result, group: Group, rooms: tuple[str, ...] | None) -> Table:
         async def fetch() -> Table:
-            self._cache[key] = table = await self._witness.messages_of(people, result, rooms)
+            self._cache[key] = table = await self._excerpts.messages_of(people, result, rooms)
             if len(self._cache) > MOST_CACHED:
                 self._cache.popitem(last=False)
             return table
 
-        await self._witness.require_retained(result)
+        await self._excerpts.require_retained(result)
         people = tuple(group.members)
         key = result.signature, result.start, result.end, result.read_through, rooms, people
         return self._cache[key] if key in self._cache else await self._fetching.run(key, fetch)

@@ -46,7 +46,7 @@ class ReadNames(Call[Excerpt]):
     with_messages: bool
 
 
-class Witness:
+class Excerpts:
     def __init__(self, keeper: Keeper, reader: Reader, tables: Tables) -> None:
         self.handlers: Handlers = {ReadNames: self._read_names}
         self._keeper, self._reader, self._tables = keeper, reader, tables
