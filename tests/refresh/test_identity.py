@@ -1,11 +1,12 @@
 """Group ids when earlier results cannot be read, on the simulator's cluster."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from shoal.analysis.findings import Group
-from shoal.refresh.archive import MEMORY_PATIENCE_S
+from shoal.refresh.archive import MEMORY_PATIENCE_S, Archive
 from tests.simulation.node import Node
 from tests.simulation.stage import WINDOW_S, perform
 from tests.simulation.world import EPOCH
@@ -88,23 +89,87 @@ def test_refreshes_go_on_without_the_holders_and_ids_return_with_them(published)
     perform(script, nodes=6)
 
 
+@contextlib.asynccontextmanager
+async def without_results(stage, versions):
+    """No disk or cache has these versions. They come back at the end."""
+    machines = stage.world.listed()
+    stage.blame(*machines, spoiled=True)
+    for machine in machines:
+        stage.world.stop(machine)
+    hidden = [
+        (machine.platter.objects, digest, machine.platter.objects.pop(digest))
+        for machine in machines
+        for digest, (copy, _) in list(machine.platter.objects.items())
+        if copy.kind == "result" and copy.serial in versions
+    ]
+    await asyncio.gather(*map(stage.restart, machines))
+    yield
+    for objects, digest, stored in hidden:
+        objects[digest] = stored
+    await asyncio.gather(*map(stage.restart, machines))
+
+
 def test_an_older_result_gives_the_ids_when_the_newest_six_cannot_be_read():
     async def script(stage):
         await refresh(stage, range(1, 8))
-        stage.blame(*stage.world.listed(), spoiled=True)
-        for machine in stage.world.listed():
-            stage.world.stop(machine)
-        hidden = [
-            (machine.platter.objects, digest, machine.platter.objects.pop(digest))
-            for machine in stage.world.listed()
-            for digest, (copy, _) in list(machine.platter.objects.items())
-            if copy.kind == "result" and copy.serial > 1
-        ]
-        await asyncio.gather(*map(stage.restart, stage.world.listed()))
-        await refresh(stage, [8], wait_s=MEMORY_PATIENCE_S + 10)
-        assert ids(stage) == ["g-1"] * 8
-        for objects, digest, stored in hidden:
-            objects[digest] = stored
-        await asyncio.gather(*map(stage.restart, stage.world.listed()))
+        async with without_results(stage, range(2, 8)):
+            await refresh(stage, [8], wait_s=MEMORY_PATIENCE_S + 10)
+            assert ids(stage) == ["g-1"] * 8
+
+    perform(script)
+
+
+def test_a_skipped_version_with_stop_gap_ids_does_not_bring_them_back():
+    async def script(stage):
+        await refresh(stage, [1])
+        for slot in 2, 3:
+            async with without_results(stage, [slot - 1]):
+                await refresh(stage, [slot], wait_s=MEMORY_PATIENCE_S + 10)
+        await refresh(stage, [4], wait_s=10)
+        assert ids(stage) == ["g-1", "g-2", "g-1", "g-1"]
+        assert (await stage.on(stage.a, lambda node: node.archive.restored.read())).ids_of("g-2") == ("g-1", "g-2")
+
+    perform(script)
+
+
+@pytest.fixture
+def reads(monkeypatch):
+    """The versions that any node has tried to read."""
+    tried, read = [], Archive.read
+
+    async def counting(archive, version):
+        tried.append(version)
+        return await read(archive, version)
+
+    monkeypatch.setattr(Archive, "read", counting)
+    return tried
+
+
+async def queried_id(stage, slot):
+    start = EPOCH + (slot - 1) * WINDOW_S
+    result = await stage.on(stage.outsider, lambda node: node.queries.answer(start, start + WINDOW_S, None, False))
+    return result.groups[0].id
+
+
+@pytest.mark.parametrize(("lost", "id", "tried"), [(range(2, 41), "g-1", [40, 1]), (range(1, 41), "g-40", [40])])
+def test_a_query_does_not_try_the_versions_that_no_node_has(reads, lost, id, tried):
+    async def script(stage):
+        await refresh(stage, range(1, 41))
+        async with without_results(stage, lost):
+            reads.clear()
+            assert (await queried_id(stage, 40), reads) == (id, tried)
+
+    perform(script)
+
+
+def test_a_query_is_refused_soon_when_results_are_held_but_cannot_be_fetched(reads):
+    async def script(stage):
+        await refresh(stage, range(1, 41))
+        await stage.restart(stage.outsider)
+        with stage.lost(stage.outsider, "Get"):
+            reads.clear()
+            assert await stage.on(stage.outsider, lambda node: node.archive.memory(stage.history.head)) is None
+        assert len(reads) < 10
+        assert await queried_id(stage, 40) == "g-1"
 
     perform(script)

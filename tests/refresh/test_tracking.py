@@ -141,7 +141,9 @@ def test_a_version_that_was_skipped_gives_its_groups_back_their_ids_and_their_pa
     assert not {drifter, born} & {*stop_gaps}
     assert shift.memory.unread == [2, 3]
 
-    joined = shift.memory.joined_by(third, 3).joined_by(second, 2)
+    joined, restored = shift.memory.joined_by(third, 3)
+    joined, more = joined.joined_by(second, 2)
+    assert (restored, more) == ({stop_gaps[0]: drifter, stop_gaps[1]: born}, {})
     assert (joined.unread, len(joined.groups)) == ([], 4)
     shift.stored = msgspec.json.encode(joined)
     assert shift.publish(5, people(9, 19), people(101, 111), people(200, 210), people(300, 310)) == [
@@ -159,5 +161,5 @@ def test_an_older_skipped_version_that_returns_first_does_not_hide_a_newer_one()
     shift.publish(2, people(4, 14))
     second, shift.stored = shift.memory, msgspec.json.encode(Memory(unread=[1, 2]))
     shift.publish(3, people(8, 18))
-    shift.stored = msgspec.json.encode(shift.memory.joined_by(first, 1).joined_by(second, 2))
+    shift.stored = msgspec.json.encode(shift.memory.joined_by(first, 1)[0].joined_by(second, 2)[0])
     assert shift.publish(4, people(8, 18)) == [(id, Track("continuing", 900, 3, [], []))]

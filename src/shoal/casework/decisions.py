@@ -1,7 +1,7 @@
 """Analysts' verdicts and allowlist. They live in the ledger, and making the same change twice changes nothing."""
 
-from collections.abc import Callable
-from typing import Annotated, Literal, TypeVar
+from collections.abc import Callable, Iterable
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -9,8 +9,7 @@ from msgspec.structs import replace
 from shoal.ledger.interface import Ledger
 from shoal.records.parse import LONGEST_NAME
 from shoal.records.record import fold
-
-T = TypeVar("T")
+from shoal.refresh.restored import RestoredIds
 
 ALLOWLIST = "allowlist"
 VERDICTS = "verdict/"
@@ -60,6 +59,9 @@ class Verdicts(msgspec.Struct):
         return self.rulings[-1] if self.rulings and self.rulings[-1].verdict else None
 
 
+_decode_verdicts = msgspec.json.Decoder(Verdicts).decode
+
+
 class AllowlistChange(msgspec.Struct, forbid_unknown_fields=True):
     """Names to add, with the reason, and names to take off."""
 
@@ -93,32 +95,57 @@ class Allowlist(msgspec.Struct):
         return {user for entry in self.entries for user in entry.users}
 
 
+def _merged(group: str, stored: Iterable[Verdicts]) -> Verdicts:
+    """One past from those of a group's ids, with the newest standing verdict last.
+
+    An undoing under one id does not withdraw a verdict under another, which its author never saw.
+    """
+    rulings: list[Ruling] = []
+    for each in sorted(stored, key=lambda each: (bool(each.standing), each.rulings[-1].at)):
+        rulings = [ruling for ruling in rulings if ruling not in each.rulings] + each.rulings
+    return Verdicts(group, rulings[-MOST_RULINGS:])
+
+
 class Decisions:
-    def __init__(self, ledger: Ledger, wall: Callable[[], float]) -> None:
-        self._ledger, self._wall = ledger, wall
+    """A group that had a stop-gap id has the same verdicts under each of its ids."""
+
+    def __init__(self, ledger: Ledger, restored: RestoredIds, wall: Callable[[], float]) -> None:
+        self._ledger, self._restored, self._wall = ledger, restored, wall
 
     async def verdicts(self) -> list[Verdicts]:
-        entries = await self._ledger.scan(VERDICTS, VERDICTS + "~")
-        return [msgspec.json.decode(entry.value, type=Verdicts) for entry in entries.values()]
+        entries, same = await self._ledger.scan(VERDICTS, VERDICTS + "~"), await self._restored.read()
+        stored = {key.removeprefix(VERDICTS): _decode_verdicts(entry.value) for key, entry in entries.items()}
+        groups = sorted({id for group in stored for id in same.ids_of(group)})
+        return [_merged(group, (stored[id] for id in same.ids_of(group) if id in stored)) for group in groups]
 
     async def verdicts_on(self, group: str) -> Verdicts:
-        return (await self._read(VERDICTS + group, Verdicts(group, [])))[0]
+        return _merged(group, (verdicts for verdicts, _ in await self._stored(group)))
 
     async def rule(self, group: str, new: NewVerdict | None) -> Verdicts:
-        """None undoes the standing verdict."""
+        """None undoes the standing verdict. One write gives the whole past to each of the group's ids that has any."""
         now = int(self._wall())
         undoing = Ruling(None, "", "", now)
         ruling = Ruling(new.verdict, new.reason, new.by, now) if new else undoing
+        while True:
+            stored = await self._stored(group)
+            old = _merged(group, (verdicts for verdicts, _ in stored))
+            if replace(old.rulings[-1] if old.rulings else undoing, at=now) == ruling:
+                return old
+            rulings = [*old.rulings, ruling][-MOST_RULINGS:]
+            revisions = {verdicts.group: revision for verdicts, revision in stored} or {group: 0}
+            values = {VERDICTS + id: msgspec.json.encode(Verdicts(id, rulings)) for id in revisions}
+            first = min(revisions)
+            if await self._ledger.swap(VERDICTS + first, revisions[first], values.pop(VERDICTS + first), values):
+                return Verdicts(group, rulings)
 
-        def change(old: Verdicts) -> Verdicts:
-            last = old.rulings[-1] if old.rulings else undoing
-            is_repeat = replace(last, at=now) == ruling
-            return old if is_repeat else Verdicts(group, [*old.rulings, ruling][-MOST_RULINGS:])
-
-        return await self._update(VERDICTS + group, Verdicts(group, []), change)
+    async def _stored(self, group: str) -> list[tuple[Verdicts, int]]:
+        """What each of the group's ids holds at one moment, and its revision."""
+        keys = [VERDICTS + id for id in (await self._restored.read()).ids_of(group)]
+        entries = await self._ledger.scan(keys[0], keys[-1] + " ")
+        return [(_decode_verdicts(entries[key].value), entries[key].revision) for key in keys if key in entries]
 
     async def allowlist(self) -> Allowlist:
-        return (await self._read(ALLOWLIST, Allowlist()))[0]
+        return (await self._allowlist())[0]
 
     async def change_allowlist(self, asked: AllowlistChange) -> Allowlist:
         removed = set(map(fold, asked.remove))
@@ -134,14 +161,11 @@ class Decisions:
                 raise BadDecision(f"the allowlist would be over {MOST_ALLOWLIST_BYTES >> 20} MiB; take some names off")
             return Allowlist(entries)
 
-        return await self._update(ALLOWLIST, Allowlist(), change)
-
-    async def _read(self, key: str, absent: T) -> tuple[T, int]:
-        entry = await self._ledger.get(key)
-        return (msgspec.json.decode(entry.value, type=type(absent)), entry.revision) if entry else (absent, 0)
-
-    async def _update(self, key: str, absent: T, change: Callable[[T], T]) -> T:
         while True:
-            old, revision = await self._read(key, absent)
-            if (new := change(old)) == old or await self._ledger.swap(key, revision, msgspec.json.encode(new)):
+            old, revision = await self._allowlist()
+            if (new := change(old)) == old or await self._ledger.swap(ALLOWLIST, revision, msgspec.json.encode(new)):
                 return new
+
+    async def _allowlist(self) -> tuple[Allowlist, int]:
+        entry = await self._ledger.get(ALLOWLIST)
+        return (msgspec.json.decode(entry.value, type=Allowlist), entry.revision) if entry else (Allowlist(), 0)

@@ -27,7 +27,7 @@ class Desk:
         self.sightings = Sightings(keeper, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar.settings.lanes)
         self.history = History(refresher.archive, self._search)
-        self.decisions = Decisions(keeper.ledger, wall)
+        self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
         self.handlers: Handlers = excerpts.handlers | self._search.handlers | self.sightings.handlers
         self._refresher = refresher
         self._answers = OrderedDict[Hashable, Result]()

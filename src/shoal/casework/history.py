@@ -60,6 +60,8 @@ class History:
 
     async def look_up(self, term: Term, before: int | None = None, limit: int = PAGE_VERSIONS) -> Matches:
         page, following = await self._page(before, limit)
+        if term.kind == "group":
+            term = Term(term.kind, term.text, (await self._archive.restored.read()).ids_of(term.text))
         found = await self._search.hits(term, [pointer for pointer, _ in page])
         matches, unreadable = list[Match](), list[int]()
         for (_, version), hits in zip(page, found, strict=True):

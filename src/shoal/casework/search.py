@@ -30,10 +30,14 @@ _GROUP_BYTES, _NAME_BYTES = 400, 200
 
 
 class Term(msgspec.Struct, array_like=True, dict=True):
-    """A user matches under any name that they spoke under. A keyword is read as a message's text would be."""
+    """A user matches under any name that they spoke under. A keyword is read as a message's text would be.
+
+    A group matches under any of its `ids`.
+    """
 
     kind: Literal["user", "keyword", "group"]
     text: str
+    ids: tuple[str, ...] = ()
 
     @cached_property
     def name(self) -> str:
@@ -112,7 +116,7 @@ class _Index:
 
     def hits(self, term: Term) -> Hits:
         if term.kind == "group":
-            return [(row, None) for row in self.rows if row.id == term.text]
+            return [(row, None) for row in self.rows if row.id in term.ids]
         if term.kind == "keyword":
             return [(row, None) for row in self.rows if term.text in row.keywords or term.words.issubset(row.keywords)]
         return [(row, who) for who in (term.name, *self.people.get(term.name, ())) for row in self._rows_of(who)]

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -12,7 +12,9 @@ from msgspec.structs import replace
 from shoal.ledger.interface import Entry
 from shoal.refresh.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.memory import Memory
+from shoal.refresh.restored import RestoredIds
 from shoal.windows.keeper import Keeper
+from shoal.windows.objects import Holds
 from shoal.windows.ports import Copy, Unavailable
 from shoal.windows.tasks import Once, Signal, keep_trying, or_none, together
 from shoal.windows.witness import CanFetch
@@ -21,6 +23,7 @@ MOST_CACHED = 8
 MEMORY_PATIENCE_S = 20.0
 MEMORY_RETRY_S = 0.5
 MOST_UNREAD = 8
+MOST_TRIED_BY_QUERY = 4
 
 log = logging.getLogger(__name__)
 
@@ -31,7 +34,7 @@ class Replaced(Exception):
 
 class Archive:
     def __init__(self, keeper: Keeper) -> None:
-        self.head, self.changed = Head(), Signal()
+        self.head, self.changed, self.restored = Head(), Signal(), RestoredIds(keeper.ledger)
         self._keeper, self._ledger, self._revision = keeper, keeper.ledger, 0
         self._cache = OrderedDict[int, Published]()
         self._reading = Once[int, Published]()
@@ -98,15 +101,21 @@ class Archive:
             self._cache.popitem(last=False)
         return published
 
-    async def memory(self, head: Head) -> Memory:
-        """What the newest version that can be read passed on, with whatever it lacked that can be read by now."""
-        version = head.version
-        while (memory := await self._memory_in(version)) is None and version >= head.oldest:
-            version -= 1
-        memory = memory or Memory()
-        lacked = memory.unread[::-1]
-        for earlier, found in zip(lacked, await together(map(self._memory_in, lacked)), strict=True):
-            memory = memory.joined_by(found, earlier) if found else memory
+    async def memory(self, head: Head, most_tried: int | None = MOST_TRIED_BY_QUERY) -> Memory:
+        """What the newest version that can be read passed on, with whatever it lacked that can be read by now.
+
+        The ids that this restores are noted in the ledger first, so that no group is shown without its verdict.
+        """
+        version, memory = await self._newest_memory(head, most_tried)
+        restored, unreadable = dict[str, str](), set[int]()
+        while lacked := sorted(set(memory.unread) - unreadable, reverse=True):
+            for earlier, found in zip(lacked, await together(map(self._memory_in, lacked)), strict=True):
+                if found is None:
+                    unreadable.add(earlier)
+                else:
+                    memory, ids = memory.joined_by(found, earlier)
+                    restored |= ids
+        await self.restored.note(head.version, restored)
         unread = [each for each in (*memory.unread, *range(version + 1, head.version + 1)) if each >= head.oldest]
         return replace(memory, unread=unread[-MOST_UNREAD:])
 
@@ -124,7 +133,29 @@ class Archive:
                 log.warning("Version %d cannot be read. Until it can, some groups may have other ids.", head.version)
                 break
             await asyncio.sleep(MEMORY_RETRY_S)
-        return await self.memory(head)
+        return await self.memory(head, most_tried=None)
+
+    async def _newest_memory(self, head: Head, most_tried: int | None) -> tuple[int, Memory]:
+        """Raises Unavailable rather than pass over a version that a node has, once `most_tried` such have failed."""
+        if memory := await self._memory_in(head.version):
+            return head.version, memory
+        for tried, version in enumerate(await self._held(range(head.oldest, head.version))):
+            if tried == most_tried:
+                raise Unavailable("the results that give the group ids cannot be fetched")
+            if memory := await self._memory_in(version):
+                return version, memory
+        return head.oldest - 1, Memory()
+
+    async def _held(self, versions: range) -> list[int]:
+        """Those that may be readable, newest first. It takes one scan of the ledger, and one call to each holder."""
+        keeper, asked = self._keeper, defaultdict[str, list[str]](list)
+        pointers, crews = await self.pointers(versions) if versions else [], keeper.calendar.layout().crews
+        for pointer in pointers:
+            for name in dict.fromkeys((keeper.name, *pointer.holders, *crews[pointer.lane])):
+                asked[name].append(pointer.digest)
+        answers = await together(or_none(keeper.network.call(name, Holds(some))) for name, some in asked.items())
+        held = {digest for answer in answers for digest in answer or ()}
+        return [each.version for each in reversed(pointers) if each.digest in held or each.version in self._cache]
 
     async def _memory_in(self, version: int) -> Memory | None:
         published = await or_none(self.read(version))

@@ -19,11 +19,12 @@ class Memory(msgspec.Struct, frozen=True):
     groups: list[Known] = []
     unread: list[int] = []
 
-    def joined_by(self, earlier: "Memory", version: int) -> "Memory":
-        """With what one of the `unread` versions passed on."""
+    def joined_by(self, earlier: "Memory", version: int) -> tuple["Memory", dict[str, str]]:
+        """With what one of the `unread` versions passed on, and the id that this restores for each stop-gap id."""
         relays = earlier.relays | {name: max(start, earlier.relays.get(name, 0)) for name, start in self.relays.items()}
         unread = sorted({*self.unread, *earlier.unread} - {version})
-        return Memory(relays, reunited(self.groups, earlier.groups, version), unread)
+        groups, restored = reunited(self.groups, earlier.groups, version)
+        return Memory(relays, groups, unread), restored
 
     def apply_to(self, result: Result) -> None:
         """Gives known groups their ids, and adds the known relays that the result's own range never heard."""

@@ -120,8 +120,11 @@ def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Tra
     )
 
 
-def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> list[Known]:
-    """Adds what a version knew to what has been learnt without it. A group that was taken for new gets its id back."""
+def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> tuple[list[Known], dict[str, str]]:
+    """Adds what a version knew to what has been learnt without it. A group that was taken for new gets its id back.
+
+    Also returns the id that took the place of each stop-gap id.
+    """
     since = {each.id: sorted(one for one in each.appearances if one.version > version) for each in ours}
     known = {each.id: each for each in theirs}
     newcomers = {each.id: each.as_group(min(each.appearances)) for each in ours if each.id not in known}
@@ -134,7 +137,7 @@ def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> li
             continue
         for appearance in since[each.id]:
             known[true_id] = known[true_id].seen(each.as_group(appearance), appearance)
-    return list(known.values())
+    return list(known.values()), {id: group.id for id, group in newcomers.items() if group.id != id}
 
 
 def bounded(known: Sequence[Known], since: int) -> list[Known]:
