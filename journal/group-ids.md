@@ -54,9 +54,47 @@ figure chosen to stay within the refresh's 30 s target, while the analysis runs.
 that it can read, and passes on the numbers of those that it skipped. Whoever can read one of them later matches the
 groups that were taken for new against it, and adds their appearances to the old group's.
 
-The older id wins, because it has had longer to collect verdicts. So a verdict given to a stop-gap id stays with the
-versions that have that id. Carrying it over would need ids to have aliases wherever verdicts are read. A query never
-waits: it stores nothing, and uses whatever can be read.
+The older id wins, because it is in more versions and exports. A query never waits, and uses whatever can be read.
+
+One round of merging was a wrong guess. A skipped version may have stop-gap ids of its own, and after two outages in a
+row the simulator published a group as g-1, g-2, g-1, g-2. Merging now goes on through what each merged version skipped.
+
+## A verdict on a stop-gap id
+
+At first such a verdict stayed with the versions that had that id. On a three-node cluster, a group marked `coordinated`
+during an outage went back to its older `watch` when its id was restored, and nothing said so.
+
+| Option | Outcome |
+|---|---|
+| Move the verdict when the id is restored | Misses one given afterwards from an open page or an old version, and takes it from the versions with the stop-gap id. |
+| Keep former ids in each version's memory | Reading a verdict would need a result, and so fail in the very outages that make stop-gap ids. |
+| Only the lead notes the pairs | A query restores ids up to a period before the next version does, and would show the group without its verdict. |
+| **Whoever restores an id first notes the pair in the ledger** | Built. About 30 bytes a group, once for each outage. Verdicts keep their keys and format. |
+
+Each read of a verdict, and each look-up of a group, costs one more scan of the ledger, which is empty on a cluster that
+has had no such outage.
+
+The newest standing verdict wins, since its author saw the newer evidence. "The newest ruling" was rejected: an analyst
+who undoes a slip on the stop-gap id would also withdraw an older verdict that they never saw. Clocks decide only this
+once. The next ruling writes the merged past to each id in one swap, so it stands whatever its node's clock says.
+
+A query during an outage may give an id that no version ever has. It is in no memory, so a verdict on it does not follow.
+
+## The cost of finding a readable version
+
+Looking further back tried each retained version in turn, on every query, until a lead published a readable one. A
+limit on the depth would give new ids to groups that an older version knows. Remembering failures would delay the ids'
+return. Instead, once the newest version fails, one scan gets the pointers, and each holder is asked once, all together,
+which of them it has. Only those are fetched. If four of them fail too, a query is refused rather than given other ids.
+A lead tries them all, since it does so once and must publish.
+
+Seconds for a query of 30 messages on six nodes sharing three cores, with all 672 versions deleted from every disk. Each
+figure is the median of five queries, and the two ways took turns on the same data.
+
+| | Run 1 | Run 2 | Run 3 | Slowest query |
+|---|---|---|---|---|
+| Each version in turn | 1.19 | 0.99 | 1.35 | 1.62 |
+| **Ask the holders** | 0.075 | 0.112 | 0.103 | 0.177 |
 
 ## Rules that were rejected
 
