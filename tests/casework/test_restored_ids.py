@@ -55,6 +55,7 @@ def test_a_verdict_on_a_stop_gap_id_follows_the_group(tmp_path):
         rows = csv.DictReader(io.StringIO(shoal("export", "--group", own, "--format", "csv", *at).stdout))
         assert {row["verdict"] for row in rows} == {"coordinated"}
         for id in own, stop_gap:
+            assert shoal_json("group", id, *at)["evidence"]["group"] == own
             matches = read(cluster, "/v1/lookup", "n1", group=id)["matches"]
             assert [(m["result"]["version"], m["group"]) for m in matches] == [(3, own), (2, stop_gap), (1, own)]
             assert [ruling["reason"] for ruling in shoal_json("verdict", id, *at)["rulings"]] == ["odd", "one text"]

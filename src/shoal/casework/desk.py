@@ -35,6 +35,12 @@ class Desk:
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [self.sightings.keep_writing(), self._search.keep_ready()]
 
+    async def id_in(self, result: Result, group: str) -> str:
+        """The id that this result has for the group, which differs if one of them is a stop-gap."""
+        present = {each.id for each in result.groups}
+        ids = () if group in present else (await self._refresher.archive.restored.read()).ids_of(group)
+        return next((id for id in ids if id in present), group)
+
     async def report(self, result: Result, only: str | None) -> Report:
         allowed = (await self.decisions.allowlist()).users
         verdicts = [await self.decisions.verdicts_on(only)] if only else await self.decisions.verdicts()

@@ -90,6 +90,7 @@ async def _report(request: web.Request, source: Source, group: str | None) -> Re
         result = await desk.query(*span.seconds, source.room or None, source.allow_missing)
     else:
         result = msgspec.json.decode((await published(request, str(source.version or "latest"))).result, type=Result)
+    group = group and await desk.id_in(result, group)
     if group and all(each.id != group for each in result.groups):
         raise Refusal(404, f"{f'version {result.version}' if result.version else 'the query'} has no group {group}")
     return await desk.report(result, group)
