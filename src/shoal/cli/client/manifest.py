@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.cli.configs import read_config
 from shoal.cli.errors import CommandError
 
 FILE_NAME = "cluster.json"
@@ -33,13 +34,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 def read_manifest(directory: Path) -> Manifest:
     path = directory / FILE_NAME
     try:
-        manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
+        manifest = read_config(path, Manifest, "a cluster file")
     except FileNotFoundError:
         raise CommandError(f"{path} does not exist; is `shoal up --dir {directory}` running?") from None
     except NotADirectoryError:
         raise CommandError(f"{directory} is not a folder; name the folder that holds {FILE_NAME}") from None
-    except msgspec.DecodeError as error:
-        raise CommandError(f"{path} is not a cluster file: {error}") from None
     if not manifest.nodes:
         raise CommandError(f"{path} lists no nodes")
     return manifest

@@ -9,10 +9,10 @@ import resource
 import sys
 from pathlib import Path
 
-import msgspec
 import uvloop
 from msgspec.structs import astuple, replace
 
+from shoal.cli.configs import read_config
 from shoal.cli.errors import CommandError
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node import process
@@ -43,10 +43,7 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _read(path: Path) -> NodeConfig:
-    try:
-        config = msgspec.json.decode(path.read_bytes(), type=NodeConfig)
-    except msgspec.DecodeError as error:
-        raise CommandError(f"{path} is not a node's configuration: {error}") from error
+    config = read_config(path, NodeConfig, "a node's configuration")
 
     def located(relative: str) -> str:
         return str(path.absolute().parent / relative)

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from shoal.cli.client.manifest import FILE_NAME, ListedNode, Manifest, write_private
+from shoal.cli.configs import read_config
 from shoal.cli.deploy.certificates import FILES, Authority
 from shoal.cli.deploy.etcd_config import EtcdConfig, EtcdMember
 from shoal.cli.deploy.hosts import NODE_PORT, Host
@@ -37,11 +38,9 @@ class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     def read(cls, directory: Path) -> "Deployment":
         path = directory / DEPLOYMENT_FILE
         try:
-            return msgspec.json.decode(path.read_bytes(), type=cls)
+            return read_config(path, cls, "a deployment")
         except FileNotFoundError:
             raise CommandError(f"{path} does not exist; this needs the folder that `shoal init` wrote") from None
-        except msgspec.DecodeError as error:
-            raise CommandError(f"{path} is not a deployment: {error}") from None
 
     def write(self, directory: Path, authority: Authority) -> None:
         """Writes this, the operator's cluster.json, and one for each lesser role that holds only its own token."""

@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 from yarl import URL
 
+from shoal.cli.configs import read_config
 from shoal.cli.deploy.certificates import located
 from shoal.cli.errors import CommandError
 from shoal.node.config import Tls
@@ -47,10 +48,7 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
 
 def read_etcd_config(path: Path) -> EtcdConfig:
-    try:
-        config = msgspec.json.decode(path.read_bytes(), type=EtcdConfig)
-    except msgspec.DecodeError as error:
-        raise CommandError(f"{path} is not an etcd member's configuration: {error}") from None
+    config = read_config(path, EtcdConfig, "an etcd member's configuration")
     folder = path.resolve().parent
     return msgspec.structs.replace(config, dir=str(folder / config.dir), tls=located(config.tls, folder))
 

@@ -10,6 +10,7 @@ from typing import get_args
 import msgspec
 
 from shoal.cli.client.manifest import write_private
+from shoal.cli.configs import read_config
 from shoal.cli.deploy.certificates import FILES, located
 from shoal.cli.errors import CommandError
 from shoal.cli.machine.ports import HOST
@@ -36,7 +37,7 @@ class Layout:
     def read(self) -> list[NodeConfig]:
         """The cluster's nodes, in order and with absolute `dir`s; none if no cluster was made here."""
         paths = sorted(self._configs.glob("n*.json"), key=lambda path: (len(path.name), path.name))
-        return [_read_config(path) for path in paths]
+        return [_read_node(path) for path in paths]
 
     def create(self, ports: Sequence[int], settings: Settings, etcd_urls: Sequence[str] = ()) -> list[NodeConfig]:
         """Writes a new cluster's configuration, all of it or none. Its paths are relative, so the folder can move."""
@@ -73,9 +74,6 @@ def url_of(config: NodeConfig) -> str:
     return f"http://{HOST}:{config.port}"
 
 
-def _read_config(path: Path) -> NodeConfig:
-    try:
-        config = msgspec.json.decode(path.read_bytes(), type=NodeConfig)
-    except msgspec.DecodeError as error:
-        raise CommandError(f"{path} is not a node's configuration: {error}") from None
+def _read_node(path: Path) -> NodeConfig:
+    config = read_config(path, NodeConfig, "a node's configuration")
     return msgspec.structs.replace(config, dir=str((path.parent / config.dir).resolve()))
