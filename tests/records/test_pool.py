@@ -40,11 +40,6 @@ def test_each_lane_gets_one_copy_of_its_records(crew, paths):
     assert rejected == [(paths[0], 1002), (paths[1], 1002)]
 
 
-def test_only_messages_are_counted(crew, paths):
-    assert pool.message_counts(crew, paths, 100) == {1000: 1500, 1100: 500}
-    assert pool.message_counts(crew, [], 100) == {}
-
-
 def test_a_bad_file_stops_the_work(crew, paths):
     with pytest.raises(BadFile, match="absent"):
         pool.pooled(crew, [*paths, "absent"], 5, 100, lambda *_: None, lambda _: None)

@@ -4,8 +4,7 @@ Records are first dealt to their lanes on disk. All copies of a sighting then me
 once for each message, and memory never holds the copies of more than a few lanes.
 """
 
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,7 +13,6 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from shoal.records.files import Chunk, chunks
 from shoal.records.parse import Rejected, parse
@@ -41,19 +39,6 @@ class Pool:
     heard: set[Heard] = field(default_factory=set)
 
 
-def message_counts(workers: Workers, paths: Sequence[str], period_s: int) -> Counter[int]:
-    """How many sightings fall in each period, by its start. Aliases and rejected lines do not count."""
-    counts = Counter[int]()
-    for some in workers.map(partial(_count, period_s), _chunks(paths), _size):
-        counts.update(some)
-    return counts
-
-
-def by_period(ts: NDArray[np.float64], period_s: int) -> dict[int, int]:
-    starts, counts = np.unique((ts // period_s).astype(np.int64) * period_s, return_counts=True)
-    return dict(zip(starts.tolist(), counts.tolist(), strict=True))
-
-
 def pooled(
     workers: Workers, paths: Sequence[str], lanes: int, window_s: int, on_rejected: OnRejected, on_progress: OnProgress
 ) -> Pool:
@@ -62,7 +47,8 @@ def pooled(
     piles = [workers.folder / f"{lane}.records" for lane in range(lanes)]
     with ExitStack() as stack:
         files = [stack.enter_context(pile.open("wb")) for pile in piles]
-        for dealt in workers.map(partial(_deal, lanes, window_s), _chunks(paths), _size):
+        every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES))
+        for dealt in workers.map(partial(_deal, lanes, window_s), every_chunk, lambda chunk: len(chunk.body)):
             for file, hand in zip(files, dealt.hands, strict=True):
                 file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
             for rejected in dealt.rejected:
@@ -74,20 +60,6 @@ def pooled(
         pool.aliases.append(aliases)
         on_progress(0)
     return pool
-
-
-def _chunks(paths: Sequence[str]) -> Iterator[Chunk]:
-    for path in paths:
-        yield from chunks(path, CHUNK_BYTES)
-
-
-def _size(chunk: Chunk) -> int:
-    return len(chunk.body)
-
-
-def _count(period_s: int, chunk: Chunk) -> dict[int, int]:
-    parsed = parse(chunk.body)
-    return by_period(parsed.ts[[record.startswith(MESSAGE_PREFIX) for record in parsed.records]], period_s)
 
 
 @dataclass(frozen=True)

@@ -17,8 +17,8 @@ from shoal.cli.client.cluster import Cluster
 from shoal.cli.client.sender import CHUNK_BYTES, send_chunks
 from shoal.cli.errors import CommandError
 from shoal.cli.machine import local
-from shoal.cli.machine.central import central_result, plan_for, survey
 from shoal.cli.machine.replay import drive, is_one_refresh, whole_result
+from shoal.cli.machine.span import plan_for, survey
 from shoal.cli.rejects import Rejects
 from shoal.cli.signals import stop_on_signals
 from shoal.cli.terminal import counted, note, progress
@@ -62,6 +62,8 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _centrally(paths: Sequence[str], merge: Merge) -> tuple[Result, int]:
+    from shoal.cli.machine.central import central_result  # slow to load, and a cluster's client has no use for it
+
     rejects = Rejects()
     with progress("reading and analysing", unit="B") as bar:
         return central_result(paths, merge, rejects.report, bar.update), rejects.count
@@ -75,13 +77,10 @@ class _Input:
     path: str
     copy: IO[bytes] | None = None
 
-    def rewound(self) -> str:
+    def chunks(self) -> Iterator[Chunk]:
         if self.copy:
             os.lseek(self.copy.fileno(), 0, os.SEEK_SET)  # outside Linux, opening /dev/fd shares this position
-        return self.path
-
-    def chunks(self) -> Iterator[Chunk]:
-        return (dataclasses.replace(chunk, source=self.name) for chunk in chunks(self.rewound(), CHUNK_BYTES))
+        return (dataclasses.replace(chunk, source=self.name) for chunk in chunks(self.path, CHUNK_BYTES))
 
 
 @contextlib.contextmanager
@@ -110,7 +109,7 @@ def fitting_nodes(sightings: int, cores: int, merge: Merge) -> int:
 
 def _on_cluster(inputs: Sequence[_Input], nodes: int | None, merge: Merge) -> tuple[Result, int]:
     with progress("finding the files' first and last times"):
-        counts = survey([each.rewound() for each in inputs])
+        counts = survey(chunk for each in inputs for chunk in each.chunks())
     settings, start, end = plan_for(counts)
     nodes = nodes or fitting_nodes(counts.total(), usable_cores(), merge)
     settings = msgspec.structs.replace(settings, merge=merge, lanes=max(settings.lanes, nodes))
