@@ -15,7 +15,7 @@ from shoal.cli.terminal import progress
 from shoal.records.files import Chunk
 
 CHUNK_BYTES = 1 << 20
-MOST_IN_FLIGHT = 64
+MOST_IN_FLIGHT = 128
 
 
 @dataclass
@@ -31,7 +31,7 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: flo
     If reading fails, what was read before is still saved.
     """
     saves: asyncio.Queue[tuple[Chunk, asyncio.Task[Receipt]] | None] = asyncio.Queue()
-    room = asyncio.Semaphore(min(MOST_IN_FLIGHT, 2 * len(cluster.urls)))
+    room = asyncio.Semaphore(_in_flight(len(cluster.urls)))
     started: set[asyncio.Task[Receipt]] = set()
 
     async def read() -> None:
@@ -65,6 +65,11 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: flo
             task.cancel()
         await asyncio.gather(reader, *started, return_exceptions=True)
     return sent
+
+
+def _in_flight(nodes: int) -> int:
+    """A wave that is not full waits longer in a larger cluster. In a small one, more would only delay other senders."""
+    return min(nodes * max(2, nodes // 2), MOST_IN_FLIGHT)
 
 
 async def _save(cluster: Cluster, chunk: Chunk, node: int, patience_s: float) -> Receipt:
