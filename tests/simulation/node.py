@@ -9,6 +9,7 @@ from shoal.records.record import decode
 from shoal.refresh.archive import Archive
 from shoal.refresh.catalog import ResultCatalog
 from shoal.refresh.lead import Lead
+from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
 from shoal.refresh.reading import Reader
 from shoal.refresh.result import Coverage, Result
@@ -59,12 +60,14 @@ class Node(Process):
             await keep_trying(calendar.refresh, "read the ledger")
         keeper = self.keeper = Keeper(me, calendar, ledger, Links(world, self), Disk(world, self), self.wall)
         self.archive, self._reader = Archive(keeper), Reader(keeper)
-        self.queries, lead = Queries(keeper, self.archive, self._count), Lead(keeper, self.archive, self._count)
+        overload, lead = Overload(keeper, self.archive), Lead(keeper, self.archive, self._count)
+        self.queries = Queries(keeper, self.archive, overload, self._count)
         keeper.repair.catalogs.append(ResultCatalog(self.archive, calendar.settings.lanes))
         self.handlers = keeper.handlers | lead.handlers
         self.calls = tuple(self.handlers)
         world.joined(self)
-        await first_done(keeper.until_retired(), together([*keeper.duties(), self.archive.follow(), lead.run()]))
+        duties = [*keeper.duties(), self.archive.follow(), lead.run(), overload.watch()]
+        await first_done(keeper.until_retired(), together(duties))
 
     def _ended(self, life):
         if self.alive:

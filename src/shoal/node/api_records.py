@@ -66,9 +66,8 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
     try:
         async with asyncio.timeout(GIVE_UP_AFTER_S):
             for first_line, lines in _slices(body):
-                async with parts.parsing_turn:
-                    await asyncio.sleep(0)  # one slice between looks at the sockets, or a busy node would seem dead
-                    parsed = parse(lines, first_line)
+                await parts.parsing.take(len(lines))
+                parsed = parse(lines, first_line)
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
                 saving.append(spawn(_save(parts, parsed)))

@@ -9,7 +9,7 @@ from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from shoal.node.parts import Parts
-from shoal.node.status import missing_windows, overdue_s, own_status
+from shoal.node.status import missing_windows, own_status
 from shoal.windows.tasks import PASSING
 
 LEDGER_PATIENCE_S = 1.0
@@ -44,7 +44,11 @@ class _Figures:
         age_s = keeper.steward.now() - head.done if head.done else None
         for name, meaning, value in (
             ("refresh_lag_seconds", "From the newest range's end until it was readable here", self.parts.gauges.lag_s),
-            ("refresh_overdue_seconds", "Since the end of a range that is not yet published", overdue_s(self.parts)),
+            (
+                "refresh_overdue_seconds",
+                "Since the end of a range that is not yet published",
+                self.parts.refresher.overload.overdue_s,
+            ),
             ("result_age_seconds", "Since the end of the newest published range", age_s),
             ("result_version", "The latest version", head.latest),
             ("missing_windows", "Windows that the newest version of a retained range could not read", self.missing),

@@ -1,6 +1,5 @@
 """What a ready node is made of, as its HTTP handlers see it."""
 
-import asyncio
 from dataclasses import dataclass, field
 
 from aiohttp import web
@@ -8,6 +7,7 @@ from aiohttp import web
 from shoal.casework.desk import Desk
 from shoal.node.gauges import Gauges
 from shoal.node.switchboard import Switchboard
+from shoal.node.turns import Turns
 from shoal.refresh.service import Refresher
 from shoal.windows.keeper import Keeper
 from shoal.windows.ports import Unavailable
@@ -20,7 +20,7 @@ class Parts:
     switchboard: Switchboard
     gauges: Gauges
     desk: Desk
-    parsing_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    parsing: Turns = field(default_factory=Turns)
 
 
 @dataclass

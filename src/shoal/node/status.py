@@ -11,12 +11,12 @@ import msgspec
 from shoal.node.parts import Parts
 from shoal.refresh import schedule
 from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.refresh.overload import OVERDUE_AFTER_S
 from shoal.windows.ports import Call, Handlers
 from shoal.windows.settings import Settings, Window
 from shoal.windows.tasks import together
 from shoal.windows.waves import MOST_RECORDS
 
-OVERDUE_AFTER_S = 30
 MOST_SLOTS = 24
 MOST_NAMED = 5
 
@@ -116,13 +116,6 @@ async def missing_windows(parts: Parts) -> int:
     return len({window for pointer in pointers if pointer for window in pointer.missing})
 
 
-def overdue_s(parts: Parts) -> float:
-    """How long ago the range that is being waited for ended. A replay clock says nothing about that."""
-    page = parts.keeper.calendar.page
-    due = schedule.due(parts.refresher.archive.head.done, page)
-    return max(parts.keeper.steward.now() - due, 0) if due and page.settings.clock is None else 0
-
-
 async def cluster_status(parts: Parts) -> Status:
     keeper = parts.keeper
     page, head = await keeper.calendar.refresh(), await parts.refresher.archive.fresh_head()
@@ -140,7 +133,7 @@ async def cluster_status(parts: Parts) -> Status:
         return Slot(slot * settings.window_s, slot > page.closed, [n for n in lanes if (n, slot) not in sealed])
 
     missing = await missing_windows(parts)
-    wrong = troubles(nodes, keeper.calendar.layout().crews, missing, overdue_s(parts))
+    wrong = troubles(nodes, keeper.calendar.layout().crews, missing, parts.refresher.overload.overdue_s)
     return Status(
         healthy=not wrong,
         summary=summary(nodes, wrong),

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from shoal.analysis.findings import Question
 from shoal.refresh.archive import Archive
+from shoal.refresh.overload import Overload
 from shoal.refresh.plan import Job
 from shoal.refresh.reading import Scope, doubt_gaps, look_back_retained
 from shoal.refresh.result import Result
@@ -25,8 +26,10 @@ class NotRetained(Exception):
 
 
 class Queries:
-    def __init__(self, keeper: Keeper, archive: Archive, run_job: Callable[[Job], Awaitable[Result | None]]) -> None:
-        self._keeper, self._archive, self._run_job = keeper, archive, run_job
+    def __init__(
+        self, keeper: Keeper, archive: Archive, overload: Overload, run_job: Callable[[Job], Awaitable[Result | None]]
+    ) -> None:
+        self._keeper, self._archive, self._overload, self._run_job = keeper, archive, overload, run_job
 
     async def answer(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
@@ -42,6 +45,7 @@ class Queries:
 
     async def scope(self, start: int, end: int) -> Scope:
         """Reads on as far as a closed window could hold a late record of the range."""
+        self._overload.admit_query()
         page = await self._keeper.calendar.refresh()
         settings = page.settings
         slots = settings.slots(start, end)

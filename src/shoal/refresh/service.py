@@ -7,6 +7,7 @@ from shoal.refresh.archive import Archive
 from shoal.refresh.attempts import Attempts
 from shoal.refresh.catalog import ResultCatalog
 from shoal.refresh.lead import Lead
+from shoal.refresh.overload import Overload
 from shoal.refresh.pace import Pace
 from shoal.refresh.queries import Queries
 from shoal.refresh.reading import Reader
@@ -19,9 +20,9 @@ from shoal.windows.ports import Handlers
 class Refresher:
     def __init__(self, keeper: Keeper) -> None:
         self.archive, self.reader, self.tables = Archive(keeper), Reader(keeper), Tables(keeper)
-        pace = Pace(keeper.network)
+        self.overload, pace = Overload(keeper, self.archive), Pace(keeper.network)
         attempts = Attempts(keeper, pace)
-        self.queries = Queries(keeper, self.archive, attempts.run)
+        self.queries = Queries(keeper, self.archive, self.overload, attempts.run)
         self._lead = Lead(keeper, self.archive, attempts.run)
         self.handlers: Handlers = (
             self._lead.handlers | pace.handlers | Worker(keeper, self.reader, self.tables).handlers
@@ -29,4 +30,10 @@ class Refresher:
         keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self.archive.follow(), self.tables.keep_ready(), self.tables.start_early(), self._lead.run()]
+        return [
+            self.archive.follow(),
+            self.tables.keep_ready(),
+            self.tables.start_early(),
+            self._lead.run(),
+            self.overload.watch(),
+        ]

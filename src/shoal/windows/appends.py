@@ -7,6 +7,7 @@ import queue
 import shutil
 import sqlite3
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -22,6 +23,7 @@ MOST_QUEUED_BYTES = 256 << 20
 MOST_RESERVE_BYTES = 256 << 20
 PAGE_BYTES = 16384
 SHRINK_PAGES, SHRINK_STEPS = 16, 256
+SHRINK_RETRY_S = 1.0
 _NOT_DAMAGE = {
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_CANTOPEN,
@@ -54,6 +56,7 @@ class Appends:
         self._path, self._loop = folder / FILE_NAME, asyncio.get_running_loop()
         self._requests = queue.SimpleQueue[_Request | None]()
         self._queued_bytes = self._refused_bytes = 0
+        self._shrink_at = 0.0
         self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
         self._written = Counter[Window]()  # since the node started; touched only by the thread
         self._uncommitted: list[Window] = []
@@ -124,11 +127,15 @@ class Appends:
 
     def _shrink(self) -> None:
         """The file keeps the room of discarded windows until asked. Each step needs a little room in the log."""
+        if time.monotonic() < self._shrink_at:
+            return
+        self._shrink_at = time.monotonic() + SHRINK_RETRY_S  # a failure closes the file, so not for every refusal
         db = self._connection()
         for _ in range(SHRINK_STEPS):
             db.executescript(f"PRAGMA wal_checkpoint(TRUNCATE); PRAGMA incremental_vacuum({SHRINK_PAGES});")
             if db.execute("PRAGMA freelist_count").fetchall() == [(0,)]:
                 break
+        self._shrink_at = 0.0
 
     def _list(self) -> list[Window]:
         try:

@@ -21,7 +21,7 @@ from shoal.ledger.interface import Entry, Ledger
 from shoal.windows.layout import Layout, Roster
 from shoal.windows.ports import Unavailable
 from shoal.windows.settings import Member, Settings, Window
-from shoal.windows.tasks import Once, Signal, keep_trying
+from shoal.windows.tasks import Once, Signal, first_done, keep_trying
 
 KEY = "calendar"
 MOST_SPANS = 8192
@@ -116,7 +116,7 @@ class Calendar:
         self._ledger, self._revision = ledger, 0
         self._rosters: dict[int, Roster] = {}
         self._layouts: dict[tuple[int, tuple[str, ...]], Layout] = {}
-        self._openings = Once[tuple[int, ...], Page]()
+        self._openings = Once[tuple[int, ...], None]()
 
     async def join(self, settings: Settings, founders: Sequence[Member], wall: float) -> None:
         """Reads the calendar, first making it if the cluster is new."""
@@ -167,13 +167,24 @@ class Calendar:
         """Catches up with a caller who has seen a newer page. The watch is usually only moments behind."""
         if not holds(self.page):
             await self.changed.after(self.changed.count, 0.05)
-        if not holds(self.page) and not holds(await self.refresh()):
+        if not holds(self.page):
+            await first_done(self._until(holds), self.refresh())
+        if not holds(self.page):
             raise Unavailable(otherwise)
+
+    async def _until(self, holds: Callable[[Page], object]) -> None:
+        while not holds(self.page):
+            await self.changed.after(self.changed.count)
 
     async def open(self, slots: Iterable[int]) -> None:
         """Afterwards each slot is opened or closed."""
         if wanted := tuple(sorted(self.page.unopened(slots))):
-            await self._openings.run(wanted, lambda: self.update(lambda page: page.opening(wanted)))
+            await self._openings.run(wanted, lambda: self._open(wanted))
+
+    async def _open(self, slots: Sequence[int]) -> None:
+        """Every node that takes records wants the same slot at once, and the watch soon tells who won."""
+        opened = self._until(lambda page: not page.unopened(slots))
+        await first_done(opened, self.update(lambda page: page.opening(slots)))
 
     async def update(self, change: Callable[[Page], Page]) -> Page:
         """Applies a change to the newest page. It must be harmless to apply twice."""

@@ -40,7 +40,7 @@ class SealCatalog:
         slots = list(page.opened_in(page.alias_floor, page.closed + 1))
         for lane in lanes:
             await self._seals.catch_up(lane, slots, afresh)
-            if self._deleted_below.get(lane) != page.alias_floor:
+            if self._deleted_below.get(lane, page.first) < page.alias_floor:
                 await self._seals.delete_below(lane, page.alias_floor)
                 self._deleted_below[lane] = page.alias_floor
         return [seal for slot in reversed(slots) for lane in lanes if (seal := known.get(Window(lane, slot)))]

@@ -19,6 +19,7 @@ from shoal.windows.waves import Parcels
 RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
 MOST_HEARD = 50_000
+MOST_SLOTS_AHEAD = 3
 
 
 class Receipt(msgspec.Struct):
@@ -74,25 +75,29 @@ class Intake:
         return untimely
 
     async def _save(self, pending: Parcels) -> dict[Window, Window]:
-        """Saves each parcel, and says where those that could not go to their own window went."""
+        """Saves each parcel, and says where those that could not go to their own window went.
+
+        A save that takes longer than a window would always find the first open one closed, so each miss aims further.
+        """
         loop, moved = asyncio.get_running_loop(), dict[Window, Window]()
-        give_up_at = None
+        give_up_at, ahead = None, 0
         while pending:
             await self._calendar.open(
                 {moved.get(own, own).slot for own in pending} if moved else {s for _, s in pending}
             )
             closed = self._calendar.page.closed
             if stale := [own for own in pending if own.slot <= closed and moved.get(own, own).slot <= closed]:
-                moved |= {own: self._later(own, closed + 1) for own in stale}
+                moved |= {own: self._later(own, closed + 1 + ahead) for own in stale}
                 continue
             unsaved = await self._router.entering.submit(_regrouped(pending, moved))
             pending = {own: some for own, some in pending.items() if moved.get(own, own) in unsaved} if unsaved else {}
             for own in pending:
                 target = moved.get(own, own)
                 if unsaved[target] == "closed":
-                    moved[own] = self._later(own, target.slot + 1)
+                    moved[own] = self._later(own, max(target.slot, self._calendar.page.closed) + 1 + ahead)
                 elif give_up_at and (slot := self._slot_with_new_crew(target)):
                     moved[own] = self._later(own, slot)
+            ahead = min(2 * ahead + 1, MOST_SLOTS_AHEAD) if "closed" in unsaved.values() else ahead
             if "unknown" in unsaved.values():
                 give_up_at = give_up_at or loop.time() + RETRY_FOR_S
                 if loop.time() > give_up_at:

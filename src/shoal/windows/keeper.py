@@ -24,6 +24,7 @@ from shoal.windows.witness import Witness
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
+SHEDDING_GAP_S = 0.75
 
 log = logging.getLogger(__name__)
 
@@ -39,11 +40,12 @@ class Keeper:
         self._arrivals = calendar.roster.arrivals.count(me.name)
         self.member = CrewMember(me.name, calendar, network, disk)
         self.caught_up = asyncio.Event()
+        self.is_shedding = False
         self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
         self.steward = Steward(me.name, calendar, network, wall)
-        self.owner = Owner(calendar, network, self._gap_s)
-        self.router = Router(me.name, calendar, network, self._gap_s, wall)
+        self.owner = Owner(calendar, network, self._own_gap_s)
+        self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall)
         self.intake = Intake(calendar, self.router, self.steward.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
         self.witness = Witness(calendar, network, self.steward, self.sealer, self.objects)
@@ -58,6 +60,10 @@ class Keeper:
         """A wave costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
         grid = self.calendar.layout().grid
         return min(GAP_UNIT_S * (len(grid.row(0)) + len(grid.column(0)) - 2) ** 2, LONGEST_GAP_S)
+
+    def _own_gap_s(self) -> float:
+        """For the waves that need not keep step with other nodes', as the hubs' must."""
+        return SHEDDING_GAP_S if self.is_shedding else self._gap_s()
 
     @property
     def is_listed(self) -> bool:
@@ -86,7 +92,7 @@ class Keeper:
             steward.close_slots(),
             self.router.look_ahead(),
             self.sealer.run(),
-            self.repair.run(),
+            self.repair.run(lambda: self.is_shedding),
             self._leaving.see_off_the_dead(),
         ]
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -42,13 +42,14 @@ class Repair:
         self._disk, self._objects, self._seals = disk, objects, seals
         self._unchecked: list[str] = []
         self._audit_at = 0.0
+        self._is_out_of_room = False
 
-    async def run(self) -> None:
+    async def run(self, is_shedding: Callable[[], bool]) -> None:
         """Passes repeat while there is work, and otherwise follow the calendar. The pauses let sealing go first."""
         while True:
             page, settled = self._calendar.page, False
             try:
-                settled = await self._pass()
+                settled = await self._pass(may_audit=not is_shedding())
             except PASSING as error:
                 log.warning("Repair will try again: %s", error)
             if settled:
@@ -63,13 +64,15 @@ class Repair:
         while replace(self._calendar.page, opened=page.opened) == page:
             await self._calendar.changed.after(self._calendar.changed.count)
 
-    async def _pass(self) -> bool:
+    async def _pass(self, may_audit: bool) -> bool:
         """An audit trusts no memory: it reads the entries again, then each object over the passes that follow."""
         now = asyncio.get_running_loop().time()
-        audit, short, surplus = not self._unchecked and now >= self._audit_at, 0, 0
+        audit, short, surplus = may_audit and not self._unchecked and now >= self._audit_at, 0, 0
         if audit:
             self._unchecked, self._audit_at = list(self._disk.copies()), now + AUDIT_EVERY_S
-        await self._scrub()
+        self._is_out_of_room = False
+        if may_audit:
+            await self._scrub()
         for catalog in self.catalogs:
             mine = self._calendar.layout().lanes_of(self._name)
             held = [copy for copy in self._disk.copies().values() if copy.kind in catalog.kinds]
@@ -101,14 +104,17 @@ class Repair:
     async def _hold(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
         lacking = [copy for copy in copies if copy.digest not in self._disk.copies()]
         crew = self._calendar.layout().crews[item.lane]
+        if lacking and self._is_out_of_room:
+            return False
         try:
             for copy in lacking:
                 await self._disk.put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
         except Unavailable:
+            self._is_out_of_room = self._disk.is_full()  # or each pass would fetch all that it lacks, only to drop it
             await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
             return False
         gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
-        if lacking or gone or not set(crew) <= set(item.holders):
+        if lacking or gone or self._name not in item.holders:
             await self._change_holders(catalog, item, add=[self._name], remove=gone)
         return True
 

@@ -93,13 +93,19 @@ class _Leg:
 
 class Router:
     def __init__(
-        self, name: str, calendar: Calendar, network: Network, gap_s: Callable[[], float], wall: Callable[[], float]
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Network,
+        gap_s: Callable[[], float],
+        entering_gap_s: Callable[[], float],
+        wall: Callable[[], float],
     ) -> None:
         self._name, self._calendar, self._network, self._gap_s, self._wall = name, calendar, network, gap_s, wall
         self._busy_until = 0.0
         self._to_corners = _Leg(calendar, network, Forward, self._corners)
         self._to_owners = _Leg(calendar, network, Save, self._owners)
-        self.entering = Waves(self._enter, gap_s)
+        self.entering = Waves(self._enter, entering_gap_s)
         passing = Waves(self._to_owners.send, lambda: gap_s() if self._has_rows() else 0)
         to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
         pooling = Waves(to_hubs.send, self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL)

@@ -1,0 +1,23 @@
+"""Bounds the parsing between two looks at the sockets, over all requests, or a busy node would seem dead."""
+
+import asyncio
+
+BYTES_A_TURN = 1 << 20
+
+
+class Turns:
+    def __init__(self) -> None:
+        self._spent = 0
+        self._queue = asyncio.Lock()
+
+    async def take(self, size: int) -> None:
+        """Small bodies that arrive together go on together, and so share a wave. What does not fit goes one a turn."""
+        if self._spent + size > BYTES_A_TURN:
+            async with self._queue:
+                await asyncio.sleep(0)
+        else:
+            asyncio.get_running_loop().call_soon(self._end_turn)
+            self._spent += size
+
+    def _end_turn(self) -> None:
+        self._spent = 0

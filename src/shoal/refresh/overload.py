@@ -1,0 +1,64 @@
+"""Tells when a node that is short of CPU must shed other work for the refresh to catch up.
+
+A refresh is over a hundred steps in a row, and on a saturated core each of them queues behind everything else.
+A late result alone is no reason to shed: it may be waiting for a node that is down.
+"""
+
+import asyncio
+import logging
+import statistics
+
+from shoal.refresh import schedule
+from shoal.refresh.archive import Archive
+from shoal.windows.keeper import Keeper
+from shoal.windows.ports import Unavailable
+
+OVERDUE_AFTER_S = 30
+CHECK_EVERY_S = 0.5
+NAP_S, NAPS = 0.05, 5
+MOST_OVERSLEEP_S = 0.01
+SHED_FOR_S = 10.0
+
+log = logging.getLogger(__name__)
+
+
+async def _is_short_of_cpu() -> bool:
+    """By the median of a few naps, so that one pause is no shortage."""
+    loop, overslept_s = asyncio.get_running_loop(), []
+    for _ in range(NAPS):
+        due = loop.time() + NAP_S
+        await asyncio.sleep(NAP_S)
+        overslept_s.append(loop.time() - due)
+    return statistics.median(overslept_s) > MOST_OVERSLEEP_S
+
+
+class Overload:
+    """Shedding begins with a late refresh and outlasts the shortage. Queries are refused only while it is late."""
+
+    def __init__(self, keeper: Keeper, archive: Archive) -> None:
+        self._keeper, self._archive = keeper, archive
+
+    @property
+    def overdue_s(self) -> float:
+        """How long ago the range that is being waited for ended. A replay clock says nothing about that."""
+        page = self._keeper.calendar.page
+        due = schedule.due(self._archive.head.done, page)
+        return max(self._keeper.steward.now() - due, 0) if due and page.settings.clock is None else 0
+
+    @property
+    def _is_behind(self) -> bool:
+        return self.overdue_s > min(self._keeper.calendar.settings.every_s, OVERDUE_AFTER_S)
+
+    def admit_query(self) -> None:
+        if self._keeper.is_shedding and self._is_behind:
+            raise Unavailable("this node is short of CPU and the refresh is late, so it takes no queries for now")
+
+    async def watch(self) -> None:
+        keeper, loop, shed_until = self._keeper, asyncio.get_running_loop(), 0.0
+        while True:
+            await asyncio.sleep(CHECK_EVERY_S)
+            if (keeper.is_shedding or self._is_behind) and await _is_short_of_cpu():
+                if not keeper.is_shedding:
+                    log.warning("This node is short of CPU and the refresh is late, so it sheds other work.")
+                shed_until = loop.time() + SHED_FOR_S
+            keeper.is_shedding = loop.time() < shed_until

@@ -1,0 +1,119 @@
+"""A cluster on the wall clock whose calls are slow, whose nodes are short of CPU, or whose disk is full."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from shoal.windows.settings import Settings
+from tests.simulation.clients import Clients
+from tests.simulation.convergence import converge
+from tests.simulation.faults import in_force
+from tests.simulation.weather import Storm
+from tests.simulation.world import World
+
+SETTINGS = Settings(lanes=3, window_s=2, every_s=6, horizon_s=6, grace_s=0.5)
+SLOW_ANALYSIS_S = 60.0
+
+
+def perform(script):
+    async def play(world):
+        await asyncio.sleep(35)  # past every allowance for starting up
+        await script(world, Clients(world))
+        await converge(world)
+
+    World(0, SETTINGS, 3).run(play)
+
+
+@contextlib.contextmanager
+def starved(world):
+    """Every node gets to run for a moment in each tenth of a second."""
+
+    async def starve():
+        while True:
+            for node in world.ready():
+                node.paused = True
+            try:
+                await asyncio.sleep(0.099)
+            finally:
+                for node in world.ready():
+                    node.resume()
+            await asyncio.sleep(0.001)
+
+    starving = asyncio.create_task(starve())
+    yield
+    starving.cancel()
+
+
+async def send_for(world, clients, seconds):
+    until = world.loop.now + seconds
+    while world.loop.now < until:
+        assert await clients.send(world.ready()[0], [clients.line(clients.now()) for _ in range(10)])
+        await asyncio.sleep(0.5)
+
+
+async def takes_a_query(world, clients):
+    node, start = world.ready()[0], int(clients.now()) - 10
+    return await world.ask(node, lambda: node.queries.scope(start, start + 2)) is not None
+
+
+def test_a_save_that_takes_longer_than_a_window_is_acknowledged():
+    async def script(world, clients):
+        with in_force(world.weather.requests, Storm(None, ("Forward", "Append"), shortest_s=1.5, longest_s=1.5)):
+            await send_for(world, clients, 1)
+
+    perform(script)
+
+
+@pytest.mark.parametrize(("is_late", "is_starved"), [(True, False), (False, True)])
+def test_a_late_refresh_or_a_shortage_of_cpu_alone_sheds_nothing(is_late, is_starved):
+    async def script(world, clients):
+        world.analysis_s = SLOW_ANALYSIS_S if is_late else 0.1
+        with starved(world) if is_starved else contextlib.nullcontext():
+            await send_for(world, clients, 30)
+            assert (clients.now() - world.promises.history.head.done > 12) == is_late
+            assert await takes_a_query(world, clients)
+            assert not any(node.keeper.is_shedding for node in world.ready())
+        world.analysis_s = 0.1
+
+    perform(script)
+
+
+def test_a_starved_node_refuses_queries_only_while_the_refresh_is_late_and_batches_until_the_shortage_ends():
+    async def appends_in_a_burst(world, clients):
+        before, sends = world.answers["Append"], []
+        for _ in range(30):
+            sends.append(asyncio.create_task(clients.send(world.ready()[0], [clients.line(clients.now())])))
+            await asyncio.sleep(0.1)
+        assert all(await asyncio.gather(*sends))
+        return world.answers["Append"] - before
+
+    async def script(world, clients):
+        world.analysis_s = SLOW_ANALYSIS_S
+        with starved(world):
+            usual = await appends_in_a_burst(world, clients)
+            await send_for(world, clients, 30)
+            assert not await takes_a_query(world, clients)
+            world.analysis_s = 0.1
+            await asyncio.sleep(2 * SLOW_ANALYSIS_S)
+            assert await takes_a_query(world, clients)
+            assert await appends_in_a_burst(world, clients) < 0.7 * usual
+        await asyncio.sleep(15)
+        assert not any(node.keeper.is_shedding for node in world.ready())
+
+    perform(script)
+
+
+def test_repair_on_a_full_disk_does_not_fetch_all_that_it_lacks_in_each_pass():
+    async def script(world, clients):
+        machine = world.listed()[1]
+        world.promises.faulty.add(machine.name)
+        machine.full = 1
+        await send_for(world, clients, 60)
+        await asyncio.sleep(20)
+        before = world.answers["Get"]
+        await asyncio.sleep(20)
+        assert world.answers["Get"] - before < 20 < machine.node.keeper.repair.copies_short
+        machine.full = 0
+
+    perform(script)
