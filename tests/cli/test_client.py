@@ -157,7 +157,8 @@ async def test_a_bad_cluster_file_is_explained(tmp_path, text, problem):
             pass
 
 
-async def test_sending_overlaps_saves_but_reads_only_a_little_ahead(serve):
+@pytest.mark.parametrize(("nodes", "in_flight"), [(2, 4), (6, 30), (20, 128)])
+async def test_sending_overlaps_saves_but_reads_only_a_little_ahead(serve, nodes, in_flight):
     read = answered = waiting = furthest_ahead = 0
     overlapped = asyncio.Event()
 
@@ -165,7 +166,7 @@ async def test_sending_overlaps_saves_but_reads_only_a_little_ahead(serve):
         nonlocal answered, waiting
         if request.path != "/healthz":
             waiting += 1
-            if waiting == 4:
+            if waiting == in_flight:
                 overlapped.set()
             await overlapped.wait()
             answered += 1
@@ -173,13 +174,13 @@ async def test_sending_overlaps_saves_but_reads_only_a_little_ahead(serve):
 
     def chunks():
         nonlocal read, furthest_ahead
-        for read in range(1, 101):
+        for read in range(1, 201):
             furthest_ahead = max(furthest_ahead, read - answered)
             yield Chunk("file", b"{}\n", [read])
 
-    async with Cluster.connect([await serve(node), await serve(node)], "t") as cluster:
-        assert (await send_chunks(cluster, chunks())).saved == 100
-    assert furthest_ahead == 4
+    async with Cluster.connect([await serve(node) for _ in range(nodes)], "t") as cluster:
+        assert (await send_chunks(cluster, chunks())).saved == 200
+    assert furthest_ahead == in_flight
 
 
 async def test_what_was_read_before_a_file_failed_is_saved(serve):

@@ -69,7 +69,7 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: flo
 
 def _in_flight(nodes: int) -> int:
     """A wave that is not full waits longer in a larger cluster. In a small one, more would only delay other senders."""
-    return min(nodes * max(2, nodes // 2), MOST_IN_FLIGHT)
+    return min(nodes * max(2, nodes - 1), MOST_IN_FLIGHT)
 
 
 async def _save(cluster: Cluster, chunk: Chunk, node: int, patience_s: float) -> Receipt:
