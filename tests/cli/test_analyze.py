@@ -56,7 +56,7 @@ def test_no_text_stays_on_disk_after_a_kill(tmp_path):
     ("sightings", "cores", "merge", "nodes"),
     [
         (0, 32, "rounds", 3),
-        (1_300_000, 32, "rounds", 5),
+        (550_000, 32, "rounds", 5),
         (7_000_000, 1, "rounds", 3),
         (7_000_000, 8, "rounds", 8),
         (7_000_000, 32, "rounds", 12),

@@ -27,7 +27,7 @@ from shoal.records.workers import usable_cores
 from shoal.refresh.result import Result
 from shoal.windows.settings import LEAST_LANES
 
-SIGHTINGS_WORTH_A_NODE = 250_000
+SIGHTINGS_WORTH_A_NODE = 100_000
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
