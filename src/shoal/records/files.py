@@ -8,6 +8,8 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+import numpy as np
+
 from shoal.records import spreadsheet
 from shoal.records.chunk import BadFile, Chunk
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, Rejected
@@ -119,12 +121,17 @@ def _numbered(source: str, blocks: Iterable[bytes], size_bytes: int) -> Iterator
     line = 1
     for block in blocks:
         for body in _cut(block, size_bytes):
-            lines = range(line, line + body.count(b"\n") + (not body.endswith(b"\n")))
+            lines = range(line, line + _line_feeds(body) + (not body.endswith(b"\n")))
             line = lines.stop
             if len(lines) == 1 and len(body.removesuffix(b"\n")) > LONGEST_LINE_BYTES:
                 yield Chunk(source, b"", [], [Rejected(lines.start, LINE_TOO_LONG)])
             else:
                 yield Chunk(source, body, lines)
+
+
+def _line_feeds(body: bytes) -> int:
+    """Several times as fast as `bytes.count`."""
+    return int(np.count_nonzero(np.frombuffer(body, np.uint8) == ord("\n")))
 
 
 def _cut(block: bytes, size_bytes: int) -> Iterator[bytes]:
