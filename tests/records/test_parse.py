@@ -100,6 +100,7 @@ BAD = {
     "float id": (line(id=1.5), '"id" must be'),
     "true user": (line(user=True), '"user" must be'),
     "list text": (line(text=["a"]), '"text" must be'),
+    "no text beside an empty same_as": (line(same_as="", text=ABSENT), '"text" is missing'),
     "both kinds": (line(same_as="bob"), "two records"),
     "long name": (line(user="u" * (LONGEST_NAME + 1)), "1,024"),
     "long integer": (line(id=10**LONGEST_NAME), "1,024"),

@@ -111,7 +111,7 @@ def _record(fields: _Line, user: str, ts: float) -> Message | Alias:
             raise ValueError('the line has both "same_as" and "text"; send the alias and the message as two records')
         return Alias(user, ts, fold(_string("same_as", fields.same_as)))
     if fields.same_as == "" and fields.text is None:
-        raise ValueError(_must("same_as"))
+        raise ValueError(f'{_must("same_as")}; if this is a message, its "text" is missing')
     if fields.id == "":
         raise ValueError(_must("id"))
     return Message(user, _string("id", fields.id), ts, _string("room", fields.room), _string("text", fields.text))
