@@ -1,26 +1,47 @@
 import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
-from shoal.node.turns import BYTES_A_TURN, Turns
+import pytest
 
-
-async def taken_in_each_turn(sizes):
-    turns, taken, number = Turns(), Counter(), 0
-
-    async def take(size):
-        await turns.take(size)
-        taken[number] += size
-
-    takes = asyncio.gather(*map(take, sizes))
-    while not takes.done():
-        number += 1
-        await asyncio.sleep(0)
-    return list(taken.values())
+from shoal.node import api_records
+from shoal.node.api_records import SLICE_BYTES, SLICE_LINES
+from shoal.node.turns import Turns
+from shoal.records.parse import parse
+from shoal.windows.intake import Receipt
 
 
-async def test_small_bodies_that_arrive_together_are_parsed_in_one_turn():
-    assert await taken_in_each_turn([2000] * 100) == [200_000]
+@pytest.fixture
+def lines_in_each_turn(monkeypatch):
+    async def save(parts, parsed):
+        return Receipt(0, 0, [])
+
+    async def count(bodies):
+        parts, lines, turn = SimpleNamespace(parsing=Turns()), Counter(), 0
+
+        def counted(body, first_line):
+            lines[turn] += body.count(b"\n")
+            return parse(body, first_line)
+
+        monkeypatch.setattr(api_records, "parse", counted)
+        saves = asyncio.gather(*(api_records._save_body(parts, body) for body in bodies))
+        while not saves.done():
+            turn += 1
+            await asyncio.sleep(0)
+        await saves
+        return list(lines.values())
+
+    monkeypatch.setattr(api_records, "_save", save)
+    return count
 
 
-async def test_large_bodies_take_turns():
-    assert await taken_in_each_turn([BYTES_A_TURN] * 8) == [BYTES_A_TURN] * 8
+async def test_small_bodies_that_arrive_together_are_parsed_in_one_turn(lines_in_each_turn):
+    assert await lines_in_each_turn([b"x" * 2000 + b"\n"] * 100) == [100]
+
+
+async def test_large_bodies_take_turns(lines_in_each_turn):
+    assert await lines_in_each_turn([b"x" * (SLICE_BYTES - 1) + b"\n"] * 8) == [1] * 8
+
+
+async def test_a_body_of_many_short_lines_takes_many_turns(lines_in_each_turn):
+    assert max(await lines_in_each_turn([b"x\n" * 10 * SLICE_LINES])) <= 2 * SLICE_LINES

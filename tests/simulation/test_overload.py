@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 
+from shoal.refresh.overload import LONGEST_AFTERMATH_S
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
@@ -65,6 +66,21 @@ def test_a_save_that_takes_longer_than_a_window_is_acknowledged():
     perform(script)
 
 
+@pytest.mark.parametrize("slow_for_s", range(2, 14))
+def test_a_late_record_lies_at_most_one_slot_past_its_acknowledgement(slow_for_s):
+    async def script(world, clients):
+        sending = asyncio.create_task(clients.send(world.ready()[0], [clients.line(clients.now() - 5)]))
+        with in_force(
+            world.weather.requests, Storm(None, ("Forward", "Save", "Append"), shortest_s=1.9, longest_s=1.9)
+        ):
+            await asyncio.wait([sending], timeout=slow_for_s)
+        assert await sending
+        saved_in = min(window.slot for window, records in world.promises.history.acknowledged.items() if records)
+        assert saved_in <= SETTINGS.slot(clients.now()) + 1
+
+    perform(script)
+
+
 @pytest.mark.parametrize(("is_late", "is_starved"), [(True, False), (False, True)])
 def test_a_late_refresh_or_a_shortage_of_cpu_alone_sheds_nothing(is_late, is_starved):
     async def script(world, clients):
@@ -100,6 +116,35 @@ def test_a_starved_node_refuses_queries_only_while_the_refresh_is_late_and_batch
             assert await appends_in_a_burst(world, clients) < 0.7 * usual
         await asyncio.sleep(15)
         assert not any(node.keeper.is_shedding for node in world.ready())
+
+    perform(script)
+
+
+def test_a_node_that_stays_short_of_cpu_stops_shedding_once_the_refresh_has_long_been_on_time():
+    async def script(world, clients):
+        world.analysis_s = SLOW_ANALYSIS_S
+        with starved(world):
+            await send_for(world, clients, 30)
+            assert all(node.keeper.is_shedding for node in world.ready())
+            world.analysis_s = 0.1
+            await asyncio.sleep(2 * SLOW_ANALYSIS_S + LONGEST_AFTERMATH_S)
+            assert not any(node.keeper.is_shedding for node in world.ready())
+
+    perform(script)
+
+
+def test_repair_catches_up_when_every_call_is_slow():
+    async def script(world, clients):
+        machine = world.listed()[1]
+        world.promises.faulty.add(machine.name)
+        machine.full = 1
+        await send_for(world, clients, 60)
+        await asyncio.sleep(10)
+        assert machine.node.keeper.repair.copies_short > 80
+        with in_force(world.weather.requests, Storm(None, ("Get",), shortest_s=0.4, longest_s=0.4)):
+            machine.full = 0
+            await asyncio.sleep(20)
+            assert machine.node.keeper.repair.copies_short == 0
 
     perform(script)
 

@@ -65,8 +65,8 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
     saving, rejected = list[asyncio.Task[Receipt]](), 0
     try:
         async with asyncio.timeout(GIVE_UP_AFTER_S):
-            for first_line, lines in _slices(body):
-                await parts.parsing.take(len(lines))
+            for first_line, count, lines in _slices(body):
+                await parts.parsing.take(max(len(lines) / SLICE_BYTES, count / SLICE_LINES))
                 parsed = parse(lines, first_line)
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
@@ -90,15 +90,15 @@ async def _save(parts: Parts, parsed: Parsed) -> Receipt:
     return receipt
 
 
-def _slices(body: bytes) -> Iterator[tuple[int, bytes]]:
-    """Runs of whole lines, each with its first line's number."""
+def _slices(body: bytes) -> Iterator[tuple[int, int, bytes]]:
+    """Runs of whole lines, each with its first line's number and its count of lines."""
     start, line = 0, 1
     while start < len(body):
         stop = body.find(b"\n", start + SLICE_BYTES) + 1 or len(body)
         if (count := body.count(b"\n", start, stop)) > SLICE_LINES:  # lines too short to be records
             stop = body.find(b"\n", start + SLICE_LINES) + 1 or len(body)
             count = body.count(b"\n", start, stop)
-        yield line, body[start:stop]
+        yield line, count, body[start:stop]
         start, line = stop, line + count
 
 

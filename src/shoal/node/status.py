@@ -28,6 +28,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     url: str
     state: Literal["up", "down", "draining"]
     disk_full: bool = False
+    shedding: bool = False
     copies_short: int = 0
     backlog: int = 0
     saved: int = 0
@@ -83,6 +84,7 @@ def own_status(parts: Parts) -> NodeStatus:
         url=keeper.me.url,
         state="draining" if keeper.name in keeper.calendar.layout().roster.draining else "up",
         disk_full=keeper.disk.is_full(),
+        shedding=keeper.is_shedding,
         copies_short=keeper.repair.copies_short,
         backlog=keeper.backlog,
         saved=gauges.saved,
@@ -173,8 +175,11 @@ def summary(nodes: list[NodeStatus], wrong: list[str]) -> str:
     if wrong:
         sentence = f"{', '.join(wrong[:-1])}, and {wrong[-1]}." if wrong[1:] else f"{wrong[0]}."
         return "T" + sentence[1:] if sentence.startswith("the ") else sentence
-    draining = [node.name for node in nodes if node.state == "draining"]
-    aside = f" ({_some(draining)} {_is(len(draining))} draining)" if draining else ""
+    doings = {
+        "draining": [node.name for node in nodes if node.state == "draining"],
+        "shedding work for want of CPU": [node.name for node in nodes if node.shedding],
+    }
+    aside = "".join(f" ({_some(names)} {_is(len(names))} {doing})" for doing, names in doings.items() if names)
     up = f"All {len(nodes)} nodes are up" if nodes[1:] else "The node is up"
     return f"{up}{aside}, and nothing is missing."
 

@@ -2,22 +2,20 @@
 
 import asyncio
 
-BYTES_A_TURN = 1 << 20
-
 
 class Turns:
     def __init__(self) -> None:
-        self._spent = 0
+        self._spent = 0.0
         self._queue = asyncio.Lock()
 
-    async def take(self, size: int) -> None:
+    async def take(self, share: float) -> None:
         """Small bodies that arrive together go on together, and so share a wave. What does not fit goes one a turn."""
-        if self._spent + size > BYTES_A_TURN:
+        if self._spent + share > 1:
             async with self._queue:
                 await asyncio.sleep(0)
         else:
             asyncio.get_running_loop().call_soon(self._end_turn)
-            self._spent += size
+            self._spent += share
 
     def _end_turn(self) -> None:
-        self._spent = 0
+        self._spent = 0.0

@@ -6,6 +6,7 @@ A late result alone is no reason to shed: it may be waiting for a node that is d
 
 import asyncio
 import logging
+import math
 import statistics
 
 from shoal.refresh import schedule
@@ -17,7 +18,8 @@ OVERDUE_AFTER_S = 30
 CHECK_EVERY_S = 0.5
 NAP_S, NAPS = 0.05, 5
 MOST_OVERSLEEP_S = 0.01
-SHED_FOR_S = 10.0
+HOLD_S = 10.0
+LONGEST_AFTERMATH_S = 300.0
 
 log = logging.getLogger(__name__)
 
@@ -33,10 +35,11 @@ async def _is_short_of_cpu() -> bool:
 
 
 class Overload:
-    """Shedding begins with a late refresh and outlasts the shortage. Queries are refused only while it is late."""
+    """Shedding begins with a late refresh, and ends soon after the shortage or long after the refresh has caught up."""
 
     def __init__(self, keeper: Keeper, archive: Archive) -> None:
         self._keeper, self._archive = keeper, archive
+        self._behind_at = self._short_at = -math.inf
 
     @property
     def overdue_s(self) -> float:
@@ -45,20 +48,25 @@ class Overload:
         due = schedule.due(self._archive.head.done, page)
         return max(self._keeper.steward.now() - due, 0) if due and page.settings.clock is None else 0
 
-    @property
-    def _is_behind(self) -> bool:
-        return self.overdue_s > min(self._keeper.calendar.settings.every_s, OVERDUE_AFTER_S)
-
     def admit_query(self) -> None:
-        if self._keeper.is_shedding and self._is_behind:
+        if self._keeper.is_shedding and _since(self._behind_at) < HOLD_S:
             raise Unavailable("this node is short of CPU and the refresh is late, so it takes no queries for now")
 
     async def watch(self) -> None:
-        keeper, loop, shed_until = self._keeper, asyncio.get_running_loop(), 0.0
+        keeper, loop = self._keeper, asyncio.get_running_loop()
         while True:
             await asyncio.sleep(CHECK_EVERY_S)
-            if (keeper.is_shedding or self._is_behind) and await _is_short_of_cpu():
-                if not keeper.is_shedding:
-                    log.warning("This node is short of CPU and the refresh is late, so it sheds other work.")
-                shed_until = loop.time() + SHED_FOR_S
-            keeper.is_shedding = loop.time() < shed_until
+            if is_behind := self.overdue_s > min(keeper.calendar.settings.every_s, OVERDUE_AFTER_S):
+                self._behind_at = loop.time()
+            if (keeper.is_shedding or is_behind) and await _is_short_of_cpu():
+                self._short_at = loop.time()
+            must_shed = _since(self._short_at) < HOLD_S and _since(self._behind_at) < LONGEST_AFTERMATH_S
+            if must_shed and not keeper.is_shedding:
+                log.warning("This node is short of CPU and the refresh is late, so it sheds other work.")
+            elif keeper.is_shedding and not must_shed:
+                log.info("This node no longer sheds work.")
+            keeper.is_shedding = must_shed
+
+
+def _since(moment: float) -> float:
+    return asyncio.get_running_loop().time() - moment

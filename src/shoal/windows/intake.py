@@ -19,7 +19,6 @@ from shoal.windows.waves import Parcels
 RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
 MOST_HEARD = 50_000
-MOST_SLOTS_AHEAD = 3
 
 
 class Receipt(msgspec.Struct):
@@ -77,32 +76,37 @@ class Intake:
     async def _save(self, pending: Parcels) -> dict[Window, Window]:
         """Saves each parcel, and says where those that could not go to their own window went.
 
-        A save that takes longer than a window would always find the first open one closed, so each miss aims further.
+        A save that takes longer than a window would always find the first open one closed. So from its second miss on,
+        it aims at the slot in which a save as slow as the last would end.
         """
-        loop, moved = asyncio.get_running_loop(), dict[Window, Window]()
-        give_up_at, ahead = None, 0
+        loop, settings, moved = asyncio.get_running_loop(), self._calendar.settings, dict[Window, Window]()
+        give_up_at, aim_at = None, 0.0
         while pending:
+            began, is_retry = loop.time(), bool(moved)
             await self._calendar.open(
                 {moved.get(own, own).slot for own in pending} if moved else {s for _, s in pending}
             )
             closed = self._calendar.page.closed
             if stale := [own for own in pending if own.slot <= closed and moved.get(own, own).slot <= closed]:
-                moved |= {own: self._later(own, closed + 1 + ahead) for own in stale}
+                moved |= {own: self._later(own, max(closed + 1, settings.slot(aim_at))) for own in stale}
                 continue
             unsaved = await self._router.entering.submit(_regrouped(pending, moved))
             pending = {own: some for own, some in pending.items() if moved.get(own, own) in unsaved} if unsaved else {}
+            if is_retry and settings.clock is None and "closed" in unsaved.values():
+                aim_at = self._now() + loop.time() - began
             for own in pending:
                 target = moved.get(own, own)
                 if unsaved[target] == "closed":
-                    moved[own] = self._later(own, max(target.slot, self._calendar.page.closed) + 1 + ahead)
+                    moved[own] = self._later(own, max(target.slot + 1, settings.slot(aim_at)))
                 elif give_up_at and (slot := self._slot_with_new_crew(target)):
                     moved[own] = self._later(own, slot)
-            ahead = min(2 * ahead + 1, MOST_SLOTS_AHEAD) if "closed" in unsaved.values() else ahead
             if "unknown" in unsaved.values():
                 give_up_at = give_up_at or loop.time() + RETRY_FOR_S
                 if loop.time() > give_up_at:
                     raise Unavailable("a window's crew could not confirm two copies")
                 await asyncio.sleep(RETRY_PAUSE_S)
+        if aim_at:  # what is acknowledged lies no further ahead than the next slot
+            await asyncio.sleep((settings.slot(aim_at) - 1) * settings.window_s - self._now())
         return moved
 
     def _slot_with_new_crew(self, window: Window) -> int | None:

@@ -49,7 +49,9 @@ class Keeper:
         self.intake = Intake(calendar, self.router, self.steward.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
         self.witness = Witness(calendar, network, self.steward, self.sealer, self.objects)
-        self.repair = Repair(me.name, calendar, ledger, network, disk, self.objects, self.seals)
+        self.repair = Repair(
+            me.name, calendar, ledger, network, disk, self.objects, self.seals, lambda: self.is_shedding
+        )
         self._leaving = Leaving(me.name, calendar, disk, self.seals, self.repair.catalogs)
         roles = (self.member, self.objects, self.steward, self.owner, self.router, self.sealer, self.witness)
         self.handlers: Handlers = {
@@ -92,7 +94,7 @@ class Keeper:
             steward.close_slots(),
             self.router.look_ahead(),
             self.sealer.run(),
-            self.repair.run(lambda: self.is_shedding),
+            self.repair.run(),
             self._leaving.see_off_the_dead(),
         ]
 

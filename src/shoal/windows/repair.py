@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -13,10 +14,11 @@ from shoal.windows.catalog import Catalog, SealCatalog
 from shoal.windows.objects import Holds, Objects
 from shoal.windows.ports import Copy, Disk, Network, Unavailable
 from shoal.windows.seals import Seals, Stored, change_holders
-from shoal.windows.tasks import PASSING, first_done, or_none
+from shoal.windows.tasks import PASSING, first_done, or_none, together
 
 EVERY_S = 2.0
-AUDIT_EVERY_S = 30.0
+AUDIT_EVERY_S, SHEDDING_AUDIT_EVERY_S = 30.0, 300.0
+HOLDS_AT_ONCE = 8
 SCRUB_BYTES_A_PASS = 4 << 20
 LEAST_SCRUB_BYTES = 64 << 10
 
@@ -35,21 +37,22 @@ class Repair:
         disk: Disk,
         objects: Objects,
         seals: Seals,
+        is_shedding: Callable[[], bool],
     ) -> None:
         self.catalogs: list[Catalog] = [SealCatalog(calendar, seals)]
         self.copies_short = 0
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
-        self._disk, self._objects, self._seals = disk, objects, seals
+        self._disk, self._objects, self._seals, self._is_shedding = disk, objects, seals, is_shedding
         self._unchecked: list[str] = []
-        self._audit_at = 0.0
+        self._audited_at = -math.inf
         self._is_out_of_room = False
 
-    async def run(self, is_shedding: Callable[[], bool]) -> None:
+    async def run(self) -> None:
         """Passes repeat while there is work, and otherwise follow the calendar. The pauses let sealing go first."""
         while True:
             page, settled = self._calendar.page, False
             try:
-                settled = await self._pass(may_audit=not is_shedding())
+                settled = await self._pass()
             except PASSING as error:
                 log.warning("Repair will try again: %s", error)
             if settled:
@@ -64,26 +67,30 @@ class Repair:
         while replace(self._calendar.page, opened=page.opened) == page:
             await self._calendar.changed.after(self._calendar.changed.count)
 
-    async def _pass(self, may_audit: bool) -> bool:
+    async def _pass(self) -> bool:
         """An audit trusts no memory: it reads the entries again, then each object over the passes that follow."""
-        now = asyncio.get_running_loop().time()
-        audit, short, surplus = may_audit and not self._unchecked and now >= self._audit_at, 0, 0
+        now, rest_s = (
+            asyncio.get_running_loop().time(),
+            SHEDDING_AUDIT_EVERY_S if self._is_shedding() else AUDIT_EVERY_S,
+        )
+        audit, short, surplus = not self._unchecked and now >= self._audited_at + rest_s, 0, 0
         if audit:
-            self._unchecked, self._audit_at = list(self._disk.copies()), now + AUDIT_EVERY_S
+            self._unchecked, self._audited_at = list(self._disk.copies()), now
         self._is_out_of_room = False
-        if may_audit:
-            await self._scrub()
+        await self._scrub()
         for catalog in self.catalogs:
             mine = self._calendar.layout().lanes_of(self._name)
             held = [copy for copy in self._disk.copies().values() if copy.kind in catalog.kinds]
             entries = await catalog.entries(sorted({*mine, *(copy.lane for copy in held)}), audit)
             await self._drop_unwanted(catalog, held, entries)
+            wanted = list[tuple[Stored, list[Copy]]]()
             for item in entries:
                 copies = [copy for copy in item.copies if not catalog.has_expired(copy)]
                 if copies and self._name in self._calendar.layout().crews[item.lane]:
-                    short += not await self._hold(catalog, item, copies)
+                    wanted.append((item, copies))
                 elif any(copy.digest in self._disk.copies() for copy in copies):
                     surplus += not await self._hand_over(catalog, item, copies)
+            short += await self._hold_all(catalog, iter(wanted))
         self.copies_short = short
         unsealed = await self._drop_appends()
         return not (short or surplus or unsealed)
@@ -101,6 +108,14 @@ class Repair:
             if catalog.has_expired(copy) or copy.digest not in winners.get((copy.lane, copy.serial), [copy.digest]):
                 await self._disk.remove(copy.digest)
 
+    async def _hold_all(self, catalog: Catalog, wanted: Iterator[tuple[Stored, list[Copy]]]) -> int:
+        """Returns how many are still lacking. One at a time, a busy node would fetch them slower than they are made."""
+
+        async def hold_some() -> int:
+            return sum([not await self._hold(catalog, item, copies) for item, copies in wanted])
+
+        return sum(await together(hold_some() for _ in range(1 if self._disk.is_full() else HOLDS_AT_ONCE)))
+
     async def _hold(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
         lacking = [copy for copy in copies if copy.digest not in self._disk.copies()]
         crew = self._calendar.layout().crews[item.lane]
@@ -108,15 +123,22 @@ class Repair:
             return False
         try:
             for copy in lacking:
-                await self._disk.put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
+                await self._put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
         except Unavailable:
-            self._is_out_of_room = self._disk.is_full()  # or each pass would fetch all that it lacks, only to drop it
             await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
             return False
         gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
-        if lacking or gone or self._name not in item.holders:
+        expected = {self._name} if self._is_shedding() else set(crew)
+        if lacking or gone or not expected <= set(item.holders):
             await self._change_holders(catalog, item, add=[self._name], remove=gone)
         return True
+
+    async def _put(self, copy: Copy, blob: bytes) -> None:
+        try:
+            await self._disk.put(copy, blob)
+        except Unavailable:
+            self._is_out_of_room = self._disk.is_full()  # or each pass would fetch all that it lacks, only to drop it
+            raise
 
     async def _has_nothing(self, name: str, copies: list[Copy]) -> bool:
         """A holder that has left or lost its disk cannot strike itself off. One that is silent may still hold."""
