@@ -114,7 +114,8 @@ class _Link:
                 reply.set_exception(Unavailable(f"{self.name} says: {payload.decode(errors='replace')}"))
 
     def _fail(self, why: str, quietly: bool = False) -> None:
-        if (not self.down or why == STRANGER != self.down) and not quietly:
+        is_news = self.down != STRANGER if why == STRANGER else not self.down
+        if is_news and not quietly:
             log.warning("%s %s.", self.name, why)
         waiting, self._waiting, self.down = self._waiting, {}, why
         self._channel, self._told, self._pinged = Channel(self._receive), False, False
