@@ -44,8 +44,8 @@ messages, in turn, while the machine's other load fell:
 So the default now follows the input and the cores, up to the 12 lanes that there are anyway. `--merge once` stays at
 three, because its groups depend on the number of nodes.
 
-The first pass, which only finds the files' times, parses every line: 7.2 s for 11 million lines on 6 cores. We left it.
-A pass that read only `ts` would need its own copy of the rules for a bad line, or a rejected line could move the range.
+The first pass, which only finds the files' times, parses every line: 7.2 s for 11 million lines on 6 cores. We left it
+then, fearing that a pass that read only `ts` would need its own copy of the rules for a bad line.
 
 ## Against 0.1.0
 
@@ -63,5 +63,5 @@ Other changes lie between the two as well.
 | `analyze`, MiB of the largest process | 963, 972, 967 | 296, 294, 294 |
 
 Our guess about `analyze` was wrong, or not the whole cause. Twelve nodes were no faster than three beyond the spread of
-the runs, and used about a sixth more CPU. The gap to `--central` stands at about 2.5 times, and we have not timed its
-phases at twelve nodes. [Commands](../docs/commands.md#speed) has today's figures.
+the runs, and used about a sixth more CPU. The gap to `--central` stood at about 2.5 times.
+[Analyze on nodes](analyze-on-nodes.md) has the cause, and [Commands](../docs/commands.md#speed) today's figures.
