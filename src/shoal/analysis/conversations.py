@@ -83,7 +83,8 @@ def _distinctive(index: Index) -> Entries:
     times = np.diff(starts, append=len(word))
     expected = index.volume[user[starts]] * index.uses_of(word[starts]) / index.totals.messages
     weight = np.repeat(np.clip(FULL_WEIGHT * (1 - expected / times), 0, FULL_WEIGHT).astype(np.uint8), times)
-    return Entries(word, message, weight, np.zeros(len(word), bool)).take(weight > 0)
+    never = np.zeros(len(word), bool)
+    return Entries(word, message, weight, timed=never, phrased=never).take(weight > 0)
 
 
 def _whole(index: Index, seed: Seed) -> Seed:

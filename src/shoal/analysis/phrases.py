@@ -1,5 +1,7 @@
 """Repeated pairs of words that users share. They expose campaigns whose single words are ordinary."""
 
+from enum import IntEnum
+
 import numpy as np
 
 from shoal.analysis.asks import Ask
@@ -11,14 +13,24 @@ from shoal.analysis.tensor import Array
 
 NEIGHBOURS = 4
 """A word pairs with this many of its message's repeated words, the next in order of hash, to keep the cost linear."""
-PHRASE_SIGMAS = 3.5
+PHRASE_SIGMAS, CLEAR_SIGMAS = 3.5, 4.5
+ORDINARY = 200
+"""A word with this many uses for each user of a phrase is mostly said by other people."""
 
 _MIX = np.uint64(0x9E3779B97F4A7C15)
 _USER_BITS = np.uint64(24)
 
 
+class Phrase(IntEnum):
+    NONE = 0
+    SHARED = 1
+    """Half of a pair that more users repeat than chance allows."""
+    CLEAR = 2
+    """Far more, and the word is an ordinary one."""
+
+
 def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array) -> Ask:
-    """For tokens in order of word: whether each is half of a pair that more users repeat than chance allows."""
+    """For tokens in order of word: the `Phrase` that each is in."""
     at = np.flatnonzero(repeated)
     at = np.sort(message.take(at) << 32 | at) & 0xFFFFFFFF
     user = index.user.take(message.take(at)).astype(np.uint64)
@@ -28,12 +40,13 @@ def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array
     def by_token(users: Array) -> Array:
         some, totals = np.flatnonzero(users >= 2), index.totals
         starts, lengths = runs(word)
-        left_uses, right_uses = np.repeat(index.uses_of(word.take(starts)), lengths).take(halves[:, some])
-        together = left_uses / totals.messages * right_uses / totals.users
+        uses = np.repeat(index.uses_of(word.take(starts)), lengths).take(halves[:, some])
+        together = uses[0] / totals.messages * uses[1] / totals.users
         chance = np.minimum(np.square(4 * together), 0.25)
-        shared = sigmas(users[some] - 1, totals.users, chance + 0.002 / totals.users) > PHRASE_SIGMAS
-        result = np.zeros(len(word), bool)
-        result[halves[:, some[shared]]] = True
+        surprise = sigmas(users[some] - 1, totals.users, chance + 0.002 / totals.users)
+        result = np.zeros(len(word), np.uint8)
+        result[halves[:, some[surprise > PHRASE_SIGMAS]]] = Phrase.SHARED
+        result[halves[:, some][(surprise > CLEAR_SIGMAS) & (uses > ORDINARY * users[some])]] = Phrase.CLEAR
         return result
 
     return Ask.of(pair, new_user, lambda _, users: users).then(by_token)

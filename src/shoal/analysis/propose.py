@@ -49,24 +49,24 @@ def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, A
     Dividing by the roots of a user's and a cell's totals gives any tight group a singular value near 1, whatever its
     size, so large groups do not crowd out small ones.
     """
-    user, bin_ = index.user[entries.message], index.bin[entries.message]
+    word, user, bin_ = entries.keyword, index.user[entries.message], index.bin[entries.message]
     spell = -(-len(index.bins) // SPELLS)
     bin_ = np.where(entries.timed, bin_, bin_ - bin_ % spell)
-    mass = _masses(entries, user, bin_)
+    new_user = firsts(word) | firsts(user)
+    mass = _masses(entries.weight, new_user, bin_)
     own = np.bincount(user, mass, len(index.activity))[user]
     user_total = own + _ENTRY * np.sqrt(index.activity[user]) + USER_FLOOR
     weight = entries.weight / FULL_WEIGHT
-    new_user = firsts(entries.word) | firsts(user)
     values = np.stack([mass, mass * weight**2 * own / user_total, new_user], 1).astype(np.int32)
-    cell_total, strength = team.keyed(entries.word << np.uint64(BIN_BITS) | bin_, values, _weigh, BIN_BITS).T
-    words = _strongest(entries.word, strength, team)
+    cell_total, strength = team.keyed(word << np.uint64(BIN_BITS) | bin_, values, _weigh, BIN_BITS).T
+    words = _strongest(word, strength, team)
 
-    at = np.flatnonzero(np.isin(entries.word, words))
+    at = np.flatnonzero(np.isin(word, words))
     present = np.zeros(len(index.activity), bool)
     present[user[at]] = True
     tensor = Sparse(
         user=(np.cumsum(present) - 1)[user[at]],
-        keyword=np.searchsorted(words, entries.word[at]),
+        keyword=np.searchsorted(words, word[at]),
         bin=bin_[at],
         value=weight[at] * mass[at] / np.sqrt(user_total[at] * cell_total[at]),
         shape=(int(present.sum()), len(words), len(index.bins)),
@@ -74,13 +74,13 @@ def scaled_tensor(index: Index, entries: Entries, team: Team) -> tuple[Sparse, A
     return tensor, entries.message[at]
 
 
-def _masses(entries: Entries, user: Array, bin_: Array) -> Array:
-    keys = (np.cumsum(firsts(entries.word) | firsts(user)) << BIN_BITS) + bin_
+def _masses(weight: Array, new_user: Array, bin_: Array) -> Array:
+    keys = (np.cumsum(new_user) << BIN_BITS) + bin_
     order = np.argsort(keys)
     lengths = runs(keys[order])[1]
     repeats = np.empty(len(keys), np.int32)
     repeats[order] = np.repeat(lengths, lengths)
-    return np.asarray(_ENTRY // FULL_WEIGHT * np.minimum(repeats, MOST_REPEATS) * entries.weight // repeats + 1)
+    return np.asarray(_ENTRY // FULL_WEIGHT * np.minimum(repeats, MOST_REPEATS) * weight // repeats + 1)
 
 
 def _weigh(cells: Array, totals: Array) -> Array:

@@ -8,9 +8,9 @@ import numpy as np
 from shoal.analysis.asks import Ask
 from shoal.analysis.bins import BIN_BITS
 from shoal.analysis.chance import repeats_beyond
-from shoal.analysis.index import MESSAGE_BITS, Index, key_of, message_of, sliced, word_of
+from shoal.analysis.index import MESSAGE_BITS, WORD_BITS, Index, key_of, message_of, sliced, word_of
 from shoal.analysis.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, marks, places, room_codes, without_room
-from shoal.analysis.phrases import in_shared_phrases
+from shoal.analysis.phrases import Phrase, in_shared_phrases
 from shoal.analysis.runs import blocks, distinct, firsts, ranges, runs
 from shoal.analysis.team import Team
 from shoal.analysis.tensor import Array
@@ -30,19 +30,32 @@ _HABIT, _REPEAT, _COPY = 64, 128, 256
 
 @dataclass(frozen=True)
 class Entries:
-    """Kept tokens, in order of word and message. Weights run from 1 to FULL_WEIGHT."""
+    """Kept tokens, in order of keyword and message. Weights run from 1 to FULL_WEIGHT.
+
+    An entry is `timed` in a burst, and `phrased` if it is in none but is half of a clear phrase.
+    """
 
     word: Array
     message: Array
     weight: Array
     timed: Array
+    phrased: Array
 
     @classmethod
     def none(cls) -> "Entries":
-        return cls(np.zeros(0, np.uint64), np.zeros(0, np.int64), np.zeros(0, np.uint8), np.zeros(0, bool))
+        return cls(*(np.zeros(0, kind) for kind in (np.uint64, np.int64, np.uint8, bool, bool)))
+
+    @property
+    def keyword(self) -> Array:
+        """A phrased word is a keyword of its own. Those who repeat the word alone would swamp its few users' cells."""
+        keyword = self.word.copy()
+        keyword[self.phrased] |= np.uint64(1 << WORD_BITS)
+        return keyword
 
     def take(self, which: Array) -> "Entries":
-        return Entries(self.word[which], self.message[which], self.weight[which], self.timed[which])
+        return Entries(
+            self.word[which], self.message[which], self.weight[which], self.timed[which], self.phrased[which]
+        )
 
     def without(self, messages: list[Array]) -> "Entries":
         return self.take(~np.isin(self.message, np.concatenate([self.message[:0], *messages])))
@@ -68,12 +81,14 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     talk[at[scripted]] = False
     company = np.bincount(message[burst], minlength=len(index.row)).take(message) >= 2
     clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST)
-    kept = np.flatnonzero(habit | clear | _has(mark, _COPY) | phrase | scripted | (burst & company))
+    kept = np.flatnonzero(habit | clear | _has(mark, _COPY) | (phrase > Phrase.NONE) | scripted | (burst & company))
     prominence = _prominence(index, message[kept], clear[kept])
     kept, prominence = kept[prominence > FAINT], prominence[prominence > FAINT]
     word, message, timed = word[kept], message[kept], (burst | scripted)[kept]
     weight = prominence * _beyond_room(index, word, message, timed, team)
-    return Entries(word, message, np.ceil(FULL_WEIGHT * weight).astype(np.uint8), timed).take(weight > FAINT), talk
+    phrased = (phrase[kept] == Phrase.CLEAR) & ~timed
+    entries = Entries(word, message, np.ceil(FULL_WEIGHT * weight).astype(np.uint8), timed, phrased)
+    return entries.take(np.concatenate([np.flatnonzero((weight > FAINT) & side) for side in (~phrased, phrased)])), talk
 
 
 def _prominence(index: Index, message: Array, clear: Array) -> Array:
