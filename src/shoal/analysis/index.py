@@ -114,6 +114,12 @@ class Index:
         """For words that this seat has."""
         return np.asarray(self.uses[np.searchsorted(self.words, words)])
 
+    def ticks(self, per_bin: int, messages: Array | slice = slice(None)) -> Array:
+        """The messages' times, with each bin cut into equal parts."""
+        within = (self.table.ts[self.row[messages]] - self.bins.start) / self.bins.length_s
+        part = ((within - np.floor(within)) * per_bin).astype(np.int32)
+        return np.asarray(self.bin[messages].astype(np.int32) * per_bin + part)
+
     def find(self, words: Array) -> tuple[Array, Array]:
         """Where each word's tokens are, end to end, and how many there are for each."""
         lowest = words << np.uint64(MESSAGE_BITS)

@@ -14,13 +14,15 @@ from shoal.analysis.tensor import Array
 
 LONGEST_ODDS = 30.0
 """One message never counts for more than this many nats: its words are not independent."""
+TICKS_PER_BIN = 8
+"""Groups with the same words are told apart by times this fine."""
 NO_LEANING = np.zeros(0, np.int8)
 
 
 class Signature(NamedTuple):
     """A message's log odds are `base` plus the `weights` of its `words`: one for most rooms, one where it is talk.
 
-    A group that was parted from another by its times has a `leaning` for each bin. A member's acts add up to 0 or more.
+    A group parted from another by its times has a `leaning` for each tick. A member's acts add up to 0 or more.
     """
 
     words: Array
@@ -68,7 +70,8 @@ def match(index: Index, talk: Array, signature: Signature) -> Match:
         at_any_time = np.add.reduceat(np.log1p(per_message * expected), starts) - expected
         acts *= evidence > at_any_time - 1
     if len(signature.leaning):
-        acts *= np.add.reduceat(is_act * signature.leaning[index.bin[message]], starts, dtype=np.int64) >= 0
+        leaning = signature.leaning[index.ticks(TICKS_PER_BIN, message)]
+        acts *= np.add.reduceat(is_act * leaning, starts, dtype=np.int64) >= 0
     member = (acts >= signature.fewest_acts) & (evidence > signature.least_evidence)
     others = ~member & (acts > 0)
     fringe = others & (2 * acts >= signature.fewest_acts) & (evidence > 0)

@@ -8,6 +8,7 @@ import numpy as np
 from shoal.analysis.chance import sigmas
 from shoal.analysis.profile import Profile
 from shoal.analysis.runs import firsts, runs
+from shoal.analysis.signature import TICKS_PER_BIN
 from shoal.analysis.tally import Words
 from shoal.analysis.tensor import Array
 from shoal.analysis.verdict import FEWEST_MEMBERS
@@ -18,37 +19,52 @@ APART_SIGMAS = 3.0
 SMALLEST_PART = 0.15
 LEAST_MARGIN = 12
 """In acts, beyond one for each member. A few members with loose times can fall into two crews by chance."""
-AHEAD_BINS = 0.4
+IN_BIN, IN_TURN = 0.4, 0.65
+"""The turnout that makes a span a crew's own. A loose group breaks into many turns, so chance has more tries there."""
+STRAY = 0.02
+"""A tick with no more than this share of the members is a pause."""
+AHEAD_TICKS = 1
+
+
+class _Spans(NamedTuple):
+    """Members x ticks, the ticks at which spans start, and members x spans."""
+
+    ticks: Array
+    starts: Array
+    acted: Array
+
+    @classmethod
+    def of(cls, ticks: Array, starts: Array) -> "_Spans":
+        return cls(ticks, starts, np.logical_or.reduceat(ticks, starts, axis=1))
 
 
 class _Crew(NamedTuple):
-    """One of two clear-cut parts: the share of its members who act in each bin, and the same for the other part."""
+    """One of two clear-cut parts. For each tick: the share of its members who act in it, the share who act in its
+    span, and that share of the other part.
+    """
 
+    acts: Array
     turnout: Array
     rival: Array
 
     @property
-    def alone(self) -> Array:
-        return np.asarray((self.turnout >= 0.4) & (self.rival <= 0.1))
-
-    @property
-    def bins(self) -> Array:
-        return np.asarray((self.turnout > 0.2) & ~_Crew(self.rival, self.turnout).alone)
+    def ticks(self) -> Array:
+        return np.asarray((self.turnout > 0.2) & ~_alone(self.rival, self.turnout))
 
     @property
     def leaning(self) -> Array:
         """Keeps out the other crew, whom turns in common would let match again. Someone who acts with both stays."""
-        return np.asarray(2 * self.alone - _Crew(self.rival, self.turnout).alone, np.int8)
+        return np.asarray(2 * _alone(self.turnout, self.rival) - _alone(self.rival, self.turnout), np.int8)
 
 
 def parts_of(profile: Profile) -> list[Profile]:
-    """The candidate itself, or its two parts: by words if it can be, or else by bins."""
+    """The candidate itself, or its two parts: by words if it can be, or else by times."""
     tally = profile.tally
     if len(tally.traits) < 2 * FEWEST_APART:
         return [profile]
     without_leads = replace(tally, leads=Words(*(column[:0] for column in tally.leads)))
     own = np.isin(tally.trait_words, profile.words)
-    said = _bits(tally.traits[:, 0], len(own))[:, own]
+    said = _bits(tally.traits[:, :1], len(own))[:, own]
     if sides := _sides(said, *_poles(said)):
         parts = [np.isin(profile.words, tally.trait_words[own][side]) for side in sides]
         return [_with_words(replace(profile, tally=without_leads), part) for part in parts]
@@ -61,42 +77,62 @@ def _parts_by_time(profile: Profile) -> list[Profile]:
     """Two parts or none. A small part's bins count, though they hold less than their share of the whole."""
     tally = profile.tally
     used = profile.busy | (tally.by_bin >= max(FEWEST_APART, SMALLEST_PART * profile.size))
-    acted = _bits(tally.traits[:, 1], len(used)) & used
-    poles = _poles(acted)
-    if crews := _crews(acted, *poles):
-        parts = [] if _keep_order(used, *crews) else [(crew.bins, crew.leaning) for crew in crews]
-    elif (sides := _sides(acted, *poles)) and not _same_waves(used, *sides):
+    used_ticks = np.repeat(used, TICKS_PER_BIN)
+    ticks = _bits(tally.traits[:, 1:], len(used_ticks)) & used_ticks
+    bins = _Spans.of(ticks, np.arange(0, len(used_ticks), TICKS_PER_BIN))
+    poles = _poles(bins.acted)
+    if crews := _crews(bins, *poles, least=IN_BIN) or _crews_by_turns(ticks):
+        crews = () if _keep_order(used_ticks, *crews) else crews
+        parts = [(np.logical_or.reduceat(crew.ticks, bins.starts), crew.leaning) for crew in crews]
+    elif (sides := _sides(bins.acted, *poles)) and not _same_waves(used, *sides):
         parts = [(side, tally.leaning) for side in sides]
     else:
         parts = []
     return [
-        replace(profile, tally=replace(tally, acts_by_bin=tally.acts_by_bin * bins, leaning=leaning))
-        for bins, leaning in parts
+        replace(profile, tally=replace(tally, acts_by_bin=tally.acts_by_bin * own, leaning=leaning))
+        for own, leaning in parts
     ]
 
 
-def _crews(acted: Array, left: Array, right: Array) -> tuple[_Crew, _Crew] | None:
-    """For members x bins: two crews, if nearly every member acts in several more of one's own bins than the other's."""
+def _crews_by_turns(ticks: Array) -> tuple[_Crew, ...]:
+    """A turn is a run of ticks with acts. Two groups' turns may share a bin, and still have a pause between them."""
+    turns = _Spans.of(ticks, runs(ticks.sum(0) > STRAY * len(ticks))[0])
+    present = turns.acted.sum(0)
+    if (np.minimum(present, len(ticks) - present) >= FEWEST_APART).sum() < 2 * FEWEST_FEATURES:
+        return ()
+    return _crews(turns, *_poles(turns.acted), least=IN_TURN)
+
+
+def _crews(spans: _Spans, left: Array, right: Array, least: float) -> tuple[_Crew, ...]:
+    """Two crews or none: nearly every member must act in several more of their own crew's spans than the other's."""
     if min(left.sum(), right.sum()) < FEWEST_FEATURES:
-        return None
+        return ()
+    ticks, starts, acted = spans
     is_left = acted @ (left / left.sum() - right / right.sum()) > 0
     if min(is_left.sum(), (~is_left).sum()) < FEWEST_MEMBERS:
-        return None
-    turnouts = acted[is_left].mean(0), acted[~is_left].mean(0)
-    one, other = _Crew(*turnouts), _Crew(*turnouts[::-1])
-    margin = (acted[:, one.alone].sum(1) - acted[:, other.alone].sum(1)) * np.where(is_left, 1, -1)
+        return ()
+    ours, theirs = acted[is_left].mean(0), acted[~is_left].mean(0)
+    lead = acted[:, _alone(ours, theirs, least)].sum(1) - acted[:, _alone(theirs, ours, least)].sum(1)
+    margin = np.where(is_left, lead, -lead)
     plain = margin >= FEWEST_FEATURES
     nearly_all = plain.mean() >= 0.85 and min(plain[is_left].mean(), plain[~is_left].mean()) > 0.5
-    return (one, other) if nearly_all and (margin - 1).sum() >= LEAST_MARGIN else None
+    if not nearly_all or (margin - 1).sum() < LEAST_MARGIN:
+        return ()
+    ours, theirs = np.repeat([ours, theirs], np.diff(starts, append=ticks.shape[1]), axis=1)
+    return _Crew(ticks[is_left].mean(0), ours, theirs), _Crew(ticks[~is_left].mean(0), theirs, ours)
+
+
+def _alone(turnout: Array, rival: Array, least: float = IN_BIN) -> Array:
+    return np.asarray((turnout >= least) & (rival <= 0.1))
 
 
 def _keep_order(used: Array, one: _Crew, other: _Crew) -> bool:
     """Whether the crews are one group's early and late members: they share each whole wave, and never swap places."""
-    starts, turnouts = runs(used)[0], np.stack([one.turnout, other.turnout])
-    by_wave = np.add.reduceat(turnouts, starts, axis=1)
+    starts, acts = runs(used)[0], np.stack([one.acts, other.acts])
+    by_wave = np.add.reduceat(acts, starts, axis=1)
     both, lone = by_wave.min(0) >= 0.5, (by_wave.max(0) >= 0.5) & (by_wave.min(0) <= 0.1)
-    when = np.add.reduceat(np.arange(len(used)) * turnouts, starts, axis=1)[:, both] / by_wave[:, both]
-    swap = (when[0] < when[1] - AHEAD_BINS).any() and (when[1] < when[0] - AHEAD_BINS).any()
+    when = np.add.reduceat(np.arange(len(used)) * acts, starts, axis=1)[:, both] / by_wave[:, both]
+    swap = (when[0] < when[1] - AHEAD_TICKS).any() and (when[1] < when[0] - AHEAD_TICKS).any()
     return not (swap or lone[1:-1].any())
 
 
@@ -108,7 +144,8 @@ def _same_waves(busy: Array, left: Array, right: Array) -> bool:
 
 
 def _bits(masks: Array, count: int) -> Array:
-    return np.asarray(masks[:, None] >> np.arange(count, dtype=np.uint64) & np.uint64(1) > 0)
+    octets = masks.astype("<u8", order="C").view(np.uint8)
+    return np.unpackbits(octets, axis=1, count=count, bitorder="little").view(bool)
 
 
 def _with_words(profile: Profile, kept: Array) -> Profile:

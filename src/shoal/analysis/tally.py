@@ -1,5 +1,6 @@
 """What a candidate's members did, as counts that add up over seats. The counts name no user and hold no text."""
 
+import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from shoal.analysis.bins import BIN_BITS
 from shoal.analysis.index import WORD_BITS, Index, message_of, word_of
 from shoal.analysis.runs import counts_of, distinct, firsts, merge_rows, ranges, runs
 from shoal.analysis.screen import Entries
-from shoal.analysis.signature import Match
+from shoal.analysis.signature import TICKS_PER_BIN, Match
 from shoal.analysis.team import add
 from shoal.analysis.tensor import Array
 
@@ -60,8 +61,8 @@ class Tally:
     """One candidate, over the whole team. `by_acts[k]` members acted k times, and `by_bin[t]` acted in bin t.
 
     `words` counts the acts, and `leads` whatever the screen kept of the members. `common` is the members that it
-    shares with each candidate, and then with each group found earlier. `traits` has two bit masks for each
-    sampled member, in order of value: which of `trait_words` they said, and in which bins they acted.
+    shares with each candidate, and then with each group found earlier. `traits` has bit masks for each
+    sampled member, in order of value: one for which of `trait_words` they said, and the rest for their acts' ticks.
     `leaning` is that of the signature that they matched.
     """
 
@@ -168,15 +169,16 @@ class Counter:
         return _rows(candidate, room, counts, index.room_size[message])
 
     def _traits(self, candidate: Array, message: Array, tokens: Array, matches: list[Match]) -> Array:
-        """A row for each member: the candidate and the two masks."""
+        """A row for each member: the candidate and the masks."""
         lists = [np.sort(found.words[:TRAIT_WORDS]) for found in matches]
         known = _keys(np.repeat(np.arange(len(lists)), [len(words) for words in lists]), np.concatenate(lists))
         bits = np.uint64(1) << np.concatenate([np.arange(len(words), dtype=np.uint64) for words in lists])
         keys = _keys(candidate[message_of(tokens)], word_of(tokens))
         hit = np.isin(keys, known)
-        masks = np.zeros((len(message), 2), np.uint64)
+        masks = np.zeros((len(message), 1 + math.ceil(len(self._index.bins) * TICKS_PER_BIN / 64)), np.uint64)
         np.bitwise_or.at(masks[:, 0], message_of(tokens[hit]), bits[np.searchsorted(known, keys[hit])])
-        masks[:, 1] = np.uint64(1) << self._index.bin[message]
+        mask, bit = np.divmod(self._index.ticks(TICKS_PER_BIN, message), 64)
+        masks[np.arange(len(message)), 1 + mask] = np.uint64(1) << bit.astype(np.uint64)
         starts = runs(candidate << 32 | self._index.user[message])[0]
         return np.column_stack([candidate[starts].astype(np.uint64), np.bitwise_or.reduceat(masks, starts)])
 
