@@ -50,7 +50,7 @@ class Found:
 
 
 def confirm(
-    model: Model, entries: Entries, seeds: list[Seed], known: list[Found], team: Team
+    model: Model, entries: Entries, seeds: list[Seed], known: list[Found], team: Team, rounds: int = ROUNDS
 ) -> tuple[list[Found], list[Array]]:
     """The new groups, and this seat's acts of every candidate, whether or not it was a group."""
     counter = tally.Counter(model.index, entries, [one.acts for one in known])
@@ -69,7 +69,7 @@ def confirm(
     def count() -> tally.Tallies:
         return counter.count(matches, [_sample_of(size) for size in sizes])
 
-    for _ in range(ROUNDS):
+    for _ in range(rounds):
         learned = team.combine(count(), tally.merge, learn) if matches else []
         matches, sizes = [model.match(signature) for _, signature in learned], [size for size, _ in learned]
     verdicts = team.combine(count(), tally.merge, judge) if matches else []
