@@ -15,6 +15,9 @@ LIKELIEST = 0.9
 LEAST_INFORMATION = 3.0
 STOP_WORD = 0.03
 """Words in this share of all messages are matched only when a signature has too little else."""
+COMMON_WORD, AMPLE_INFORMATION = 0.003, 15.0
+"""Nor are these, for a group that keeps time and has ample without them: in a large network, some bot repeats a line
+with any three of them. With no times to go by, they help to show that a conversation has no edge."""
 SURE_OF_TIMES = 20.0
 """In nats. Any few users coincide a little, and a signature that believed it would shut out the other members."""
 MOST_EXPECTED = 8
@@ -28,9 +31,10 @@ def is_worth_following(profile: Profile) -> bool:
     return not lost and profile.information.sum() >= LEAST_INFORMATION
 
 
-def _without_stop_words(profile: Profile) -> Profile:
-    kept = profile.outside < STOP_WORD
-    if profile.information[kept].sum() < 2 * LEAST_INFORMATION:
+def _without(profile: Profile, share: float, enough: float) -> Profile:
+    """Less the words in this share of all messages, if the rest give an act `enough` nats."""
+    kept = profile.outside < share
+    if profile.information[kept].sum() < enough:
         return profile
     return replace(profile, words=profile.words[kept], inside=profile.inside[kept], outside=profile.outside[kept])
 
@@ -38,11 +42,11 @@ def _without_stop_words(profile: Profile) -> Profile:
 def signature_of(profile: Profile) -> Signature:
     """With new leads, which may come at other times, the signature asks nothing of time."""
     leads, lead_rates = _leads(profile)
-    timed, copied = (
-        profile.timed and profile.timing > SURE_OF_TIMES and not len(leads),
-        profile.copied and not len(leads),
-    )
-    profile = _without_stop_words(profile)
+    keeps_time = profile.timed and profile.timing > SURE_OF_TIMES
+    timed, copied = keeps_time and not len(leads), profile.copied and not len(leads)
+    profile = _without(profile, STOP_WORD, 2 * LEAST_INFORMATION)
+    if keeps_time and profile.waves >= 2:
+        profile = _without(profile, COMMON_WORD, AMPLE_INFORMATION)
     own_words = profile.own_words
     inside = np.concatenate([profile.inside, lead_rates]) * own_words / (own_words + lead_rates.sum())
     inside = np.minimum(inside, LIKELIEST)[:, None]
