@@ -79,3 +79,11 @@ def test_lone_bots_whose_lines_hold_a_texts_common_words_do_not_join_its_group()
         for _ in range(12):
             chat.say(bot, chat.any_time(), line)
     assert members_found(chat) == [sorted(people)]
+
+
+def test_two_groups_are_parted_when_the_usual_leader_once_falls_just_behind():
+    chat = Chat(users=1200, seed=0)
+    crews, words, turns = [chat.chatters(30), chat.chatters(30)], chat.rare(5), np.arange(62, 900, 150)
+    chat.lockstep(crews[0], words, turns, says=3)
+    chat.lockstep(crews[1], words, turns + np.array([16, 35, 30, 36, 21, -2]), says=3)
+    assert members_found(chat) == sorted(map(sorted, crews))

@@ -23,7 +23,8 @@ IN_BIN, IN_TURN = 0.4, 0.65
 """The turnout that makes a span a crew's own. A loose group breaks into many turns, so chance has more tries there."""
 STRAY = 0.02
 """A tick with no more than this share of the members is a pause."""
-AHEAD_TICKS = 1
+SWAP_TICKS = 2
+"""Crews have swapped places when each goes first somewhere, and their lead moves by more than this."""
 
 
 class _Spans(NamedTuple):
@@ -132,7 +133,8 @@ def _keep_order(used: Array, one: _Crew, other: _Crew) -> bool:
     by_wave = np.add.reduceat(acts, starts, axis=1)
     both, lone = by_wave.min(0) >= 0.5, (by_wave.max(0) >= 0.5) & (by_wave.min(0) <= 0.1)
     when = np.add.reduceat(np.arange(len(used)) * acts, starts, axis=1)[:, both] / by_wave[:, both]
-    swap = (when[0] < when[1] - AHEAD_TICKS).any() and (when[1] < when[0] - AHEAD_TICKS).any()
+    lead = when[0] - when[1]
+    swap = (lead < 0).any() and (lead > 0).any() and np.ptp(lead) > SWAP_TICKS
     return not (swap or lone[1:-1].any())
 
 
