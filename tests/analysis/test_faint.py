@@ -87,3 +87,13 @@ def test_two_groups_are_parted_when_the_usual_leader_once_falls_just_behind():
     chat.lockstep(crews[0], words, turns, says=3)
     chat.lockstep(crews[1], words, turns + np.array([16, 35, 30, 36, 21, -2]), says=3)
     assert members_found(chat) == sorted(map(sorted, crews))
+
+
+def test_a_group_is_not_parted_by_two_turns_that_lie_across_a_bins_end():
+    chat = Chat(users=1200, seed=0)
+    people, words = chat.chatters(16), chat.rare(5)
+    halves = (116, 248, 416, 545, 695, 845), (124, 246, 424, 545, 695, 845)
+    for half, seconds in zip((people[:8], people[8:]), halves, strict=True):
+        for second, person in itertools.product(seconds, half):
+            chat.say(person, second, chat.pick(words, 3) + chat.filler(4))
+    assert members_found(chat) == [sorted(people)]

@@ -23,8 +23,8 @@ IN_BIN, IN_TURN = 0.4, 0.65
 """The turnout that makes a span a crew's own. A loose group breaks into many turns, so chance has more tries there."""
 STRAY = 0.02
 """A tick with no more than this share of the members is a pause."""
-SWAP_TICKS = 2
-"""Crews have swapped places when each goes first somewhere, and their lead moves by more than this."""
+AHEAD_TICKS, FAR_AHEAD_TICKS = 1, 4
+"""Crews have swapped places when each is ahead in some wave, or when one that was far ahead is behind at all."""
 
 
 class _Spans(NamedTuple):
@@ -134,7 +134,8 @@ def _keep_order(used: Array, one: _Crew, other: _Crew) -> bool:
     both, lone = by_wave.min(0) >= 0.5, (by_wave.max(0) >= 0.5) & (by_wave.min(0) <= 0.1)
     when = np.add.reduceat(np.arange(len(used)) * acts, starts, axis=1)[:, both] / by_wave[:, both]
     lead = when[0] - when[1]
-    swap = (lead < 0).any() and (lead > 0).any() and np.ptp(lead) > SWAP_TICKS
+    lesser, greater = sorted([lead.max(initial=0), -lead.min(initial=0)])
+    swap = lesser > AHEAD_TICKS or (lesser > 0 and greater > FAR_AHEAD_TICKS)
     return not (swap or lone[1:-1].any())
 
 
