@@ -48,6 +48,20 @@ async def test_a_dead_node_is_passed_over(serve, unserved):
         assert (await cluster.save(b"{}", prefer=0)).saved == 1
 
 
+async def test_the_senders_of_a_dead_node_go_across_the_ring_and_apart(serve, unserved):
+    reached = []
+
+    async def notes(request):
+        reached.append(urls.index(str(request.url.origin())))
+        return web.json_response(SAVED)
+
+    urls = [unserved[1], *[await serve(notes) for _ in range(7)]]
+    async with Cluster.connect(urls, "t") as cluster:
+        for relay in (0, 8, 16, 0):
+            await cluster.save(b"{}", prefer=relay)
+    assert reached == [4, 5, 6, 4]
+
+
 async def test_a_paused_node_is_passed_over_and_then_avoided(serve, unserved):
     paused, url = unserved
     paused.listen()

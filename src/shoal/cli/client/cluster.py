@@ -159,10 +159,13 @@ class Cluster:
             self._note_failure(time.monotonic() - started, patience_s, f"{node.url}: {trouble}")
 
     def _choose(self, first: int, tried: set[str]) -> _Node:
-        """The next node round the ring, leaving for last those that have failed lately."""
-        now = time.monotonic()
-        first %= len(self._nodes)
-        ring = self._nodes[first:] + self._nodes[:first]
+        """Leaves for last those that have failed lately.
+
+        A failed node's neighbours take over its windows and its seat, so its senders go across the ring, and apart.
+        """
+        now, (lap, seat) = time.monotonic(), divmod(first, len(self._nodes))
+        across = (seat + len(self._nodes) // 2 + lap) % len(self._nodes)
+        ring = [self._nodes[seat], *self._nodes[across:], *self._nodes[:across]]
         return min(ring, key=lambda node: (node.url in tried, node.shunned_until > now))
 
     def _note_failure(self, waited_s: float, patience_s: float, trouble: str) -> None:
