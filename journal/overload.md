@@ -56,3 +56,67 @@ paused one node after another among 52, every 16 s. The paused node's own relay 
 to 7.1 s in nine of ten, against a target of 5 s. We had suspected the hubs, but with patience fixed at a second the same
 pauses cost 2.7 to 3.9 s. With the second largest of the nodes' patiences they cost 3.3 to 4.55 s. The client now takes that,
 or the node's own if it is larger, so that a busy relay still learns to wait for its one busy node.
+
+## A core that is too slow
+
+The `short-of-cpu` scenario puts five nodes, etcd and the clients on one core. It had always passed, and then failed on a
+machine about 1.6 times slower than usual: acknowledgements took 116 s and rising. A healthy run already used nine tenths
+of the core. The fault was not that it ran short, but that it never came back.
+
+Busy loops beside it were a poor model, since the scheduler favours whoever sleeps. A real-time process that takes a fixed
+share of every 4 ms reproduced it at will. The profile was flat: HTTP 22%, the etcd client 15%, calls between nodes 35%.
+What we found were loops that each made a slow cluster slower:
+
+| Loop | Fix |
+|---|---|
+| One slice a turn, the fix above, also let only one *small* request through in two turns. So waves shrank just when they should grow. | A turn has an allowance, which small bodies share. |
+| Once an acknowledgement takes a second, clients send to up to three nodes. | Longer gaps between waves while shedding, so that copies cost little |
+| A save that took longer than a window always found its next window closed. | It aims at the slot in which it expects to end. |
+| A refresh needs half a second of CPU but about 150 steps in a row. Each queued behind the queries, so it took 8 to 14 s. | Queries are refused while it is late. |
+| A node with a full disk fetched all that it lacked in every pass, and its mates reread every seal. | One failed write ends the fetching for that pass. |
+
+With 35% of the core taken, for 120 s, five or six runs each:
+
+| Build | Median acknowledgement, s | Worst lag, s |
+|---|---|---|
+| Before | 9.8 to 19.6 | 61 to 75 |
+| All the fixes (a2d25b5) | 2.6 to 4.8 | 11 to 18 |
+| Without shedding | 8.3 to 10.8 | 63 to 78 |
+| Without aiming ahead | 2.9 to 5.6 | 15 to 34 |
+| Without the allowance | 2.5 to 4.8 | 14 to 24 |
+
+Shedding is nearly all of it. These lost, and none was committed:
+
+- **A gap in proportion to the loop's lateness**, at 8 to 30 times. It settles where the core is still saturated, and it
+  would slow a healthy busy cluster's acknowledgements.
+- **Queries that stand still or rest between steps.** It still failed at 30%.
+- **Three threads for the disk**, and **an etcd hedge that adapts**. No gain.
+- **Other gaps.** 0.4 s was too short, and 1 and 2 s were no better than 0.75.
+
+### What the first fix got wrong
+
+A review and longer runs found four faults in a2d25b5.
+
+- Its allowance counted bytes, so a megabyte of two-byte lines held a node for 3.5 s. It now counts lines too.
+- It aimed one slot ahead, then three, so a record could lie three slots past its acknowledgement. The promises' checker
+  allows one. We kept the checker, and the save now waits until that holds.
+- Shedding lasted as long as the CPU was short, and stopped all scrubbing. It now ends five minutes after the last late
+  refresh, and only spaces the audits out.
+- Repair fetched one copy at a time. With 202 to fetch, it had not finished a pass in two minutes. It now takes eight.
+
+Queries were also let in whenever the lag dipped, and then ran for up to a minute. I had tried holding the refusal for 10 s
+and dropped it, because the worst lag did not move. That was the wrong measure: the hold is what lets a backlog drain.
+
+The whole scenario, old and new in turn on the same cores of a busy machine:
+
+| Share of the core taken | Before (452773c) | a2d25b5 | After (e55e134) |
+|---|---|---|---|
+| 20% | 11 of 15 passed; lag 2 to 145 s | | 15 of 15; lag 3 to 13 s |
+| 30% and 40% | 0 of 3 | | 3 of 3; lag 8 to 10 s |
+| 50% | 0 of 2 | | 2 of 2; lag 12 and 16 s |
+| 55% | 0 of 5 | 0 of 5 | 3 of 4; lag 21 to 30 s |
+| 60% | 0 of 2 | | 0 of 2 |
+
+The share that a build bears depends on what else the machine is doing. When it was quieter, the old build passed at 55%,
+and with shorter lags than a2d25b5. Past its limit the new build stays within about a minute of the clock, but cannot finish the
+scenario's reissues in time.
