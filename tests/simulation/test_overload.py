@@ -53,6 +53,14 @@ async def send_for(world, clients, seconds):
         await asyncio.sleep(0.5)
 
 
+async def full_for_a_minute(world, clients):
+    machine = world.listed()[1]
+    world.promises.faulty.add(machine.name)
+    machine.full = 1
+    await send_for(world, clients, 60)
+    return machine
+
+
 async def takes_a_query(world, clients):
     node, start = world.ready()[0], int(clients.now()) - 10
     return await world.ask(node, lambda: node.queries.scope(start, start + 2)) is not None
@@ -135,10 +143,7 @@ def test_a_node_that_stays_short_of_cpu_stops_shedding_once_the_refresh_has_long
 
 def test_repair_catches_up_when_every_call_is_slow():
     async def script(world, clients):
-        machine = world.listed()[1]
-        world.promises.faulty.add(machine.name)
-        machine.full = 1
-        await send_for(world, clients, 60)
+        machine = await full_for_a_minute(world, clients)
         await asyncio.sleep(10)
         assert machine.node.keeper.repair.copies_short > 80
         with in_force(world.weather.requests, Storm(None, ("Get",), shortest_s=0.4, longest_s=0.4)):
@@ -151,10 +156,7 @@ def test_repair_catches_up_when_every_call_is_slow():
 
 def test_repair_on_a_full_disk_does_not_fetch_all_that_it_lacks_in_each_pass():
     async def script(world, clients):
-        machine = world.listed()[1]
-        world.promises.faulty.add(machine.name)
-        machine.full = 1
-        await send_for(world, clients, 60)
+        machine = await full_for_a_minute(world, clients)
         await asyncio.sleep(20)
         before = world.answers["Get"]
         await asyncio.sleep(20)
