@@ -69,10 +69,8 @@ class Repair:
 
     async def _pass(self) -> bool:
         """An audit trusts no memory: it reads the entries again, then each object over the passes that follow."""
-        now, rest_s = (
-            asyncio.get_running_loop().time(),
-            SHEDDING_AUDIT_EVERY_S if self._is_shedding() else AUDIT_EVERY_S,
-        )
+        now = asyncio.get_running_loop().time()
+        rest_s = SHEDDING_AUDIT_EVERY_S if self._is_shedding() else AUDIT_EVERY_S
         audit, short, surplus = not self._unchecked and now >= self._audited_at + rest_s, 0, 0
         if audit:
             self._unchecked, self._audited_at = list(self._disk.copies()), now
