@@ -40,3 +40,10 @@ I found this while checking that [shedding](overload.md#a-core-that-is-too-slow)
 of its three runs held under 99% of their messages, and all three of the old build's held 100.00%. That looked like a
 regression. The generator's netsplits follow the wall clock, and its schedule for that seed put one in every short result
 and in none of the others. Runs in turn do not share their traffic, so a short range needs that check.
+
+## What it does not fix
+
+With the full 15 minutes on 24 nodes, a kill still cost 111 and 136 s, against 27 and 46 s with no fault. Of that, 51 and
+60 s passed before names were resolved, most likely in the stand-in's making of two million messages' tables from cold.
+Screening then took 33 and 46 s. There is no run of the old build to compare. I would next share a failed node's lanes between both of its
+mates, or keep the first mate's tables warm at twice the memory. Neither is built.

@@ -120,3 +120,6 @@ The whole scenario, old and new in turn on the same cores of a busy machine:
 The share that a build bears depends on what else the machine is doing. When it was quieter, the old build passed at 55%,
 and with shorter lags than a2d25b5. Past its limit the new build stays within about a minute of the clock, but cannot finish the
 scenario's reissues in time.
+
+Shedding does nothing for a cluster whose waves are already full. With a million sightings a second on 24 nodes and a 60 s
+range, forcing it on gave lags of 8.0 s, and 15.0 s with an owner killed, against 7.5 and 10.5 s. That is one run of each.
