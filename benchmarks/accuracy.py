@@ -11,7 +11,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from statistics import fmean
 
-from shoal.analysis.findings import Question
+from shoal.records.question import Question
 from shoal.records.table import Table
 from shoal.traffic.scenario import PRESETS
 from shoal.traffic.score import score

@@ -10,8 +10,8 @@ from collections.abc import Callable
 import numpy as np
 
 from benchmarks.seats import Cost, run_seats
-from shoal.analysis.team import Team
-from shoal.analysis.tucker import Sparse, decompose, rotate
+from shoal.collectives.team import Team
+from shoal.tucker.decompose import Sparse, decompose, rotate
 from tests.support.tensors import planted, rows_of, split
 
 RANKS = (50, 50, 20)

@@ -22,8 +22,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from shoal.analysis.agreement import compare
-from shoal.cli.machine import local
+from shoal.deploy.local import cluster as local
+from shoal.detector.agreement import compare
 from shoal.refresh.result import Result
 
 START, END = 1_767_225_600, 1_767_226_500

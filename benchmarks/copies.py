@@ -9,18 +9,18 @@ from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
-from shoal.analysis.copies import Earlier
-from shoal.analysis.findings import Question
-from shoal.analysis.people import counted
-from shoal.analysis.team import Team
-from shoal.analysis.threads import run_team
+from shoal.collectives.team import Team
+from shoal.collectives.threads import run_team
+from shoal.identity.copies import Earlier
+from shoal.identity.people import counted
 from shoal.records.parse import parse
+from shoal.records.question import Question
 from shoal.records.record import Alias, Message, decode, encode, stable_hash
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, OUTAGES, Scenario
-from shoal.windows.sealed import pack, unpack
+from shoal.windows.seal.contents import pack, unpack
 from shoal.windows.settings import Settings, Window
 
 SEATS, USERS, RUNS = 4, 5000, 7

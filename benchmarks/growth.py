@@ -13,9 +13,9 @@ from benchmarks.collectives import describe
 from benchmarks.refresh import USERS_A_NODE
 from benchmarks.screen import QUESTION, table_of
 from benchmarks.seats import run_seats
-from shoal.analysis.campaigns import campaigns
-from shoal.analysis.index import Index
-from shoal.analysis.rhythm import rhythms
+from shoal.detector.campaigns import campaigns
+from shoal.detector.index.tokens import Index
+from shoal.detector.timing.rhythm import rhythms
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
 

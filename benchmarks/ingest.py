@@ -23,15 +23,15 @@ import psutil
 from msgspec.structs import replace
 
 from benchmarks.refresh import relays_feeding, reports
-from shoal.cli.client.cluster import Cluster
-from shoal.cli.client.manifest import FILE_NAME, ListedNode, Manifest, write_private
-from shoal.cli.deploy.certificates import FILES, Authority, located
-from shoal.cli.machine import local
-from shoal.cli.machine.children import Children, raise_open_file_limit
-from shoal.cli.machine.layout import Layout
-from shoal.cli.machine.ports import HOST, Ports
-from shoal.cli.options import settings_for
+from shoal.client.cluster import Cluster
+from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, write_private
+from shoal.deploy.certificates import FILES, Authority, located
+from shoal.deploy.local import cluster as local
+from shoal.deploy.local.layout import Placement
+from shoal.deploy.local.ports import HOST, Ports
+from shoal.deploy.settings import settings_for
 from shoal.node.status import Status
+from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.traffic.report import Report, merge
 
 SIGHTINGS_A_SECOND_FOR_A_USER_AND_RELAY = 1 / 800
@@ -58,7 +58,7 @@ def read_arguments():
 def cluster_with_tls(nodes, **fields):
     """A local cluster speaks plain HTTP, so this rewrites its files and starts the nodes itself."""
     raise_open_file_limit()
-    layout = Layout(Path(tempfile.mkdtemp(prefix="shoal-")))
+    layout = Placement(Path(tempfile.mkdtemp(prefix="shoal-")))
     with Ports() as ports, contextlib.ExitStack() as stack:
         children = Children(layout.directory)
         stack.callback(children.close, 0)

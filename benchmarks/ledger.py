@@ -18,13 +18,13 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from shoal.cli.machine.children import Children, raise_open_file_limit
-from shoal.cli.machine.etcd_local import PORTS_NEEDED, client_tls, local_members
-from shoal.cli.machine.ports import Ports
-from shoal.ledger.etcd import EtcdLedger
-from shoal.ledger.interface import LedgerUnavailable
-from shoal.ledger.sqlite import SqliteLedger
+from shoal.deploy.local.etcd import PORTS_NEEDED, client_tls, local_members
+from shoal.deploy.local.ports import Ports
+from shoal.ledger.etcd.ledger import EtcdLedger
+from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.node.tls import client_context
+from shoal.runtime.children import Children, raise_open_file_limit
+from shoal.runtime.errors import LedgerUnavailable
 
 PROCESSES = 4
 IDLE_S = 5.0
@@ -97,9 +97,9 @@ def run(work, *arguments):
 def usage(folder):
     """CPU seconds of the ledger's own processes and of the nodes, and the private bytes of both."""
     path = str(folder / "ledger.db")
-    clerks = {each for each in psutil.process_iter(["cmdline"]) if path in (each.info["cmdline"] or [])}
+    servers = {each for each in psutil.process_iter(["cmdline"]) if path in (each.info["cmdline"] or [])}
     children = set(psutil.Process().children(recursive=True))
-    servers = clerks | {each for each in children if each.name() == "etcd"}
+    servers = servers | {each for each in children if each.name() == "etcd"}
     cpu_s = [sum(sum(each.cpu_times()[:2]) for each in side) for side in (servers, children - servers)]
     return cpu_s, sum(each.memory_full_info().uss for each in servers | children)
 

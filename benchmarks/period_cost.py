@@ -19,7 +19,7 @@ import msgspec
 from benchmarks.commands import END, START, Client
 from benchmarks.refresh import SHOAL
 from benchmarks.refresh_figures import Refresh, print_answers, print_refresh
-from shoal.cli.machine import local
+from shoal.deploy.local import cluster as local
 from shoal.node.status import Status
 from shoal.refresh.result import Result
 from shoal.traffic.network import Network

@@ -24,8 +24,8 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.refresh_figures import Refresh, print_acknowledgements, print_answers, print_costs, print_refresh
-from shoal.cli.client.cluster import Cluster, Refused
-from shoal.cli.machine import local
+from shoal.client.cluster import Cluster, Refused
+from shoal.deploy.local import cluster as local
 from shoal.node.status import Status
 from shoal.refresh.result import Result
 from shoal.traffic.network import Network

@@ -14,9 +14,9 @@ import numpy as np
 
 from benchmarks.collectives import describe
 from benchmarks.seats import run_seats
-from shoal.analysis.findings import Question
-from shoal.analysis.index import Index, message_of, word_of
-from shoal.analysis.screen import screen
+from shoal.detector.index.tokens import Index, message_of, word_of
+from shoal.detector.screen.entries import screen
+from shoal.records.question import Question
 from shoal.records.record import mixed
 from shoal.records.table import Table
 from shoal.traffic import text

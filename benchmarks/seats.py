@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from shoal.analysis.team import Team
+from shoal.collectives.team import Team
 
 HOP_S = (0.001, 0.005)
 LINK_S_PER_BYTE = 8e-9

@@ -19,8 +19,8 @@ import msgspec
 import xxhash
 
 from benchmarks.refresh import USERS_A_NODE, first_result
-from shoal.cli.client.cluster import Cluster
-from shoal.cli.machine import local
+from shoal.client.cluster import Cluster
+from shoal.deploy.local import cluster as local
 from shoal.node.status import Status
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, Scenario

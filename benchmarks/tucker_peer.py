@@ -10,8 +10,8 @@ import time
 import numpy as np
 import pyttb
 
-from shoal.analysis.team import Team
-from shoal.analysis.tucker import Model, Sparse, decompose, rotate
+from shoal.collectives.team import Team
+from shoal.tucker.decompose import Model, Sparse, decompose, rotate
 from tests.support.tensors import best_f1, groups_of, planted
 
 RANKS = (50, 50, 20)

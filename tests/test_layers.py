@@ -3,7 +3,25 @@ from pathlib import Path
 
 import shoal
 
-LAYERS = ["records", "analysis", "ledger", "windows", "refresh", "casework", "node", "traffic", "cli"]
+LAYERS = [
+    "runtime",
+    "arrays",
+    "records",
+    "collectives",
+    "tucker",
+    "identity",
+    "detector",
+    "ledger",
+    "windows",
+    "refresh",
+    "casework",
+    "node",
+    "client",
+    "deploy",
+    "central",
+    "traffic",
+    "cli",
+]
 ROOT = Path(shoal.__file__).parent
 
 

@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shoal.cli.machine.central import central_result
-from shoal.cli.machine.span import MOST_SLOTS, replay_plan
+from shoal.central.run import central_result
+from shoal.central.span import MOST_SLOTS, replay_plan
 
 START = 1767225600
 

@@ -9,10 +9,10 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from shoal.cli.client.cluster import QUIET_S, Cluster, Refused, Unavailable
-from shoal.cli.client.sender import send_chunks
-from shoal.cli.errors import CommandError
+from shoal.client.cluster import QUIET_S, Cluster, Refused, Unavailable
+from shoal.client.sender import send_chunks
 from shoal.records.files import BadFile, Chunk
+from shoal.runtime.errors import CommandError
 
 SAVED = {"saved": 1, "late": 0, "rejected": []}
 

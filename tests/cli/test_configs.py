@@ -1,7 +1,7 @@
 import pytest
 
-from shoal.cli.client.manifest import FILE_NAME, read_manifest
-from shoal.cli.errors import CommandError
+from shoal.client.manifest import FILE_NAME, read_manifest
+from shoal.runtime.errors import CommandError
 
 TEXT = '{"ca": "clé.pem",\r\n "nodes": [{"name": "n0", "url": "http://127.0.0.1:7400"}]}'
 

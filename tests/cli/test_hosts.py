@@ -9,9 +9,9 @@ from subprocess import PIPE
 
 import pytest
 
-from shoal.cli.client.cluster import Cluster, Refused
-from shoal.cli.machine.children import Children
-from shoal.cli.machine.ports import Ports
+from shoal.client.cluster import Cluster, Refused
+from shoal.deploy.local.ports import Ports
+from shoal.runtime.children import Children
 from tests.support.etcd import require_etcd, until
 
 SHOAL = [sys.executable, "-m", "shoal"]

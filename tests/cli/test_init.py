@@ -6,8 +6,8 @@ import sys
 
 import pytest
 
-from shoal.cli.deploy.hosts import Host, parse_host
-from shoal.cli.errors import CommandError
+from shoal.deploy.hosts import Host, parse_host
+from shoal.runtime.errors import CommandError
 
 
 def init(directory, *arguments):

@@ -3,8 +3,8 @@ import argparse
 import pytest
 
 from shoal.cli import options
-from shoal.cli.errors import CommandError
-from shoal.cli.machine.ports import Ports
+from shoal.deploy.local.ports import Ports
+from shoal.runtime.errors import CommandError
 
 
 def settings(flags, nodes=3):

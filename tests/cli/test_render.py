@@ -2,10 +2,10 @@ import json
 
 import pytest
 
-from shoal.analysis.findings import Group
 from shoal.cli import render
-from shoal.cli.terminal import table
+from shoal.detector.findings import Group
 from shoal.refresh.result import Coverage, CoveredRelays, CoveredWindow, Result
+from shoal.runtime.terminal import table
 
 HOSTILE = "a\x1b[2J\r\n\x9b\x7f\u202eb"
 

@@ -9,9 +9,9 @@ from urllib.parse import parse_qs, urlsplit
 import msgspec
 import pytest
 
-from shoal.cli.machine.central import central_result
+from shoal.central.run import central_result
 from shoal.records.parse import parse
-from shoal.windows.sealed import digest_of, pack
+from shoal.windows.seal.contents import digest_of, pack
 from shoal.windows.settings import Settings, Window
 from tests.support.cluster import json_lines, shoal, shoal_json
 from tests.support.scripted import START, bots, chatter, sighting

@@ -10,11 +10,11 @@ import msgspec
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from shoal.cli.client.manifest import write_private
-from shoal.cli.machine import local
-from shoal.cli.machine.layout import Layout
-from shoal.cli.machine.ports import Ports
-from shoal.cli.options import settings_for
+from shoal.client.manifest import write_private
+from shoal.deploy.local import cluster as local
+from shoal.deploy.local.layout import LocalFolder
+from shoal.deploy.local.ports import Ports
+from shoal.deploy.settings import settings_for
 from shoal.windows.settings import Member
 from tests.support.cluster import Rig, json_lines, rig, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists
@@ -90,7 +90,7 @@ def analyse_while_tapped(directory, frames):
 
 
 async def test_the_analysis_carries_no_message_text(tmp_path):
-    layout, frames = Layout(tmp_path), []
+    layout, frames = LocalFolder(tmp_path), []
     with Ports() as ports:
         configs = layout.create(ports.take_free(5), settings_for(5, clock=START))
     async with contextlib.AsyncExitStack() as stack:

@@ -6,9 +6,10 @@ import shutil
 import aiohttp
 import pytest
 
-from shoal.ledger.gateway import Gateway
+from shoal.ledger.etcd.gateway import Gateway
 from shoal.ledger.guard import Guard
-from shoal.ledger.interface import Entry, LedgerUnavailable, LedgerWentBack
+from shoal.ledger.interface import Entry, LedgerWentBack
+from shoal.runtime.errors import LedgerUnavailable
 from tests.support.etcd import closing, etcd_cluster, patiently
 
 

@@ -6,9 +6,9 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from shoal.ledger.gateway import MOST_CALLS_A_MEMBER, Gateway
+from shoal.ledger.etcd.gateway import MOST_CALLS_A_MEMBER, Gateway
 from shoal.ledger.guard import Guard
-from shoal.ledger.interface import LedgerUnavailable
+from shoal.runtime.errors import LedgerUnavailable
 from tests.support.etcd import closing
 
 READS = 50

@@ -7,9 +7,9 @@ import subprocess
 import aiohttp
 import pytest
 
-from shoal.cli.deploy.etcd_config import read_etcd_config
-from shoal.cli.machine.etcd_local import client_tls, local_members
-from shoal.ledger.wal import log_position
+from shoal.deploy.etcd_config import read_etcd_config
+from shoal.deploy.local.etcd import client_tls, local_members
+from shoal.ledger.etcd.wal import log_position
 from shoal.node.tls import client_context
 from tests.support.etcd import etcd_cluster, patiently, until
 

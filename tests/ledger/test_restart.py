@@ -2,8 +2,8 @@
 
 import itertools
 
-from shoal.ledger.restart import Step, Waiting, all_blank, quorum, without_quorum
-from shoal.ledger.wal import Position
+from shoal.ledger.etcd.restart import Step, Waiting, all_blank, quorum, without_quorum
+from shoal.ledger.etcd.wal import Position
 
 DISKS = [None, Position(0, 0), Position(1, 3), Position(2, 9), Position(2, 10), Position(3, 8)]
 

@@ -1,4 +1,4 @@
-"""A SqliteLedger whose users or clerk are paused or killed, or whose file is bad."""
+"""A SqliteLedger whose users or server are paused or killed, or whose file is bad."""
 
 import asyncio
 import os
@@ -11,8 +11,9 @@ from contextlib import closing as closing_file
 import psutil
 import pytest
 
-from shoal.ledger.interface import Entry, LedgerUnavailable, LedgerWentBack
-from shoal.ledger.sqlite import SqliteLedger
+from shoal.ledger.interface import Entry, LedgerWentBack
+from shoal.ledger.sqlite.ledger import SqliteLedger
+from shoal.runtime.errors import LedgerUnavailable
 from tests.support.etcd import closing, patiently, until
 
 BUSY_WRITER = """
@@ -32,16 +33,16 @@ def path(tmp_path):
     return tmp_path / "ledger.db"
 
 
-def clerks(path):
+def servers(path):
     return [
         process
         for process in psutil.process_iter(["cmdline"])
-        if (process.info["cmdline"] or [])[-2:] == ["shoal.ledger.clerk", str(path)]
+        if (process.info["cmdline"] or [])[-2:] == ["shoal.ledger.sqlite.server", str(path)]
     ]
 
 
 async def test_a_node_paused_or_killed_at_any_instant_blocks_no_other(path):
-    """The node that is paused, with its whole process group, is the one that started the clerk."""
+    """The node that is paused, with its whole process group, is the one that started the server."""
     node = subprocess.Popen([sys.executable, "-c", BUSY_WRITER, path], start_new_session=True)
     try:
         await until(path.exists)
@@ -58,13 +59,13 @@ async def test_a_node_paused_or_killed_at_any_instant_blocks_no_other(path):
         node.wait()
 
 
-async def test_a_killed_clerk_is_replaced_and_loses_nothing(path):
+async def test_a_killed_server_is_replaced_and_loses_nothing(path):
     async with closing(SqliteLedger(path)) as ledger, closing(SqliteLedger(path)) as watcher:
         first = await ledger.swap("k", 0, b"one")
         await watcher.watch("k", 0)
         watching = asyncio.create_task(watcher.watch("k", first))
-        (clerk,) = clerks(path)
-        clerk.kill()
+        (server,) = servers(path)
+        server.kill()
         assert await patiently(ledger.get, "k") == Entry(b"one", first)
         second = await ledger.swap("k", first, b"two")
         assert await watching == Entry(b"two", second)
@@ -73,17 +74,17 @@ async def test_a_killed_clerk_is_replaced_and_loses_nothing(path):
 async def test_a_swap_with_no_answer_is_unknown_and_may_land(path):
     async with closing(SqliteLedger(path)) as ledger:
         await ledger.get("k")
-        (clerk,) = clerks(path)
-        clerk.suspend()
+        (server,) = servers(path)
+        server.suspend()
         try:
             with pytest.raises(LedgerUnavailable):
                 await ledger.swap("k", 0, b"late")
         finally:
-            clerk.resume()
+            server.resume()
         assert (await ledger.watch("k", 0)).value == b"late"
 
 
-async def test_nodes_that_start_together_share_one_clerk_which_leaves_with_them(tmp_path):
+async def test_nodes_that_start_together_share_one_server_which_leaves_with_them(tmp_path):
     path = tmp_path / ("deep" * 40) / "ledger.db"
     path.parent.mkdir()
     ledgers = [SqliteLedger(path) for _ in range(6)]
@@ -93,7 +94,7 @@ async def test_nodes_that_start_together_share_one_clerk_which_leaves_with_them(
     assert all(file.stat().st_mode & 0o077 == 0 for file in path.parent.iterdir())
     for ledger in ledgers:
         await ledger.close()
-    await until(lambda: not clerks(path))
+    await until(lambda: not servers(path))
     assert sorted(os.listdir(path.parent)) == ["ledger.db", "ledger.db.lock"]
 
 

@@ -12,8 +12,8 @@ import pytest
 from aiohttp import web as aiohttp_web
 from aiohttp.test_utils import TestServer
 
-from shoal.node import web
-from shoal.node.links import PATH
+from shoal.node.http import web
+from shoal.node.rpc.links import PATH
 from tests.support.cluster import json_lines, rig, wait_for
 from tests.support.scripted import START, sighting
 

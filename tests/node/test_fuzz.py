@@ -12,10 +12,10 @@ import numpy as np
 import pytest
 
 import shoal.node.process  # noqa: F401  (it defines every call)
-from shoal.analysis import codec
-from shoal.node.channel import Kind
-from shoal.node.links import PATH
-from shoal.windows.ports import Call
+from shoal.collectives import codec
+from shoal.node.rpc.channel import Kind
+from shoal.node.rpc.links import PATH
+from shoal.runtime.network import Call
 from tests.support.cluster import rig
 from tests.support.scripted import END, START, chatter
 

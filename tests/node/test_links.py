@@ -8,12 +8,13 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
-from shoal.node import api_cluster, links
-from shoal.node.channel import PIECE_BYTES
+from shoal.node.http import cluster as api_cluster
+from shoal.node.http.web import TOKENS, errors_as_json, runner_of
 from shoal.node.parts import READINESS, Readiness
-from shoal.node.switchboard import Switchboard
-from shoal.node.web import TOKENS, errors_as_json, runner_of
-from shoal.windows.ports import Call, Unavailable
+from shoal.node.rpc import links
+from shoal.node.rpc.channel import PIECE_BYTES
+from shoal.node.rpc.dispatcher import Dispatcher
+from shoal.runtime.network import Call, Unavailable
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -33,9 +34,9 @@ class Peer:
         self.notes, self.waiting, self.cancelled = asyncio.Queue(), asyncio.Event(), asyncio.Event()
         self.flowing, self.writers = asyncio.Event(), []
         self.flowing.set()
-        self.switchboard = Switchboard()
-        self.switchboard.open({Echo: self.echo, Act: self.act})
-        self.switchboard.accept_note = self.notes.put_nowait
+        self.dispatcher = Dispatcher()
+        self.dispatcher.open({Echo: self.echo, Act: self.act})
+        self.dispatcher.accept_note = self.notes.put_nowait
 
     async def echo(self, call):
         return call.payload
@@ -72,7 +73,7 @@ class Peer:
 async def peer():
     peer, app = Peer(), web.Application(middlewares=[errors_as_json])
     app[TOKENS] = {"peer": "secret", "admin": "admin"}
-    app[READINESS] = Readiness(SimpleNamespace(keeper=SimpleNamespace(name="b"), switchboard=peer.switchboard))
+    app[READINESS] = Readiness(SimpleNamespace(keeper=SimpleNamespace(name="b"), dispatcher=peer.dispatcher))
     app.add_routes(api_cluster.routes)
     await (runner := runner_of(app)).setup()
     await web.TCPSite(runner, "127.0.0.1", 0).start()
@@ -90,7 +91,7 @@ async def connect(peer):
     watches = []
 
     def connect(token="secret"):
-        network = links.Links("a", {"b": peer.url, "c": peer.url}.get, Switchboard(), token, None)
+        network = links.Links("a", {"b": peer.url, "c": peer.url}.get, Dispatcher(), token, None)
         watches.append(asyncio.create_task(network.watch()))
         return network
 
@@ -203,7 +204,7 @@ async def test_only_the_answer_to_a_ping_vouches_for_a_note(connect, peer):
 async def test_a_wrong_token_or_name_reaches_no_handler(connect, peer, token, node, status):
     with pytest.raises(Unavailable, match=f"\\({status}"):
         await connect(token).call(node, Echo(b""))
-    assert not peer.switchboard.received
+    assert not peer.dispatcher.received
 
 
 async def test_sounding_an_idle_link_finds_a_silent_peer_and_spares_a_live_one(peer, connect):

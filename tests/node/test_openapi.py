@@ -7,8 +7,9 @@ import jsonschema
 import openapi_spec_validator
 import pytest
 
-from shoal.node import openapi, process
-from shoal.node.links import PATH
+from shoal.node import process
+from shoal.node.http import openapi
+from shoal.node.rpc.links import PATH
 from tests.support.cluster import json_lines, rig
 from tests.support.scripted import END, START, sighting
 from tests.support.shift import run_two_periods
@@ -69,7 +70,7 @@ def test_the_file_in_the_docs_is_current():
         return json.loads(text, object_hook=lambda fields: fields | {"description": None})
 
     saved = (Path(__file__).parents[2] / "docs" / "openapi.json").read_text()
-    assert bare(saved) == bare(json.dumps(DOCUMENT)), "run: python -m shoal.node.openapi > docs/openapi.json"
+    assert bare(saved) == bare(json.dumps(DOCUMENT)), "run: python -m shoal.node.http.openapi > docs/openapi.json"
 
 
 def test_every_call_answers_as_described_and_only_to_its_roles(cluster):

@@ -4,7 +4,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from shoal.node.gauges import MOST_REASONS, Gauges
 from shoal.node.status import NodeStatus, summary, troubles
 from shoal.records.parse import Rejected
-from shoal.windows.intake import Receipt
+from shoal.windows.save.intake import Receipt
 from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import END, START, sighting
 

@@ -6,7 +6,7 @@ import time
 import aiohttp
 from aiohttp import web
 
-from shoal.node.web import SHUTDOWN_S, runner_of
+from shoal.node.http.web import SHUTDOWN_S, runner_of
 
 
 async def serving(handler):

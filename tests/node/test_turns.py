@@ -4,11 +4,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.node import api_records
-from shoal.node.api_records import SLICE_BYTES, SLICE_LINES
+from shoal.node.http import records as api_records
+from shoal.node.http.records import SLICE_BYTES, SLICE_LINES
 from shoal.node.turns import Turns
 from shoal.records.parse import parse
-from shoal.windows.intake import Receipt
+from shoal.windows.save.intake import Receipt
 
 
 @pytest.fixture

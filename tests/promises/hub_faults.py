@@ -5,9 +5,9 @@ No call says whose turn it is, so this file works that out as the nodes do.
 
 import asyncio
 
-from shoal.analysis.grid import Grid
+from shoal.runtime.grid import Grid
 from shoal.windows.keeper import GAP_UNIT_S, LONGEST_GAP_S
-from shoal.windows.routing import TURN_GAPS
+from shoal.windows.save.routing import TURN_GAPS
 from tests.promises import network
 
 NODES = 18  # three rows of five, and a short one, which borrows some of its hubs

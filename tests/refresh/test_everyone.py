@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.refresh.worker import RollCall
-from shoal.windows.ports import Unavailable
+from shoal.refresh.work.worker import RollCall
+from shoal.runtime.network import Unavailable
 
 NAMES = [f"n{seat}" for seat in range(100)]
 

@@ -5,8 +5,8 @@ import contextlib
 
 import pytest
 
-from shoal.analysis.findings import Group
-from shoal.refresh.archive import MEMORY_PATIENCE_S, Archive
+from shoal.detector.findings import Group
+from shoal.refresh.archive.versions import MEMORY_PATIENCE_S, Archive
 from tests.simulation.node import Node
 from tests.simulation.stage import WINDOW_S, perform
 from tests.simulation.world import EPOCH

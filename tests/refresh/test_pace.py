@@ -5,10 +5,10 @@ import time
 
 import pytest
 
-from shoal.analysis.findings import Question
-from shoal.refresh import pace
-from shoal.refresh.plan import Job, Plan
-from shoal.windows.ports import Unavailable
+from shoal.records.question import Question
+from shoal.refresh.lead import pace
+from shoal.refresh.work.plan import Job, Plan
+from shoal.runtime.network import Unavailable
 
 HOSTS = ["lead", "a", "b", "c", "d"]
 PLAN = Plan("attempt", Job(Question(0, 900), 900), HOSTS, lanes=list(range(5)), root=0)

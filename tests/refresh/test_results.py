@@ -5,13 +5,13 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from shoal.refresh.archive import Replaced
-from shoal.refresh.memory import Memory
-from shoal.refresh.publishing import Publisher
+from shoal.refresh.archive.memory import Memory
+from shoal.refresh.archive.versions import Replaced
+from shoal.refresh.lead.publishing import Publisher
+from shoal.refresh.lead.review import Review
 from shoal.refresh.queries import NotRetained, NotSealed
-from shoal.refresh.review import Review
-from shoal.windows.objects import Objects
-from shoal.windows.ports import Unavailable
+from shoal.runtime.network import Unavailable
+from shoal.windows.store.objects import Objects
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
 from tests.simulation.world import EPOCH

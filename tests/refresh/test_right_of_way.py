@@ -1,6 +1,6 @@
-from shoal.analysis.findings import Question
-from shoal.refresh.plan import Job, Plan
-from shoal.refresh.right_of_way import MOST_QUERIES, RightOfWay
+from shoal.records.question import Question
+from shoal.refresh.work.plan import Job, Plan
+from shoal.refresh.work.right_of_way import MOST_QUERIES, RightOfWay
 
 
 def plan(attempt, **job):

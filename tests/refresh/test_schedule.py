@@ -1,4 +1,4 @@
-from shoal.refresh.schedule import due, turn
+from shoal.refresh.lead.schedule import due, turn
 from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
 

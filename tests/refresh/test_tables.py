@@ -5,10 +5,10 @@ import msgspec
 import pytest
 
 from shoal.records.record import Heard, Message, encode
-from shoal.refresh import tables
+from shoal.refresh.work import tables
 from shoal.windows.calendar import Page
-from shoal.windows.sealed import pack
-from shoal.windows.seals import Seal
+from shoal.windows.seal.contents import pack
+from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Settings, Window
 
 
@@ -43,7 +43,7 @@ async def test_stubs_are_made_between_refreshes_for_own_lanes_and_those_of_the_n
 
     layout = SimpleNamespace(crews=["abc", "bca", "cab"])
     calendar = SimpleNamespace(
-        page=msgspec.structs.replace(page, closed=closed), settings=settings, layout=lambda: layout
+        page=msgspec.structs.replace(page, closed=closed), settings=settings, placement=lambda: layout
     )
     objects, known = SimpleNamespace(fetch=fetch), SimpleNamespace(known=seals)
     made = tables.Tables(SimpleNamespace(name="a", calendar=calendar, seals=known, objects=objects))

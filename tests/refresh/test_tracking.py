@@ -2,9 +2,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from shoal.analysis.findings import Group
-from shoal.refresh import tracking
-from shoal.refresh.memory import Memory
+from shoal.detector.findings import Group
+from shoal.refresh.archive import tracking
+from shoal.refresh.archive.memory import Memory
 from shoal.refresh.result import Coverage, Result, Track
 from shoal.windows.settings import Settings
 

@@ -8,7 +8,7 @@ import msgspec
 from shoal.records.parse import parse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result
-from shoal.windows.owner import Save
+from shoal.windows.save.owner import Save
 from shoal.windows.settings import Window
 
 

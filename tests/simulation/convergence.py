@@ -2,7 +2,7 @@
 
 import asyncio
 
-from shoal.windows.layout import Layout
+from shoal.windows.placement import Placement
 from shoal.windows.settings import Window
 from tests.simulation.history import counted_in
 
@@ -91,7 +91,7 @@ def _about_results(history, settings):
 
 
 def _about_disks(world, history):
-    crews, wanted = Layout(history.roster, ()).crews, set()
+    crews, wanted = Placement(history.roster, ()).crews, set()
     for item in (*history.seals.values(), *history.pointers.values()):
         for copy in filter(history.is_retained, item.copies):
             wanted.add(copy.digest)

@@ -2,7 +2,7 @@
 
 from collections import Counter, deque
 
-from shoal.windows.ports import Unavailable
+from shoal.runtime.network import Unavailable
 from tests.simulation.loop import settle
 
 

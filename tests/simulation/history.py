@@ -6,9 +6,9 @@ import msgspec
 import zstandard
 
 from shoal.records.record import Alias, Message, decode, encode
-from shoal.refresh.entries import Head, Published
+from shoal.refresh.archive.entries import Head, Published
 from shoal.refresh.result import Result
-from shoal.windows.sealed import unpack
+from shoal.windows.seal.contents import unpack
 
 
 class History:

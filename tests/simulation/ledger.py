@@ -2,13 +2,14 @@
 
 import asyncio
 
-from shoal.ledger.interface import Entry, LedgerUnavailable
+from shoal.ledger.interface import Entry
+from shoal.runtime.errors import LedgerUnavailable
 from tests.simulation.loop import settle
 
 TIMEOUT_S = 2.0
 
 
-class Book:
+class Database:
     """The ledger's true state. Each of `observers` sees every write and deletion as it lands."""
 
     def __init__(self):

@@ -6,8 +6,8 @@ from typing import get_args
 
 import msgspec
 
-from shoal.windows.ports import Unavailable
-from shoal.windows.tasks import PASSING
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import PASSING
 from tests.simulation.loop import settle
 
 SILENCE_S = 2.0

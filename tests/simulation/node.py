@@ -6,18 +6,18 @@ import msgspec
 import xxhash
 
 from shoal.records.record import decode
-from shoal.refresh.archive import Archive
-from shoal.refresh.catalog import ResultCatalog
-from shoal.refresh.lead import Lead
+from shoal.refresh.archive.catalog import ResultCatalog
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead.leading import Lead
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
-from shoal.refresh.reading import Reader
 from shoal.refresh.result import Coverage, Result
+from shoal.refresh.work.reading import Reader
+from shoal.runtime.tasks import first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
-from shoal.windows.sealed import unpack
+from shoal.windows.seal.contents import unpack
 from shoal.windows.settings import Member
-from shoal.windows.tasks import first_done, keep_trying, together
 from tests.simulation.disk import Disk, Platter
 from tests.simulation.ledger import LedgerLink
 from tests.simulation.loop import Process

@@ -4,12 +4,12 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.records.record import HEARD_PREFIX, decode
-from shoal.refresh.entries import Head, Pointer
+from shoal.refresh.archive.entries import Head, Pointer
 from shoal.windows.calendar import Page
-from shoal.windows.crew import decode_batch
-from shoal.windows.layout import Roster
-from shoal.windows.owner import Save
-from shoal.windows.seals import Seal
+from shoal.windows.placement import Roster
+from shoal.windows.save.crew import decode_batch
+from shoal.windows.save.owner import Save
+from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
 from tests.simulation.history import History, counted_in
 
@@ -41,7 +41,7 @@ class Promises:
     def node_started(self, node):
         """A new node that starts after a slot was opened for it looks just like one that has restarted."""
         calendar = node.calendar
-        if any(calendar.layout(span.first).lanes_of(node.name) for span in calendar.page.opened[-1:]):
+        if any(calendar.placement(span.first).lanes_of(node.name) for span in calendar.page.opened[-1:]):
             self.faulty.add(node.name)
 
     # Saving

@@ -5,7 +5,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from shoal.analysis.grid import DIRECT_UP_TO
+from shoal.runtime.grid import DIRECT_UP_TO
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge, recover

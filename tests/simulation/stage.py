@@ -3,8 +3,8 @@
 import asyncio
 
 from shoal.records.parse import parse
-from shoal.windows.owner import Save
-from shoal.windows.sealer import Settle
+from shoal.windows.save.owner import Save
+from shoal.windows.seal.sealer import Settle
 from shoal.windows.settings import Settings, Window
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge

@@ -6,8 +6,8 @@ from functools import partial
 import pytest
 
 from shoal.records.parse import parse
-from shoal.refresh.schedule import turn
-from shoal.windows.owner import Save
+from shoal.refresh.lead.schedule import turn
+from shoal.windows.save.owner import Save
 from tests.simulation.faults import LEDGER, in_force
 from tests.simulation.history import counted_in
 from tests.simulation.stage import WINDOW, WINDOW_S, perform

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from shoal.analysis import grid
+from shoal.runtime import grid
 from tests.simulation.scenario import FIRST_LARGE_SEED, play, world_for
 
 SEEDS_A_TEST = 20

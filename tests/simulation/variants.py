@@ -4,9 +4,9 @@ from functools import partial
 from unittest.mock import patch
 
 from shoal.records.record import encode
-from shoal.windows.crew import CrewMember, decode_batch
-from shoal.windows.objects import Objects
-from shoal.windows.sealed import unpack
+from shoal.windows.save.crew import CrewMember, decode_batch
+from shoal.windows.seal.contents import unpack
+from shoal.windows.store.objects import Objects
 
 _append, _put = CrewMember.append, Objects._put
 

@@ -8,9 +8,9 @@ import warnings
 from collections import Counter
 from random import Random
 
-from shoal.refresh.archive import Replaced
-from shoal.windows.tasks import PASSING
-from tests.simulation.ledger import Book
+from shoal.refresh.archive.versions import Replaced
+from shoal.runtime.tasks import PASSING
+from tests.simulation.ledger import Database
 from tests.simulation.loop import CURRENT, VirtualLoop, settle
 from tests.simulation.node import Machine, Node
 from tests.simulation.promises import Promises
@@ -28,7 +28,7 @@ class World:
 
     def __init__(self, seed, settings, nodes, analysis_s=0.1):
         self.random, self.settings, self.analysis_s = Random(seed), settings, analysis_s
-        self.loop, self.book, self.weather = VirtualLoop(self._loop_error), Book(), Weather(self.random)
+        self.loop, self.book, self.weather = VirtualLoop(self._loop_error), Database(), Weather(self.random)
         self.promises = Promises(self)
         self.book.observers += [self.promises.ledger_changed, lambda key, _: self._happened(key.partition("/")[0])]
         self.machines, self.story, self.violation = {}, [], None

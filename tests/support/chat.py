@@ -6,12 +6,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from shoal.analysis.detect import detect
-from shoal.analysis.findings import Question
-from shoal.analysis.team import Team
-from shoal.analysis.threads import run_team
+from shoal.collectives.team import Team
+from shoal.collectives.threads import run_team
+from shoal.detector.detect import detect
 from shoal.records.keywords import keywords
 from shoal.records.parse import parse
+from shoal.records.question import Question
 from shoal.records.record import Message, decode, encode, stable_hashes
 from shoal.records.table import Table
 from shoal.traffic.network import Network

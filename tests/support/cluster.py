@@ -14,10 +14,10 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from shoal.cli.client.cluster import Cluster
-from shoal.cli.client.manifest import write_private
-from shoal.cli.machine import local
-from shoal.cli.machine.layout import url_of
+from shoal.client.cluster import Cluster
+from shoal.client.manifest import write_private
+from shoal.deploy.local import cluster as local
+from shoal.deploy.local.layout import url_of
 
 SHOAL = [sys.executable, "-m", "shoal"]
 PATIENCE_S = 120

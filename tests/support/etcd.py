@@ -12,13 +12,12 @@ import aiohttp
 import psutil
 import pytest
 
-from shoal.cli.deploy.etcd_config import etcd_program
-from shoal.cli.errors import CommandError
-from shoal.cli.machine.etcd_local import client_tls, local_members
-from shoal.cli.machine.ports import Ports
-from shoal.ledger.etcd import EtcdLedger
-from shoal.ledger.interface import LedgerUnavailable
+from shoal.deploy.etcd_config import etcd_program
+from shoal.deploy.local.etcd import client_tls, local_members
+from shoal.deploy.local.ports import Ports
+from shoal.ledger.etcd.ledger import EtcdLedger
 from shoal.node.tls import client_context
+from shoal.runtime.errors import CommandError, LedgerUnavailable
 
 PATIENCE_S = 60
 

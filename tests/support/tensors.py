@@ -4,8 +4,8 @@ import dataclasses
 
 import numpy as np
 
-from shoal.analysis.threads import run_team
-from shoal.analysis.tucker import Sparse, decompose, rotate
+from shoal.collectives.threads import run_team
+from shoal.tucker.decompose import Sparse, decompose, rotate
 
 
 def planted(users, keywords, groups, noise_per_user, seed=0, bins=30):

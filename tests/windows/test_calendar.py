@@ -3,8 +3,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import MOST_SPANS, Page
-from shoal.windows.ports import Unavailable
 from shoal.windows.settings import Settings
 
 SETTINGS = Settings(lanes=1, window_s=10, every_s=10, horizon_s=10, grace_s=2, retain_s=50)

@@ -3,7 +3,7 @@
 import asyncio
 from unittest.mock import patch
 
-from shoal.windows.crew import Fence
+from shoal.windows.save.crew import Fence
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
 from tests.simulation.ledger import LedgerLink
@@ -14,7 +14,7 @@ from tests.simulation.world import World
 def test_a_mate_sends_only_the_batches_that_the_sealer_lacks():
     async def script(stage):
         crew, sent = {machine.name: machine for machine in (stage.a, stage.b, stage.c)}, []
-        owner = crew[stage.a.node.calendar.layout(WINDOW.slot).owners(WINDOW)[0]]
+        owner = crew[stage.a.node.calendar.placement(WINDOW.slot).owners(WINDOW)[0]]
         shared, missed, answered = stage.record(), stage.record(), stage.world.answered
         assert await stage.save(shared)
         await asyncio.sleep(0.1)
@@ -37,7 +37,7 @@ def test_a_mate_sends_only_the_batches_that_the_sealer_lacks():
 def test_an_owner_that_slept_through_the_seal_learns_it():
     async def script(stage):
         crew = {machine.name: machine for machine in (stage.a, stage.b, stage.c)}
-        owner = crew[stage.a.node.calendar.layout(WINDOW.slot).owners(WINDOW)[0]]
+        owner = crew[stage.a.node.calendar.placement(WINDOW.slot).owners(WINDOW)[0]]
         assert await stage.save(stage.record())
         stage.blame(owner)
         owner.node.paused = True

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from shoal.windows import routing
+from shoal.windows.save import routing
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
 from tests.simulation.faults import in_force

@@ -1,5 +1,5 @@
 from shoal.records.record import Alias, Heard, Message, encode
-from shoal.windows.sealed import digest_of, pack, unpack
+from shoal.windows.seal.contents import digest_of, pack, unpack
 from shoal.windows.settings import Settings, Window
 
 SETTINGS, WINDOW = Settings(lanes=1), Window(0, 10)

@@ -13,10 +13,11 @@ import threading
 
 import pytest
 
-from shoal.windows.appends import FILE_NAME
-from shoal.windows.ports import Copy, Unavailable
+from shoal.runtime.network import Unavailable
 from shoal.windows.settings import Window
-from shoal.windows.store import Store
+from shoal.windows.store.appends import FILE_NAME
+from shoal.windows.store.disk import Store
+from shoal.windows.store.interface import Copy
 
 WINDOW, OTHER = Window(3, 100), Window(4, 100)
 COPY = Copy("messages", 3, 100, "0abc")

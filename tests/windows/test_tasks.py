@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from shoal.ledger.interface import LedgerUnavailable
-from shoal.windows.ports import Unavailable
-from shoal.windows.tasks import Once, Signal, first_answer, together
+from shoal.runtime.errors import LedgerUnavailable
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import Once, Signal, first_answer, together
 
 
 def failing(error):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from shoal.ledger.interface import Ledger
 from shoal.records.parse import LONGEST_NAME
 from shoal.records.record import fold
-from shoal.refresh.restored import RestoredIds
+from shoal.refresh.archive.restored import RestoredIds
 
 ALLOWLIST = "allowlist"
 VERDICTS = "verdict/"

@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.analysis.findings import Group
 from shoal.casework.excerpts import is_of
+from shoal.detector.findings import Group
 from shoal.records.record import mixed, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result

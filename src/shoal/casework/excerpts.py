@@ -9,22 +9,22 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.analysis.copies import Earlier
-from shoal.analysis.findings import Question
-from shoal.analysis.people import counted
-from shoal.analysis.team import Team
+from shoal.collectives.team import Team
+from shoal.identity.copies import Earlier
+from shoal.identity.people import counted
+from shoal.records.question import Question
 from shoal.records.record import MESSAGE_PREFIX, Alias, encode, stable_hash
 from shoal.records.table import Table
 from shoal.refresh.queries import NotRetained
-from shoal.refresh.reading import Reader, Scope
 from shoal.refresh.result import Result
-from shoal.refresh.tables import Tables
+from shoal.refresh.work.reading import Reader, Scope
+from shoal.refresh.work.tables import Tables
+from shoal.runtime.network import Call, Handlers
+from shoal.runtime.tasks import first_answer, together
 from shoal.windows.keeper import Keeper
-from shoal.windows.ports import Call, Handlers
-from shoal.windows.sealed import starting_with, unpack
-from shoal.windows.seals import Seal
+from shoal.windows.seal.contents import starting_with, unpack
+from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
-from shoal.windows.tasks import first_answer, together
 
 HOLDER_PATIENCE_S = 0.5
 WINDOWS_AT_ONCE = 4
@@ -90,7 +90,7 @@ class Excerpts:
 
     async def _ask_crew(self, call: ReadNames) -> Excerpt:
         network = self._keeper.network
-        crew = sorted(self._keeper.calendar.layout().crews[call.lane], key=network.is_down)
+        crew = sorted(self._keeper.calendar.placement().crews[call.lane], key=network.is_down)
         nodes = dict.fromkeys((*crew, self._keeper.name))
         return await first_answer((partial(network.call, name, call) for name in nodes), HOLDER_PATIENCE_S)
 

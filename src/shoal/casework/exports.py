@@ -8,10 +8,10 @@ from xml.etree import ElementTree
 
 import msgspec
 
-from shoal.analysis.findings import Group
 from shoal.casework.report import Report
+from shoal.detector.findings import Group
 from shoal.records.record import fold
-from shoal.records.visible import harmless
+from shoal.runtime.visible import harmless
 
 Facts = Mapping[str, str | int | float]
 

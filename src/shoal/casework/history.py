@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import msgspec
 
 from shoal.casework.search import Search, Term
-from shoal.refresh.archive import Archive
-from shoal.refresh.entries import Pointer
+from shoal.refresh.archive.entries import Pointer
+from shoal.refresh.archive.versions import Archive
 
 PAGE_VERSIONS = 2000
 FIRST_PAGE_VERSIONS = 20

@@ -6,14 +6,14 @@ from collections.abc import Hashable
 
 import numpy as np
 
-from shoal.analysis.findings import Group
 from shoal.casework.evidence import Evidence, MissingWindow, Sample, SilentRelay, Tally
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.sightings import Sightings
+from shoal.detector.findings import Group
 from shoal.records.record import stable_hash, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result
-from shoal.windows.tasks import Once
+from shoal.runtime.tasks import Once
 
 MOST_AT_ONCE = 2
 MOST_CACHED = 4

@@ -6,8 +6,8 @@ import msgspec
 from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict, replace
 
-from shoal.analysis.findings import Group
 from shoal.casework.decisions import Ruling, Verdicts
+from shoal.detector.findings import Group
 from shoal.refresh.result import Result
 
 FEWEST_SHOWN = 2

@@ -15,12 +15,13 @@ from numpy.typing import NDArray
 
 from shoal.records.keywords import keywords
 from shoal.records.record import fold, stable_hash, stable_hashes
-from shoal.refresh.archive import Archive
-from shoal.refresh.entries import Pointer
+from shoal.refresh.archive.entries import Pointer
+from shoal.refresh.archive.versions import Archive
 from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.runtime.network import Call, Handlers
+from shoal.runtime.tasks import Once, or_none, together
 from shoal.windows.keeper import Keeper
-from shoal.windows.ports import Call, Copy, Handlers
-from shoal.windows.tasks import Once, or_none, together
+from shoal.windows.store.interface import Copy
 
 INDEX_EVERY_S = 7.0
 MOST_READY = 2000
@@ -156,7 +157,7 @@ class Search:
 
     def _share(self, first: int, last: int) -> list[Copy]:
         keeper = self._keeper
-        lanes = {lane for lane, crew in enumerate(keeper.calendar.layout().crews) if crew[0] == keeper.name}
+        lanes = {lane for lane, crew in enumerate(keeper.calendar.placement().crews) if crew[0] == keeper.name}
         results = (copy for copy in keeper.disk.copies().values() if copy.kind == "result")
         return [copy for copy in results if copy.lane in lanes and first <= copy.serial <= last]
 

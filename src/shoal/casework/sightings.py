@@ -21,8 +21,8 @@ from numpy.typing import NDArray
 from shoal.records.parse import Parsed, Rejected
 from shoal.records.record import mixed
 from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.runtime.network import Call, Handlers
 from shoal.windows.keeper import Keeper
-from shoal.windows.ports import Call, Handlers
 
 FLUSH_EVERY_S = 1.0
 SHORTEST_SPAN_S = 150

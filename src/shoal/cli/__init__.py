@@ -1,1 +1,1 @@
-"""The command line. What every command shares is here: flags, errors, and text for a terminal."""
+"""The command line: it parses arguments and prints."""

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 from shoal.casework.decisions import Ruling
 from shoal.casework.report import Report
-from shoal.cli.terminal import counted, harmless, moment, some
 from shoal.refresh.result import Result
+from shoal.runtime.terminal import counted, harmless, moment, some
 
 
 def history(group: str, result: Result) -> str:

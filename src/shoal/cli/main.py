@@ -6,7 +6,7 @@ import io
 import os
 import sys
 
-from shoal.cli.errors import CommandError
+from shoal.runtime.errors import CommandError
 
 COMMANDS = {
     "demo": "start a local cluster, feed it generated traffic and show the groups",

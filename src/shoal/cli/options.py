@@ -6,22 +6,11 @@ import os
 from pathlib import Path
 from typing import Any
 
-from shoal.cli.errors import CommandError
+from shoal.deploy.settings import SETTING_FLAGS, settings_for
 from shoal.records.times import epoch_seconds
 from shoal.windows.settings import LEAST_LANES, Settings
 
 MOST_NODES = 1000
-
-SETTING_FLAGS = {
-    "window_s": "--window",
-    "every_s": "--every",
-    "horizon_s": "--horizon",
-    "grace_s": "--grace",
-    "retain_s": "--retain",
-    "clock": "--clock",
-    "merge": "--merge",
-    "lanes": "--lanes",
-}
 
 
 def epoch(text: str) -> float:
@@ -101,29 +90,6 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
 def given_settings(arguments: argparse.Namespace) -> dict[str, Any]:
     """The fields of Settings that the command line names."""
     return {field: value for field in SETTING_FLAGS if (value := getattr(arguments, field)) is not None}
-
-
-def settings_for(nodes: int, **given: Any) -> Settings:
-    """Each setting that is not given keeps its default, or the nearest value that fits those that are."""
-    usual = Settings(lanes=max(LEAST_LANES, nodes))
-    spans = [given[field] for field in ("every_s", "horizon_s") if field in given]
-    fitting = (length for length in range(usual.window_s, 0, -1) if all(span % length == 0 for span in spans))
-    window_s = given.get("window_s") or next(fitting)
-    period_s = -(-usual.every_s // window_s) * window_s
-    horizon_s = given.get("horizon_s") or max(period_s, given.get("every_s", 0))
-    if "retain_s" in given and "horizon_s" not in given:
-        horizon_s = min(horizon_s, max(window_s, given["retain_s"] // window_s * window_s))
-    fitted: dict[str, Any] = {
-        "lanes": usual.lanes,
-        "window_s": window_s,
-        "every_s": min(period_s, horizon_s),
-        "horizon_s": horizon_s,
-        "retain_s": max(usual.retain_s, 2 * horizon_s),
-    }
-    try:
-        return Settings(**fitted | given)
-    except ValueError as error:
-        raise CommandError(str(error)) from None
 
 
 def settings_from(arguments: argparse.Namespace, nodes: int) -> Settings:

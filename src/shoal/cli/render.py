@@ -8,11 +8,11 @@ from collections.abc import Iterator
 
 import msgspec
 
-from shoal.analysis.findings import Group
 from shoal.casework.report import Report
 from shoal.cli import annotations, options
-from shoal.cli.terminal import counted, harmless, moment, some, table
+from shoal.detector.findings import Group
 from shoal.refresh.result import Coverage, Result
+from shoal.runtime.terminal import counted, harmless, moment, some, table
 
 # JSON leaves DEL and the C1 controls as they are, and terminals obey them.
 _RAW_CONTROLS = re.compile(rb"\x7f|\xc2[\x80-\x9f]")

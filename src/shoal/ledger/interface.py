@@ -11,10 +11,6 @@ class Entry(NamedTuple):
     revision: int
 
 
-class LedgerUnavailable(Exception):
-    """No answer in time. After a write, the outcome is unknown: it may still land."""
-
-
 class LedgerWentBack(Exception):
     """The ledger has forgotten a write that it acknowledged. Nothing that it says can be trusted."""
 

@@ -7,10 +7,10 @@ import zlib
 from contextlib import suppress
 from pathlib import Path
 
-from shoal.ledger.etcd import EtcdLedger
+from shoal.ledger.etcd.ledger import EtcdLedger
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Ledger
-from shoal.ledger.sqlite import SqliteLedger
+from shoal.ledger.sqlite.ledger import SqliteLedger
 
 
 def open_ledger(where: str | list[str], ssl_context: ssl.SSLContext | None, memory_file: Path) -> Ledger:

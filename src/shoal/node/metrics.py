@@ -10,19 +10,19 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from shoal.node.parts import Parts
 from shoal.node.status import missing_windows, own_status
-from shoal.windows.tasks import PASSING
+from shoal.runtime.tasks import PASSING
 
 LEDGER_PATIENCE_S = 1.0
 
 
 async def time_refreshes(parts: Parts) -> None:
     """Notes how long each new range takes to reach this node. One that ended before the node started is not timed."""
-    archive, steward = parts.refresher.archive, parts.keeper.steward
-    timed_through = steward.now()
+    archive, liveness = parts.refresher.archive, parts.keeper.liveness
+    timed_through = liveness.now()
     while True:
         await archive.changed.after(archive.changed.count)
         if archive.head.done > timed_through:
-            timed_through, parts.gauges.lag_s = archive.head.done, steward.now() - archive.head.done
+            timed_through, parts.gauges.lag_s = archive.head.done, liveness.now() - archive.head.done
 
 
 async def scrape(parts: Parts) -> bytes:
@@ -41,7 +41,7 @@ class _Figures:
 
     def collect(self) -> Iterator[Metric]:
         keeper, node, head = self.parts.keeper, own_status(self.parts), self.parts.refresher.archive.head
-        age_s = keeper.steward.now() - head.done if head.done else None
+        age_s = keeper.liveness.now() - head.done if head.done else None
         for name, meaning, value in (
             ("refresh_lag_seconds", "From the newest range's end until it was readable here", self.parts.gauges.lag_s),
             (

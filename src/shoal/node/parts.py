@@ -4,22 +4,22 @@ from dataclasses import dataclass, field
 
 from aiohttp import web
 
-from shoal.casework.desk import Desk
+from shoal.casework.service import Casework
 from shoal.node.gauges import Gauges
-from shoal.node.switchboard import Switchboard
+from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.turns import Turns
 from shoal.refresh.service import Refresher
+from shoal.runtime.network import Unavailable
 from shoal.windows.keeper import Keeper
-from shoal.windows.ports import Unavailable
 
 
 @dataclass(frozen=True)
 class Parts:
     keeper: Keeper
     refresher: Refresher
-    switchboard: Switchboard
+    dispatcher: Dispatcher
     gauges: Gauges
-    desk: Desk
+    casework: Casework
     parsing: Turns = field(default_factory=Turns)
 
 

@@ -9,24 +9,29 @@ from pathlib import Path
 
 from aiohttp import web
 
-from shoal.casework.desk import Desk
+from shoal.casework.service import Casework
 from shoal.ledger.interface import Ledger
 from shoal.ledger.opening import open_ledger
-from shoal.node import api_casework, api_cluster, api_console, api_records, api_results, metrics, status
+from shoal.node import metrics, status
 from shoal.node.config import NodeConfig
 from shoal.node.gauges import Gauges
-from shoal.node.links import Links
+from shoal.node.http import casework as api_casework
+from shoal.node.http import cluster as api_cluster
+from shoal.node.http import console as api_console
+from shoal.node.http import records as api_records
+from shoal.node.http import results as api_results
+from shoal.node.http.web import TOKENS, errors_as_json, runner_of
 from shoal.node.locks import sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
-from shoal.node.switchboard import Switchboard
+from shoal.node.rpc.dispatcher import Dispatcher
+from shoal.node.rpc.links import Links
 from shoal.node.tls import client_context, server_context
-from shoal.node.web import TOKENS, errors_as_json, runner_of
 from shoal.refresh.service import Refresher
+from shoal.runtime.tasks import first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import Member
-from shoal.windows.store import Store
-from shoal.windows.tasks import first_done, keep_trying, together
+from shoal.windows.store.disk import Store
 
 log = logging.getLogger(__name__)
 
@@ -73,13 +78,13 @@ async def _live(config: NodeConfig, me: Member, ledger: Ledger, store: Store, re
         await asyncio.sleep(0.5)
         await keep_trying(calendar.refresh, "read the ledger")
 
-    switchboard, tls = Switchboard(), client_context(config.tls) if config.tls else None
-    links = Links(me.name, lambda name: calendar.urls.get(name), switchboard, config.peer_token, tls)
+    dispatcher, tls = Dispatcher(), client_context(config.tls) if config.tls else None
+    links = Links(me.name, lambda name: calendar.urls.get(name), dispatcher, config.peer_token, tls)
     keeper = Keeper(me, calendar, ledger, links, store, time.time)
     refresher = Refresher(keeper)
-    parts = Parts(keeper, refresher, switchboard, Gauges(), Desk(keeper, refresher, Path(config.dir), time.time))
-    switchboard.open(keeper.handlers | refresher.handlers | parts.desk.handlers | status.handlers(parts))
+    parts = Parts(keeper, refresher, dispatcher, Gauges(), Casework(keeper, refresher, Path(config.dir), time.time))
+    dispatcher.open(keeper.handlers | refresher.handlers | parts.casework.handlers | status.handlers(parts))
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
-    own_duties = links.watch(), metrics.time_refreshes(parts), *parts.desk.duties()
+    own_duties = links.watch(), metrics.time_refreshes(parts), *parts.casework.duties()
     await first_done(keeper.until_retired(), together([*own_duties, *keeper.duties(), *refresher.duties()]))

@@ -9,13 +9,13 @@ from typing import Literal
 import msgspec
 
 from shoal.node.parts import Parts
-from shoal.refresh import schedule
 from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.refresh.lead import schedule
 from shoal.refresh.overload import OVERDUE_AFTER_S
-from shoal.windows.ports import Call, Handlers
+from shoal.runtime.network import Call, Handlers
+from shoal.runtime.tasks import together
+from shoal.windows.save.waves import MOST_RECORDS
 from shoal.windows.settings import Settings, Window
-from shoal.windows.tasks import together
-from shoal.windows.waves import MOST_RECORDS
 
 MOST_SLOTS = 24
 MOST_NAMED = 5
@@ -82,7 +82,7 @@ def own_status(parts: Parts) -> NodeStatus:
     return NodeStatus(
         name=keeper.name,
         url=keeper.me.url,
-        state="draining" if keeper.name in keeper.calendar.layout().roster.draining else "up",
+        state="draining" if keeper.name in keeper.calendar.placement().roster.draining else "up",
         disk_full=keeper.disk.is_full(),
         shedding=keeper.is_shedding,
         copies_short=keeper.repair.copies_short,
@@ -91,8 +91,8 @@ def own_status(parts: Parts) -> NodeStatus:
         late=gauges.late,
         rejected=gauges.rejections.total(),
         rejections=dict(gauges.rejections),
-        bytes_received=dict(parts.switchboard.received),
-        messages_received=dict(parts.switchboard.messages_received),
+        bytes_received=dict(parts.dispatcher.received),
+        messages_received=dict(parts.dispatcher.messages_received),
         cpu_s=time.process_time(),
         memory_bytes=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024),
     )
@@ -121,13 +121,13 @@ async def missing_windows(parts: Parts) -> int:
 async def cluster_status(parts: Parts) -> Status:
     keeper = parts.keeper
     page, head = await keeper.calendar.refresh(), await parts.refresher.archive.fresh_head()
-    settings, now = page.settings, keeper.steward.now()
+    settings, now = page.settings, keeper.liveness.now()
     closed_through = (page.closed + 1) * settings.window_s
     stop = max(settings.slot(now), page.closed + 1) + 1
     slots = range(max(settings.slot(head.done), page.first, stop - MOST_SLOTS), stop)
     answers = await keeper.network.call(keeper.name, AskStatus(Route.everywhere(keeper), slots.start, slots.stop))
     heard, sealed = {each.node.name: each.node for each in answers}, {w for each in answers for w in each.sealed}
-    members = keeper.calendar.layout().roster.members
+    members = keeper.calendar.placement().roster.members
     nodes = [heard.get(member.name) or NodeStatus(name=member.name, url=member.url, state="down") for member in members]
 
     def described(slot: int) -> Slot:
@@ -135,7 +135,7 @@ async def cluster_status(parts: Parts) -> Status:
         return Slot(slot * settings.window_s, slot > page.closed, [n for n in lanes if (n, slot) not in sealed])
 
     missing = await missing_windows(parts)
-    wrong = troubles(nodes, keeper.calendar.layout().crews, missing, parts.refresher.overload.overdue_s)
+    wrong = troubles(nodes, keeper.calendar.placement().crews, missing, parts.refresher.overload.overdue_s)
     return Status(
         healthy=not wrong,
         summary=summary(nodes, wrong),

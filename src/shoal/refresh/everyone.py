@@ -7,10 +7,10 @@ from typing import TypeVar
 
 import msgspec
 
-from shoal.analysis.grid import Grid
+from shoal.runtime.grid import Grid
+from shoal.runtime.network import Call, Network, Unavailable
+from shoal.runtime.tasks import together
 from shoal.windows.keeper import Keeper
-from shoal.windows.ports import Call, Network, Unavailable
-from shoal.windows.tasks import together
 
 T = TypeVar("T")
 
@@ -44,7 +44,7 @@ class Route(msgspec.Struct, array_like=True):
 
     @classmethod
     def everywhere(cls, keeper: Keeper) -> "Route":
-        layout = keeper.calendar.layout()
+        layout = keeper.calendar.placement()
         return cls.from_root(layout.names, layout.seats.get(keeper.name, 0))
 
     @property

@@ -7,18 +7,18 @@ from collections.abc import AsyncIterator, Sequence
 import msgspec
 from msgspec.structs import asdict, replace
 
-from shoal.analysis.copies import Earlier
-from shoal.analysis.findings import Question
-from shoal.analysis.people import counted
-from shoal.analysis.team import Team
+from shoal.collectives.team import Team
+from shoal.identity.copies import Earlier
+from shoal.identity.people import counted
+from shoal.records.question import Question
 from shoal.records.record import Alias, Message, encode
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
-from shoal.refresh.reading import Reader, Reading, Scope
+from shoal.refresh.work.reading import Reader, Reading, Scope
+from shoal.runtime.tasks import together
 from shoal.windows.keeper import Keeper
-from shoal.windows.sealed import unpack
-from shoal.windows.seals import Seal
-from shoal.windows.tasks import together
+from shoal.windows.seal.contents import unpack
+from shoal.windows.seal.seals import Seal
 
 _decode = msgspec.msgpack.Decoder(Message).decode
 

@@ -9,10 +9,10 @@ import logging
 import math
 import statistics
 
-from shoal.refresh import schedule
-from shoal.refresh.archive import Archive
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead import schedule
+from shoal.runtime.network import Unavailable
 from shoal.windows.keeper import Keeper
-from shoal.windows.ports import Unavailable
 
 OVERDUE_AFTER_S = 30
 CHECK_EVERY_S = 0.5
@@ -46,7 +46,7 @@ class Overload:
         """How long ago the range that is being waited for ended. A replay clock says nothing about that."""
         page = self._keeper.calendar.page
         due = schedule.due(self._archive.head.done, page)
-        return max(self._keeper.steward.now() - due, 0) if due and page.settings.clock is None else 0
+        return max(self._keeper.liveness.now() - due, 0) if due and page.settings.clock is None else 0
 
     def admit_query(self) -> None:
         if self._keeper.is_shedding and _since(self._behind_at) < HOLD_S:

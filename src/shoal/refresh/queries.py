@@ -4,12 +4,12 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 
-from shoal.analysis.findings import Question
-from shoal.refresh.archive import Archive
+from shoal.records.question import Question
+from shoal.refresh.archive.versions import Archive
 from shoal.refresh.overload import Overload
-from shoal.refresh.plan import Job
-from shoal.refresh.reading import Scope, doubt_gaps, look_back_retained
 from shoal.refresh.result import Result
+from shoal.refresh.work.plan import Job
+from shoal.refresh.work.reading import Scope, doubt_gaps, look_back_retained
 from shoal.windows.keeper import Keeper
 
 MISSING_RETRY_S = 5
@@ -52,7 +52,7 @@ class Queries:
         kept_from = max(page.floor, page.closed + 1 - len(settings.slots(0, settings.retain_s)))
         if slots[-1] > page.closed:
             closes_at = slots.stop * settings.window_s + settings.grace_s
-            wait_s = math.ceil(closes_at - self._keeper.steward.now()) if settings.clock is None else 1
+            wait_s = math.ceil(closes_at - self._keeper.liveness.now()) if settings.clock is None else 1
             raise NotSealed(f"the range is not sealed: its last window closes at {closes_at:.0f}", max(wait_s, 1))
         if slots.start < kept_from:
             raise NotRetained(f"messages from before {kept_from * settings.window_s} are no longer retained")

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from shoal.analysis.findings import Group
+from shoal.detector.findings import Group
 from shoal.windows.settings import Settings, Window
 
 

@@ -3,18 +3,18 @@
 from collections.abc import Coroutine
 from typing import Any
 
-from shoal.refresh.archive import Archive
-from shoal.refresh.attempts import Attempts
-from shoal.refresh.catalog import ResultCatalog
-from shoal.refresh.lead import Lead
+from shoal.refresh.archive.catalog import ResultCatalog
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead.attempts import Attempts
+from shoal.refresh.lead.leading import Lead
+from shoal.refresh.lead.pace import Pace
 from shoal.refresh.overload import Overload
-from shoal.refresh.pace import Pace
 from shoal.refresh.queries import Queries
-from shoal.refresh.reading import Reader
-from shoal.refresh.tables import Tables
-from shoal.refresh.worker import Worker
+from shoal.refresh.work.reading import Reader
+from shoal.refresh.work.tables import Tables
+from shoal.refresh.work.worker import Worker
+from shoal.runtime.network import Handlers
 from shoal.windows.keeper import Keeper
-from shoal.windows.ports import Handlers
 
 
 class Refresher:

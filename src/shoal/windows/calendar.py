@@ -18,10 +18,10 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Entry, Ledger
-from shoal.windows.layout import Layout, Roster
-from shoal.windows.ports import Unavailable
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
+from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member, Settings, Window
-from shoal.windows.tasks import Once, Signal, first_done, keep_trying
 
 KEY = "calendar"
 MOST_SPANS = 8192
@@ -115,7 +115,7 @@ class Calendar:
         self.urls: dict[str, str] = {}
         self._ledger, self._revision = ledger, 0
         self._rosters: dict[int, Roster] = {}
-        self._layouts: dict[tuple[int, tuple[str, ...]], Layout] = {}
+        self._layouts: dict[tuple[int, tuple[str, ...]], Placement] = {}
         self._openings = Once[tuple[int, ...], None]()
 
     async def join(self, settings: Settings, founders: Sequence[Member], wall: float) -> None:
@@ -136,17 +136,17 @@ class Calendar:
     def roster(self) -> Roster:
         return self._rosters[self.page.roster]
 
-    def layout(self, slot: int | None = None) -> Layout:
+    def placement(self, slot: int | None = None) -> Placement:
         """An opened slot's layout; otherwise the one that a slot opened now would get."""
         source = (slot is not None and self.page.span(slot)) or self.page
         key = source.roster, source.away
         if key not in self._layouts:
-            self._layouts[key] = Layout(self._rosters[source.roster], source.away)
+            self._layouts[key] = Placement(self._rosters[source.roster], source.away)
         return self._layouts[key]
 
     def crewed_by(self, name: str, start: int, stop: int = sys.maxsize) -> list[Window]:
         slots = self.page.opened_in(start, stop)
-        return [Window(lane, slot) for slot in slots for lane in self.layout(slot).lanes_of(name)]
+        return [Window(lane, slot) for slot in slots for lane in self.placement(slot).lanes_of(name)]
 
     async def follow(self) -> None:
         while True:

@@ -7,20 +7,21 @@ from functools import partial
 from typing import Any
 
 from shoal.ledger.interface import Ledger
+from shoal.runtime.network import Handlers, Network, Unavailable
 from shoal.windows.calendar import Calendar
-from shoal.windows.crew import CrewMember
-from shoal.windows.intake import Intake
 from shoal.windows.leaving import Leaving
-from shoal.windows.objects import Objects
-from shoal.windows.owner import Owner
-from shoal.windows.ports import Disk, Handlers, Network, Unavailable
-from shoal.windows.repair import Repair
-from shoal.windows.routing import Router
-from shoal.windows.sealer import Sealer
-from shoal.windows.seals import Seals
+from shoal.windows.liveness import Liveness
+from shoal.windows.save.crew import CrewMember
+from shoal.windows.save.intake import Intake
+from shoal.windows.save.owner import Owner
+from shoal.windows.save.routing import Router
+from shoal.windows.seal.sealer import Sealer
+from shoal.windows.seal.seals import Seals
+from shoal.windows.seal.second_opinion import SecondOpinion
 from shoal.windows.settings import Member
-from shoal.windows.steward import Steward
-from shoal.windows.witness import Witness
+from shoal.windows.store.interface import Disk
+from shoal.windows.store.objects import Objects
+from shoal.windows.store.repair import Repair
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
@@ -43,24 +44,24 @@ class Keeper:
         self.is_shedding = False
         self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
-        self.steward = Steward(me.name, calendar, network, wall)
+        self.liveness = Liveness(me.name, calendar, network, wall)
         self.owner = Owner(calendar, network, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall)
-        self.intake = Intake(calendar, self.router, self.steward.now)
+        self.intake = Intake(calendar, self.router, self.liveness.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
-        self.witness = Witness(calendar, network, self.steward, self.sealer, self.objects)
+        self.second_opinion = SecondOpinion(calendar, network, self.liveness, self.sealer, self.objects)
         self.repair = Repair(
             me.name, calendar, ledger, network, disk, self.objects, self.seals, lambda: self.is_shedding
         )
         self._leaving = Leaving(me.name, calendar, disk, self.seals, self.repair.catalogs)
-        roles = (self.member, self.objects, self.steward, self.owner, self.router, self.sealer, self.witness)
+        roles = (self.member, self.objects, self.liveness, self.owner, self.router, self.sealer, self.second_opinion)
         self.handlers: Handlers = {
             call: partial(self._while_listed, handler) for role in roles for call, handler in role.handlers.items()
         }
 
     def _gap_s(self) -> float:
         """A wave costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
-        grid = self.calendar.layout().grid
+        grid = self.calendar.placement().grid
         return min(GAP_UNIT_S * (len(grid.row(0)) + len(grid.column(0)) - 2) ** 2, LONGEST_GAP_S)
 
     def _own_gap_s(self) -> float:
@@ -85,13 +86,13 @@ class Keeper:
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         """What the node runs from its start. A duty may finish, but one that fails stops the node."""
-        steward = self.steward
+        liveness = self.liveness
         return [
             self._catch_up(),
             self.calendar.follow(),
-            steward.watch_mates(),
-            steward.mark_absences(),
-            steward.close_slots(),
+            liveness.watch_mates(),
+            liveness.mark_absences(),
+            liveness.close_slots(),
             self.router.look_ahead(),
             self.sealer.run(),
             self.repair.run(),

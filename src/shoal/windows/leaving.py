@@ -5,11 +5,11 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
+from shoal.runtime.tasks import keep_trying
 from shoal.windows.calendar import Calendar, Page
-from shoal.windows.catalog import Catalog
-from shoal.windows.ports import Disk
-from shoal.windows.seals import Seals
-from shoal.windows.tasks import keep_trying
+from shoal.windows.seal.seals import Seals
+from shoal.windows.store.catalog import Catalog
+from shoal.windows.store.interface import Disk
 
 LOOK_EVERY_S = 2.0
 
@@ -54,7 +54,7 @@ class Leaving:
         return True
 
     def _sees_off(self, name: str, since: Page) -> bool:
-        page, layout = self._calendar.page, self._calendar.layout()
+        page, layout = self._calendar.page, self._calendar.placement()
         if page.roster != since.roster or name not in page.away:
             return False
         passed_over = {*page.away, *layout.roster.draining}
@@ -65,7 +65,7 @@ class Leaving:
         return all(window in self._seals.known for window in crewed)
 
     async def _relies_on(self, name: str, lane: int) -> bool:
-        crew = set(self._calendar.layout().crews[lane])
+        crew = set(self._calendar.placement().crews[lane])
         for catalog in self._catalogs:
             for item in await catalog.scan(lane):
                 retained = not all(map(catalog.has_expired, item.copies))

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from shoal.analysis.findings import Merge
+from shoal.records.question import Merge
 
 CREW_SIZE = 3
 QUORUM = 2

@@ -11,20 +11,20 @@ from typing import IO
 
 import msgspec
 
-from shoal.analysis.findings import Merge
+from shoal.central.span import plan_for, survey
 from shoal.cli import options, render
-from shoal.cli.client.cluster import Cluster
-from shoal.cli.client.sender import CHUNK_BYTES, send_chunks
-from shoal.cli.errors import CommandError
-from shoal.cli.machine import local
-from shoal.cli.machine.replay import drive, is_one_refresh, whole_result
-from shoal.cli.machine.span import plan_for, survey
-from shoal.cli.rejects import Rejects
-from shoal.cli.signals import stop_on_signals
-from shoal.cli.terminal import counted, note, progress
+from shoal.client.cluster import Cluster
+from shoal.client.rejects import Rejects
+from shoal.client.sender import CHUNK_BYTES, send_chunks
+from shoal.deploy.local import cluster as local
+from shoal.deploy.local.replay import drive, is_one_refresh, whole_result
 from shoal.records.files import BadFile, Chunk, chunks
+from shoal.records.question import Merge
 from shoal.records.workers import usable_cores
 from shoal.refresh.result import Result
+from shoal.runtime.errors import CommandError
+from shoal.runtime.signals import stop_on_signals
+from shoal.runtime.terminal import counted, note, progress
 from shoal.windows.settings import LEAST_LANES
 
 SIGHTINGS_WORTH_A_NODE = 100_000
@@ -62,7 +62,7 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _centrally(paths: Sequence[str], merge: Merge) -> tuple[Result, int]:
-    from shoal.cli.machine.central import central_result  # slow to load, and a cluster's client has no use for it
+    from shoal.central.run import central_result  # slow to load, and a cluster's client has no use for it
 
     rejects = Rejects()
     with progress("reading and analysing", unit="B") as bar:

@@ -6,19 +6,19 @@ import time
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from shoal.analysis.agreement import compare
+from shoal.central.run import central_result
 from shoal.cli import options, render
-from shoal.cli.client.sender import CHUNK_BYTES, send_chunks
 from shoal.cli.commands.up import watch
-from shoal.cli.errors import CommandError
-from shoal.cli.machine import local
-from shoal.cli.machine.central import central_result
-from shoal.cli.machine.replay import drive, whole_result
-from shoal.cli.rejects import Rejects
-from shoal.cli.signals import Stopped, stop_on_signals
-from shoal.cli.terminal import counted, progress, some, table
+from shoal.client.rejects import Rejects
+from shoal.client.sender import CHUNK_BYTES, send_chunks
+from shoal.deploy.local import cluster as local
+from shoal.deploy.local.replay import drive, whole_result
+from shoal.detector.agreement import compare
 from shoal.records.files import chunks
 from shoal.refresh.result import Result
+from shoal.runtime.errors import CommandError
+from shoal.runtime.signals import Stopped, stop_on_signals
+from shoal.runtime.terminal import counted, progress, some, table
 from shoal.traffic.files import relay_file, write_files
 from shoal.traffic.scenario import DEFAULT_START, Scenario
 from shoal.traffic.score import LEAST_F1, score

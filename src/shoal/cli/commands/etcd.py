@@ -9,14 +9,14 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from shoal.cli.deploy.etcd_config import EtcdConfig, EtcdMember, etcd_argv, etcd_program, read_etcd_config
-from shoal.cli.deploy.etcd_peers import TROUBLE, Peers, reporting
-from shoal.cli.errors import CommandError
-from shoal.cli.machine.children import Children, raise_open_file_limit
-from shoal.cli.signals import STOP_SIGNALS
-from shoal.ledger.restart import Report, Step, Waiting, all_blank, without_quorum
-from shoal.ledger.wal import log_position
+from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, etcd_argv, etcd_program, read_etcd_config
+from shoal.deploy.etcd_peers import TROUBLE, Peers, reporting
+from shoal.ledger.etcd.restart import Report, Step, Waiting, all_blank, without_quorum
+from shoal.ledger.etcd.wal import log_position
 from shoal.node.locks import sole_use
+from shoal.runtime.children import Children, raise_open_file_limit
+from shoal.runtime.errors import CommandError
+from shoal.runtime.signals import STOP_SIGNALS
 
 POLL_S = 0.1
 RESTART_S = 1.0

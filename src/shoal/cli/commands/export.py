@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.cli.client import sources
+from shoal.cli import sources
 from shoal.cli.render import print_json
 
 FORMATS = ("json", "csv", "graphml")

@@ -6,8 +6,8 @@ from dataclasses import fields, replace
 from pathlib import Path
 
 from shoal.cli import options
-from shoal.cli.errors import CommandError
-from shoal.cli.terminal import counted, moment, progress
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import counted, moment, progress
 from shoal.traffic.files import write_files, write_truth
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, OUTAGES, PRESETS, Scenario
@@ -74,7 +74,7 @@ def run(arguments: argparse.Namespace) -> int:
         scenario = replace(preset.scenario, **given)
         relays = arguments.relay or range(scenario.relays)
         if arguments.cluster:
-            from shoal.cli.client.feeding import feed_cluster  # files need no HTTP client, which is slow to import
+            from shoal.traffic.feeding import feed_cluster  # files need no HTTP client, which is slow to import
 
             return feed_cluster(Network(scenario), relays, preset.seconds, arguments)
         _write(scenario, relays, arguments.seconds or preset.seconds, arguments)

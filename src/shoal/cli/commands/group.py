@@ -5,13 +5,12 @@ import asyncio
 from collections.abc import Iterator
 from http import HTTPStatus
 
-from shoal.analysis.findings import Group
 from shoal.casework.evidence import Evidence
 from shoal.casework.report import Report
-from shoal.cli import annotations, options, render
-from shoal.cli.client import sources
-from shoal.cli.client.cluster import Cluster, Refused
-from shoal.cli.terminal import counted, harmless, moment, some, table
+from shoal.cli import annotations, options, render, sources
+from shoal.client.cluster import Cluster, Refused
+from shoal.detector.findings import Group
+from shoal.runtime.terminal import counted, harmless, moment, some, table
 
 MOST_MEMBERS = 20
 

@@ -5,8 +5,8 @@ import asyncio
 from pathlib import Path
 
 from shoal.cli import options, render
-from shoal.cli.client.cluster import Cluster
-from shoal.cli.client.results import published, reported
+from shoal.client.cluster import Cluster
+from shoal.client.results import published, reported
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -9,12 +9,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from shoal.cli.commands.etcd import add_trust_disk
-from shoal.cli.deploy.deployment import ETCD_FILE, NODE_FILE
-from shoal.cli.deploy.etcd_config import etcd_program
-from shoal.cli.errors import CommandError
-from shoal.cli.machine.children import Children, raise_open_file_limit
-from shoal.cli.signals import Stopped, stop_on_signals
-from shoal.cli.terminal import note
+from shoal.deploy.deployment import ETCD_FILE, NODE_FILE
+from shoal.deploy.etcd_config import etcd_program
+from shoal.runtime.children import Children, raise_open_file_limit
+from shoal.runtime.errors import CommandError
+from shoal.runtime.signals import Stopped, stop_on_signals
+from shoal.runtime.terminal import note
 
 FIRST_PAUSE_S = 1.0
 LONGEST_PAUSE_S = 30.0

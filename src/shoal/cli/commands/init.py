@@ -9,13 +9,13 @@ from pathlib import Path
 from typing import NamedTuple, get_args
 
 from shoal.cli import options
-from shoal.cli.deploy.certificates import Authority
-from shoal.cli.deploy.deployment import Deployment, host_folder
-from shoal.cli.deploy.etcd_config import EtcdMember
-from shoal.cli.deploy.hosts import LAST_PORT, NODE_PORT, Host, parse_host, read_hosts
-from shoal.cli.errors import CommandError
-from shoal.cli.terminal import counted, note, table
+from shoal.deploy.certificates import Authority
+from shoal.deploy.deployment import Deployment, host_folder
+from shoal.deploy.etcd_config import EtcdMember
+from shoal.deploy.hosts import LAST_PORT, NODE_PORT, Host, parse_host, read_hosts
 from shoal.node.config import Role
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import counted, note, table
 from shoal.windows.settings import CREW_SIZE, Member
 
 ETCD_SIZES = (1, 3, 5)

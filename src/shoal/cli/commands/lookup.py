@@ -6,11 +6,11 @@ from pathlib import Path
 
 from shoal.casework.history import Match, Matches
 from shoal.cli import options
-from shoal.cli.client.cluster import Cluster, Params
 from shoal.cli.commands.versions import remarks
-from shoal.cli.errors import CommandError
 from shoal.cli.render import print_json
-from shoal.cli.terminal import counted, moment, some, table
+from shoal.client.cluster import Cluster, Params
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import counted, moment, some, table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -12,11 +12,11 @@ from pathlib import Path
 import uvloop
 from msgspec.structs import astuple, replace
 
-from shoal.cli.configs import read_config
-from shoal.cli.errors import CommandError
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node import process
 from shoal.node.config import NodeConfig, Tls
+from shoal.runtime.configs import read_config
+from shoal.runtime.errors import CommandError
 from shoal.windows.settings import Member
 
 SWITCH_INTERVAL_S = 0.0005

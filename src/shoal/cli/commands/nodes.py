@@ -13,13 +13,13 @@ import aiohttp
 import msgspec
 
 from shoal.cli import options
-from shoal.cli.client.cluster import Cluster
-from shoal.cli.deploy.certificates import FILES, Authority
-from shoal.cli.deploy.deployment import DEPLOYMENT_FILE, Deployment, host_folder
-from shoal.cli.deploy.hosts import Host, parse_host
-from shoal.cli.errors import CommandError
-from shoal.cli.machine.layout import Layout
-from shoal.cli.terminal import note
+from shoal.client.cluster import Cluster
+from shoal.deploy.certificates import FILES, Authority
+from shoal.deploy.deployment import DEPLOYMENT_FILE, Deployment, host_folder
+from shoal.deploy.hosts import Host, parse_host
+from shoal.deploy.local.layout import LocalFolder
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import note
 from shoal.windows.settings import Member
 
 POLL_S = 0.5
@@ -109,7 +109,7 @@ async def _drain(directory: Path, name: str, wait: bool) -> None:
         with _editing(directory) as (deployment, _):
             deployment.nodes = [node for node in deployment.nodes if node.name != name]
     else:  # `shoal up` would start it again when it resumes, and wait for it in vain
-        Layout(directory).config_file(name).unlink(missing_ok=True)
+        LocalFolder(directory).config_file(name).unlink(missing_ok=True)
     note(f"{name} has left the cluster. Its host can be stopped, unless it also runs an etcd member.")
 
 

@@ -6,9 +6,9 @@ from http import HTTPStatus
 from pathlib import Path
 
 from shoal.cli import options, render
-from shoal.cli.client.cluster import Cluster, Refused
-from shoal.cli.client.results import queried, reported
-from shoal.cli.errors import CommandError
+from shoal.client.cluster import Cluster, Refused
+from shoal.client.results import queried, reported
+from shoal.runtime.errors import CommandError
 
 WAIT_S = 10
 

@@ -7,11 +7,11 @@ import os
 from pathlib import Path
 
 from shoal.cli import options
-from shoal.cli.client.cluster import Cluster
-from shoal.cli.client.sender import CHUNK_BYTES, Sent, send_chunks
-from shoal.cli.errors import CommandError
 from shoal.cli.render import print_json
+from shoal.client.cluster import Cluster
+from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.records.files import chunks
+from shoal.runtime.errors import CommandError
 
 FIRST_CONTACT_S = 30.0
 

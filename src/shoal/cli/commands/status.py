@@ -9,9 +9,9 @@ from pathlib import Path
 import msgspec
 
 from shoal.cli import options
-from shoal.cli.client.cluster import Cluster
 from shoal.cli.render import print_json
-from shoal.cli.terminal import harmless, moment, size, table
+from shoal.client.cluster import Cluster
+from shoal.runtime.terminal import harmless, moment, size, table
 from shoal.windows.settings import Settings
 
 PATIENCE_S = 8.0

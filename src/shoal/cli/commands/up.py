@@ -7,9 +7,9 @@ from pathlib import Path
 from typing import NoReturn
 
 from shoal.cli import options
-from shoal.cli.machine import local
-from shoal.cli.signals import Stopped, stop_on_signals
-from shoal.cli.terminal import counted, note
+from shoal.deploy.local import cluster as local
+from shoal.runtime.signals import Stopped, stop_on_signals
+from shoal.runtime.terminal import counted, note
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -8,10 +8,10 @@ import msgspec
 
 from shoal.casework.decisions import Finding, Ruling, Verdicts
 from shoal.cli import options
-from shoal.cli.client.sources import ask
-from shoal.cli.errors import CommandError
 from shoal.cli.render import print_json
-from shoal.cli.terminal import moment, table
+from shoal.cli.sources import ask
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import moment, table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

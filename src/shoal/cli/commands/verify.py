@@ -6,21 +6,22 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.analysis.agreement import FIT_TOLERANCE, LEAST_F1, TOLERANCE, Agreement, compare
-from shoal.analysis.detect import detect
-from shoal.analysis.findings import Findings, Group, Question
-from shoal.analysis.people import Counted
-from shoal.analysis.team import Team
+from shoal.central import pooling as audit
 from shoal.cli import options
-from shoal.cli.client import audit
-from shoal.cli.client.cluster import Cluster
-from shoal.cli.client.results import published
-from shoal.cli.errors import CommandError
-from shoal.cli.machine.children import raise_open_file_limit, scratch_folder
-from shoal.cli.signals import stop_on_signals
-from shoal.cli.terminal import counted, harmless, moment, progress, some, table
+from shoal.client.cluster import Cluster
+from shoal.client.results import published
+from shoal.collectives.team import Team
+from shoal.detector.agreement import FIT_TOLERANCE, LEAST_F1, TOLERANCE, Agreement, compare
+from shoal.detector.detect import detect
+from shoal.detector.findings import Findings, Group
+from shoal.identity.people import Counted
+from shoal.records.question import Question
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result
+from shoal.runtime.children import raise_open_file_limit, scratch_folder
+from shoal.runtime.errors import CommandError
+from shoal.runtime.signals import stop_on_signals
+from shoal.runtime.terminal import counted, harmless, moment, progress, some, table
 from shoal.windows.settings import Settings
 
 

@@ -7,9 +7,9 @@ from pathlib import Path
 
 from shoal.casework.history import Version, Versions
 from shoal.cli import options
-from shoal.cli.client.cluster import Cluster
 from shoal.cli.render import print_json
-from shoal.cli.terminal import counted, moment, table
+from shoal.client.cluster import Cluster
+from shoal.runtime.terminal import counted, moment, table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

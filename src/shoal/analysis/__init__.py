@@ -1,1 +1,0 @@
-"""From counted messages to groups: arrays in, arrays out."""

@@ -1,0 +1,7 @@
+"""Sorting and grouping of numpy columns."""
+
+from typing import Any
+
+from numpy.typing import NDArray
+
+Array = NDArray[Any]

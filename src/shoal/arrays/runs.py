@@ -1,0 +1,70 @@
+"""Sorted columns and their runs of equal values: the detector's stand-in for grouping by key."""
+
+from collections.abc import Sequence
+from itertools import pairwise
+
+import numpy as np
+
+from shoal.arrays import Array
+
+IN_CACHE = 1 << 15
+"""About how many keys to work on at once. Their temporary arrays then stay in the processor's cache."""
+
+
+def firsts(column: Array) -> Array:
+    """True where a run starts."""
+    is_first = np.empty(len(column), bool)
+    is_first[:1] = True
+    np.not_equal(column[1:], column[:-1], out=is_first[1:])
+    return is_first
+
+
+def runs(column: Array) -> tuple[Array, Array]:
+    """Where each run starts, and its length."""
+    is_edge = np.empty(len(column) + 1, bool)
+    is_edge[0] = is_edge[-1] = True
+    np.not_equal(column[1:], column[:-1], out=is_edge[1:-1])
+    edges = is_edge.nonzero()[0]
+    return edges[:-1], edges[1:] - edges[:-1]
+
+
+def block_starts(keys: Array, stand_for: int, low_bits: int) -> Array:
+    """Values that cut `stand_for` keys, spread like these sorted ones, into blocks that fit the cache.
+
+    Keys that differ only in `low_bits` stay together.
+    """
+    parts = stand_for // IN_CACHE + 1
+    return distinct(keys[np.arange(1, parts) * len(keys) // parts] >> np.uint64(low_bits) << np.uint64(low_bits))
+
+
+def blocks(keys: Array, low_bits: int) -> list[slice]:
+    """The blocks of sorted keys. There is at least one, and some may be empty."""
+    cuts = np.searchsorted(keys, block_starts(keys, len(keys), low_bits))
+    return [slice(*ends) for ends in pairwise([0, *cuts.tolist(), len(keys)])]
+
+
+def counts_of(values: Array) -> tuple[Array, Array]:
+    """The distinct values in order, and how often each occurs."""
+    ordered = np.sort(values)
+    starts, lengths = runs(ordered)
+    return ordered[starts], lengths
+
+
+def distinct(values: Array) -> Array:
+    ordered = np.sort(values)
+    return np.asarray(ordered[firsts(ordered)])
+
+
+def ranges(starts: Array, lengths: Array) -> Array:
+    """The numbers of each range, end to end."""
+    ends = np.cumsum(lengths)
+    return np.asarray(np.repeat(starts - (ends - lengths), lengths) + np.arange(ends[-1] if len(ends) else 0))
+
+
+def merge_rows(parts: Sequence[Sequence[Array]]) -> tuple[Array, Array, Array]:
+    """Merge (keys, counts, facts): a key's counts add up, and its fact is the same wherever it is known."""
+    keys, counts, facts = (np.concatenate(column) for column in zip(*parts, strict=True))
+    order = np.argsort(keys)
+    starts = np.flatnonzero(firsts(keys[order]))
+    kept = order[starts]
+    return keys[kept], np.add.reduceat(counts[order], starts, dtype=counts.dtype), facts[kept]

@@ -1,0 +1,142 @@
+"""Pools the saved data behind a result, trusting nothing of the cluster's but digests and the bytes that match them."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from shoal.client.cluster import Cluster
+from shoal.collectives.team import Team
+from shoal.identity.copies import Earlier
+from shoal.identity.people import Counted, counted
+from shoal.records.question import Question
+from shoal.records.record import Alias, decode
+from shoal.records.stubs import Stubs
+from shoal.records.table import Table
+from shoal.records.workers import Parcel, Workers
+from shoal.refresh.result import Result
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import moment, progress
+from shoal.windows.seal.contents import digest_of, unpack
+from shoal.windows.settings import Settings
+
+FETCHES_AT_ONCE = 8
+_UNPACKED_PER_BYTE = 3  # about what compression saves
+
+
+class SavedObject(NamedTuple):
+    lane: int
+    start: int
+    digest: str
+    holders: list[str]
+
+
+class _Seal(msgspec.Struct):
+    lane: int
+    start: int
+    digest: str
+    aliases: str | None
+    holders: list[str]
+
+
+async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -> list[SavedObject]:
+    """The result's windows, its look-back, and every alias that could apply, but for what it could not read."""
+    windows = result.coverage.windows
+    listed = sorted((window.start, window.lane) for window in windows)
+    slots = settings.slots(result.start, result.read_through)
+    if listed != [(slot * settings.window_s, lane) for slot in slots for lane in range(settings.lanes)]:
+        raise CommandError(f"version {result.version} does not list each window of its range exactly once")
+
+    earliest = max(0, settings.slot(result.since - settings.alias_life_s) * settings.window_s)
+    seals = await cluster.get("/v1/seals", list[_Seal], {"from": earliest, "to": result.read_through})
+    unread, before = set(result.coverage.unread), range(settings.slot(result.since), slots.start)
+    seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
+    return [
+        *(SavedObject(w.lane, w.start, w.digest, w.holders) for w in windows if w.digest and w.records),
+        *(SavedObject(s.lane, s.start, s.digest, s.holders) for s in seals if settings.slot(s.start) in before),
+        *(SavedObject(s.lane, s.start, s.aliases, s.holders) for s in seals if s.aliases),
+    ]
+
+
+async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path) -> list[list[Path]]:
+    """Checks each object against its digest and saves it. Returns the files of each lane."""
+    files: dict[int, list[Path]] = defaultdict(list)
+
+    async def keep_fetching(queue: Iterator[tuple[int, SavedObject]]) -> None:
+        for number, saved in queue:
+            params = {"holders": ",".join(saved.holders)}
+            blob = await cluster.request("GET", f"/v1/objects/{saved.digest}", params=params)
+            if digest_of(blob) != saved.digest:
+                raise CommandError(
+                    f"lane {saved.lane} at {moment(saved.start)} does not match its digest {saved.digest}"
+                )
+            files[saved.lane].append(path := folder / f"{number}.sealed")
+            path.write_bytes(blob)
+            bar.update()
+
+    with progress("fetching", len(objects), " objects") as bar:
+        queue = enumerate(objects)
+        await asyncio.gather(*(keep_fetching(queue) for _ in range(FETCHES_AT_ONCE)))
+    return list(files.values())
+
+
+def pool(lanes: list[list[Path]], result: Result, settings: Settings, workers: Workers) -> Counted:
+    """The messages that the result should count. They stay in files, which leaves memory to the analysis."""
+    people = _counted(lanes, result, settings, workers)
+    names, stores = people.table.names, people.table.stores
+    columns = Parcel.of(replace(people.table, names=[], stores=[]), workers.folder / "counted.table").open()
+    return replace(people, table=replace(columns, names=names, stores=stores))
+
+
+def _counted(lanes: list[list[Path]], result: Result, settings: Settings, workers: Workers) -> Counted:
+    tables, stubs, aliases = [], [], []
+    read = partial(_read_lane, result.since, result.start, result.end)
+    with progress("reading", len(lanes), " lanes") as bar:
+        for lane in workers.map(read, lanes, _size_bytes):
+            table, before = lane.columns.open()
+            tables.append(replace(table, stores=lane.stores.open()))
+            stubs.append(before)
+            aliases += lane.aliases
+            bar.update()
+    workers.stop()
+    with progress("counting"):
+        question, earlier = Question(result.start, result.end), Earlier(result.since, stubs)
+        return counted(tables, aliases, question, settings.alias_life_s, Team.solo(), earlier)
+
+
+def _size_bytes(files: list[Path]) -> int:
+    return _UNPACKED_PER_BYTE * sum(file.stat().st_size for file in files)
+
+
+class _Lane(NamedTuple):
+    """The table's stores have a file of their own, since only they outlive the counting."""
+
+    columns: Parcel[tuple[Table, Stubs]]
+    stores: Parcel[list[Any]]
+    aliases: list[Alias]
+
+
+def _read_lane(since: int, start: int, end: int, files: list[Path]) -> _Lane:
+    messages: dict[bytes, None] = {}  # a late copy repeats a record of an earlier window
+    earlier: list[bytes] = []
+    aliases: list[Alias] = []
+    for file in files:
+        contents = unpack(file.read_bytes())
+        file.unlink()
+        for record in contents.messages:
+            if start <= (ts := decode(record).ts) < end:
+                messages[record] = None
+            elif since <= ts < start:
+                earlier.append(record)
+        aliases += contents.aliases
+    table = Table.of(list(messages))
+    return _Lane(
+        Parcel.of((replace(table, stores=[]), Stubs.of(earlier)), files[0].with_suffix(".table")),
+        Parcel.of(table.stores, files[0].with_suffix(".stores")),
+        aliases,
+    )

@@ -1,1 +1,0 @@
-"""What a cluster on real machines needs: folders, certificates and etcd members."""

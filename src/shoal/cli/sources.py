@@ -1,0 +1,39 @@
+"""Flags that name a result: a version, or a query of a range and maybe some rooms."""
+
+import argparse
+import asyncio
+from pathlib import Path
+
+from shoal.cli import options
+from shoal.client.cluster import Cluster, Params
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_cluster(parser)
+    add = parser.add_argument_group("which result (default: the latest version)").add_argument
+    add("--version", type=options.positive, metavar="V", help="this version")
+    add("--from", dest="start", type=options.epoch, metavar="TIME", help="with --to, a query of this range")
+    add("--to", dest="end", type=options.epoch, metavar="TIME", help="epoch seconds or ISO 8601")
+    add("--rooms", nargs="+", action="extend", metavar="ROOM", help="the query is inside these rooms only")
+    add("--allow-missing", action="store_true", help="answer the query even if some windows are missing")
+
+
+def parameters(arguments: argparse.Namespace, **more: str | None) -> Params:
+    given = {
+        "version": arguments.version,
+        "from": arguments.start,
+        "to": arguments.end,
+        "room": arguments.rooms,
+        "allow_missing": "true" if arguments.allow_missing else None,
+    }
+    return {name: value for name, value in (given | more).items() if value is not None}
+
+
+def ask(directory: Path, method: str, path: str, params: Params | None = None, json: object = None) -> bytes:
+    """For a command that makes one call."""
+
+    async def call() -> bytes:
+        async with Cluster.open(directory) as cluster:
+            return await cluster.request(method, path, params=params, json=json)
+
+    return asyncio.run(call())

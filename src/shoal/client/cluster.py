@@ -1,0 +1,242 @@
+"""A cluster's HTTP interface, as one server that stays up while any of its nodes can answer."""
+
+import asyncio
+import contextlib
+import heapq
+import io
+import math
+import os
+import random
+import ssl
+import time
+from collections.abc import AsyncIterator, Coroutine, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from shoal.client.manifest import read_manifest
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import harmless, note
+
+T = TypeVar("T")
+Params = Mapping[str, str | int | float | Sequence[str]]
+
+PATIENCE_S = 20.0
+QUIET_S = 1.0  # a node that has said nothing for this long is asked whether it is alive
+NAP_S = 0.05
+SHUN_S = 10.0
+RETRY_S = 0.25
+WARN_EVERY_S = 15.0
+
+
+class Refused(CommandError):
+    """The cluster answered with an error that no other node would answer differently."""
+
+    def __init__(self, status: int, reason: str, retry_after_s: float) -> None:
+        super().__init__(f"{reason} (HTTP {status})")
+        self.status = status
+        self.reason = reason
+        self.retry_after_s = retry_after_s
+
+
+class Unavailable(CommandError):
+    """No node could answer in time."""
+
+
+class RejectedLine(msgspec.Struct):
+    line: int
+    reason: str
+
+
+class Receipt(msgspec.Struct):
+    """The answer to a save. Lines are numbered from 1 within the request."""
+
+    saved: int
+    late: int
+    rejected: list[RejectedLine]
+
+
+@dataclass
+class _Node:
+    url: str
+    heard_at: float = -math.inf
+    shunned_until: float = 0.0
+    probe: asyncio.Task[None] | None = None
+    slowness: tuple[float, float] = 0.0, -math.inf
+
+    @property
+    def earned_patience_s(self) -> float:
+        """Several times its slowest recent answer to a probe."""
+        patience_s, set_at = self.slowness
+        return min(patience_s, SHUN_S) * math.exp2((set_at - time.monotonic()) / SHUN_S)
+
+
+class Cluster:
+    """Every call of the interface is safe to repeat, so one that fails is made again on another node."""
+
+    def __init__(self, session: aiohttp.ClientSession, urls: Sequence[str], token: str) -> None:
+        self.urls = list(urls)
+        self._session = session
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._nodes = [_Node(url.rstrip("/")) for url in urls]
+        self._warned_at = -math.inf
+
+    @classmethod
+    @contextlib.asynccontextmanager
+    async def open(cls, directory: str | Path) -> AsyncIterator["Cluster"]:
+        """The cluster that `directory/cluster.json` describes. SHOAL_TOKEN overrides its token."""
+        manifest = read_manifest(Path(directory))
+        token = os.environ.get("SHOAL_TOKEN", "").strip() or manifest.token
+        if not token or not token.isprintable():
+            raise CommandError(f"no usable token: set SHOAL_TOKEN, or put one in {directory}/cluster.json")
+        ca = None if manifest.ca is None else Path(directory) / manifest.ca
+        async with cls.connect([node.url for node in manifest.nodes], token, ca) as cluster:
+            yield cluster
+
+    @classmethod
+    @contextlib.asynccontextmanager
+    async def connect(cls, urls: Sequence[str], token: str, ca: Path | None = None) -> AsyncIterator["Cluster"]:
+        connector = aiohttp.TCPConnector(limit=0, ssl=True if ca is None else ssl.create_default_context(cafile=ca))
+        async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
+            cluster = cls(session, urls, token)
+            try:
+                yield cluster
+            finally:
+                for node in cluster._nodes:
+                    if node.probe:
+                        node.probe.cancel()
+
+    async def save(self, body: bytes, prefer: int | None = None, patience_s: float = math.inf) -> Receipt:
+        """Sends JSON Lines until each line is saved or rejected."""
+        answer = await self.request("POST", "/v1/records", body=body, prefer=prefer, patience_s=patience_s)
+        return msgspec.json.decode(answer, type=Receipt)
+
+    async def get(self, path: str, shape: type[T], params: Params | None = None) -> T:
+        return msgspec.json.decode(await self.request("GET", path, params=params), type=shape)
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        *,
+        body: bytes | None = None,
+        json: object = None,
+        params: Params | None = None,
+        prefer: int | None = None,
+        patience_s: float = PATIENCE_S,
+    ) -> bytes:
+        """The body of the first success, starting at node `prefer`. Raises Refused or Unavailable.
+
+        `patience_s` bounds the retries, and not the time that a live node spends on its answer.
+        """
+        data = body if json is None else msgspec.json.encode(json)
+        first = random.randrange(len(self._nodes)) if prefer is None else prefer
+        started = time.monotonic()
+        tried: set[str] = set()
+        while True:
+            node = self._choose(first, tried)
+            if node.url in tried:
+                tried.clear()
+                await asyncio.sleep(RETRY_S)
+            tried.add(node.url)
+            try:
+                return await self._while_alive(node, self._ask(node, method, path, params, data))
+            except Refused as refusal:
+                if refusal.status not in (408, 429, 502, 503, 504):
+                    raise
+                trouble = refusal.reason
+                await asyncio.sleep(refusal.retry_after_s * random.uniform(1, 1.25))
+            except aiohttp.ClientConnectorCertificateError as error:
+                raise CommandError(f"{node.url} is not trusted: {error.certificate_error}") from None
+            except aiohttp.InvalidURL:
+                raise CommandError(f"{node.url} is not a URL") from None
+            except (aiohttp.ClientError, OSError) as error:
+                node.shunned_until = time.monotonic() + SHUN_S
+                trouble = str(error) or "it does not answer"
+            self._note_failure(time.monotonic() - started, patience_s, f"{node.url}: {trouble}")
+
+    def _choose(self, first: int, tried: set[str]) -> _Node:
+        """Leaves for last those that have failed lately.
+
+        A failed node's neighbours take over its windows and its seat, so its senders go across the ring, and apart.
+        """
+        now, (lap, seat) = time.monotonic(), divmod(first, len(self._nodes))
+        across = (seat + len(self._nodes) // 2 + lap) % len(self._nodes)
+        ring = [self._nodes[seat], *self._nodes[across:], *self._nodes[:across]]
+        return min(ring, key=lambda node: (node.url in tried, node.shunned_until > now))
+
+    def _note_failure(self, waited_s: float, patience_s: float, trouble: str) -> None:
+        if waited_s >= patience_s:
+            raise Unavailable(f"no node could answer within {waited_s:.0f} s; the last was {trouble}")
+        if waited_s >= WARN_EVERY_S and time.monotonic() - self._warned_at >= WARN_EVERY_S:
+            self._warned_at = time.monotonic()
+            note(f"still trying after {waited_s:.0f} s; {trouble}")
+
+    async def _while_alive(self, node: _Node, asking: Coroutine[None, None, bytes]) -> bytes:
+        """A paused node accepts connections and never answers. Only its silent /healthz tells it from a busy one."""
+        answer = asyncio.create_task(asking)
+        watch = asyncio.create_task(self._watch(node))
+        try:
+            await asyncio.wait((answer, watch), return_when=asyncio.FIRST_COMPLETED)
+            return (answer if answer.done() else watch).result()
+        finally:
+            answer.cancel()
+            watch.cancel()
+            await asyncio.gather(answer, watch, return_exceptions=True)
+
+    async def _watch(self, node: _Node) -> bytes:
+        """Ends only by raising, once the node is silent. Naps are counted, since this process may be the slow one."""
+        while True:
+            await asyncio.sleep(QUIET_S)
+            if (asked_at := time.monotonic()) - node.heard_at < QUIET_S:
+                continue
+            if node.probe is None or node.probe.done():
+                node.probe = asyncio.create_task(self._probe(node))
+            naps = 0
+            while node.heard_at < asked_at:
+                if naps * NAP_S >= self._probe_patience_s(node):
+                    raise TimeoutError
+                await asyncio.sleep(NAP_S)
+                naps += 1
+
+    async def _probe(self, node: _Node) -> None:
+        """It outlasts the requests that wait on it, because a late answer shows how slow a live node can be."""
+        asked_at = time.monotonic()
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with asyncio.timeout(SHUN_S), self._session.get(f"{node.url}/healthz") as response:
+                await response.read()
+            node.heard_at = time.monotonic()
+            node.slowness = max(node.earned_patience_s, 4 * (node.heard_at - asked_at)), node.heard_at
+
+    def _probe_patience_s(self, node: _Node) -> float:
+        """Leaving a node that is only busy repeats its work elsewhere, which would bring a busy cluster to a halt.
+
+        Two slow nodes earn patience for all. One may only have been paused, and earns it for itself.
+        """
+        slowest = heapq.nlargest(2, (each.earned_patience_s for each in self._nodes if each.probe))
+        return max(QUIET_S, node.earned_patience_s, *slowest[1:])
+
+    async def _ask(self, node: _Node, method: str, path: str, params: Params | None, body: bytes | None) -> bytes:
+        url, data = node.url + path, None if body is None else io.BytesIO(body)
+        async with self._session.request(method, url, headers=self._headers, params=params, data=data) as response:
+            answer = await response.read()
+        node.heard_at = time.monotonic()
+        if not response.ok:
+            raise _refusal(response, answer)
+        return answer
+
+
+class _ErrorBody(msgspec.Struct):
+    error: str
+
+
+def _refusal(response: aiohttp.ClientResponse, body: bytes) -> Refused:
+    try:
+        reason = msgspec.json.decode(body, type=_ErrorBody).error
+    except msgspec.DecodeError:
+        reason = response.reason or "no reason given"
+    retry_after = response.headers.get("Retry-After", "")
+    return Refused(response.status, harmless(reason), int(retry_after) if retry_after.isdecimal() else RETRY_S)

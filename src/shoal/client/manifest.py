@@ -1,0 +1,55 @@
+"""`cluster.json`: where a cluster's nodes are, and the token that opens them."""
+
+import os
+from pathlib import Path
+
+import msgspec
+
+from shoal.runtime.configs import read_config
+from shoal.runtime.errors import CommandError
+
+FILE_NAME = "cluster.json"
+
+
+class ListedNode(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`pid`, `dir` and `argv` are known only for a cluster on this machine."""
+
+    name: str
+    url: str
+    pid: int | None = None
+    dir: str | None = None
+    argv: list[str] | None = None
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """`token` is the one that commands use. `ca` is a PEM file's path, from the manifest's folder."""
+
+    token: str = ""
+    tokens: dict[str, str] = {}
+    ca: str | None = None
+    nodes: list[ListedNode]
+    etcd: list[ListedNode] = []
+
+
+def read_manifest(directory: Path) -> Manifest:
+    path = directory / FILE_NAME
+    try:
+        manifest = read_config(path, Manifest, "a cluster file")
+    except FileNotFoundError:
+        raise CommandError(f"{path} does not exist; is `shoal up --dir {directory}` running?") from None
+    except NotADirectoryError:
+        raise CommandError(f"{directory} is not a folder; name the folder that holds {FILE_NAME}") from None
+    if not manifest.nodes:
+        raise CommandError(f"{path} lists no nodes")
+    return manifest
+
+
+def write_private(path: Path, value: object) -> None:
+    """Writes JSON that only its owner can read. A reader sees all of it or none."""
+    draft = path.with_name(f".{path.name}.draft")
+    draft.unlink(missing_ok=True)
+    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        file.write(msgspec.json.format(msgspec.json.encode(value), indent=1) + b"\n")
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)

@@ -1,0 +1,65 @@
+"""Getting a result from a cluster, waiting where it is not ready yet."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
+from http import HTTPStatus
+
+import msgspec
+
+from shoal.casework.decisions import Allowlist, Verdicts
+from shoal.casework.report import report_of
+from shoal.client.cluster import PATIENCE_S, Cluster, Refused
+from shoal.refresh.result import Result
+from shoal.runtime.terminal import progress
+
+POLL_S = 0.05
+LONGEST_POLL_S = 2.0
+
+
+async def published(cluster: Cluster, version: int | None, wait_s: float) -> bytes:
+    """The given version or the latest, as JSON."""
+    ask = partial(cluster.request, "GET", f"/v1/results/{version or 'latest'}", patience_s=max(PATIENCE_S, wait_s))
+    return await _when_ready(ask, HTTPStatus.NOT_FOUND, wait_s)
+
+
+async def queried(cluster: Cluster, query: Mapping[str, object], wait_s: float) -> bytes:
+    """The answer to a query, as JSON."""
+    ask = partial(cluster.request, "POST", "/v1/queries", json=query, patience_s=max(PATIENCE_S, wait_s))
+    return await _when_ready(ask, HTTPStatus.CONFLICT, wait_s)
+
+
+async def reported(cluster: Cluster, encoded: bytes) -> bytes:
+    """A result less the allowlist, and with its groups' verdicts, as JSON."""
+    allowlist, verdicts = (
+        await cluster.get("/v1/allowlist", Allowlist),
+        await cluster.get("/v1/verdicts", list[Verdicts]),
+    )
+    return msgspec.json.encode(report_of(msgspec.json.decode(encoded, type=Result), allowlist.users, verdicts))
+
+
+async def _when_ready(ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float) -> bytes:
+    started = time.monotonic()
+    ticker = asyncio.create_task(_show_waiting())
+    try:
+        while True:
+            try:
+                return await ask()
+            except Refused as refusal:
+                waited_s = time.monotonic() - started
+                if refusal.status != not_yet or waited_s >= wait_s:
+                    raise
+                # Polling ever more slowly adds at most a twentieth to any wait.
+                await asyncio.sleep(min(max(POLL_S, waited_s / 20), LONGEST_POLL_S))
+    finally:
+        ticker.cancel()
+        await asyncio.wait([ticker])
+
+
+async def _show_waiting() -> None:
+    await asyncio.sleep(0.5)
+    with progress("waiting for the result") as bar:
+        while True:
+            await asyncio.sleep(0.5)
+            bar.update()

@@ -1,0 +1,97 @@
+"""Streams chunks of records into a cluster, several at a time, in bounded memory."""
+
+import asyncio
+import concurrent.futures
+import itertools
+import math
+import random
+import threading
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from shoal.client.cluster import Cluster, Receipt
+from shoal.client.rejects import Rejects
+from shoal.records.files import Chunk
+from shoal.runtime.terminal import progress
+
+CHUNK_BYTES = 1 << 20
+MOST_IN_FLIGHT = 128
+
+
+@dataclass
+class Sent:
+    saved: int = 0
+    late: int = 0
+    rejected: int = 0
+
+
+async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: float = math.inf) -> Sent:
+    """Returns once every line is saved, or reported as rejected.
+
+    If reading fails, what was read before is still saved.
+    """
+    saves: asyncio.Queue[tuple[Chunk, asyncio.Task[Receipt]] | None] = asyncio.Queue()
+    room = asyncio.Semaphore(_in_flight(len(cluster.urls)))
+    started: set[asyncio.Task[Receipt]] = set()
+
+    async def read() -> None:
+        source = iter(chunks)
+        try:
+            for turn in itertools.count(random.randrange(len(cluster.urls))):
+                await room.acquire()
+                if (chunk := await _next_in_thread(source)) is None:
+                    return
+                save = asyncio.create_task(_save(cluster, chunk, turn, patience_s))
+                started.add(save)
+                saves.put_nowait((chunk, save))
+        finally:
+            saves.put_nowait(None)
+
+    reader = asyncio.create_task(read())
+    sent, rejects = Sent(), Rejects()
+    try:
+        with progress("sending", unit="B") as bar:
+            while item := await saves.get():
+                chunk, save = item
+                receipt = await save
+                started.remove(save)
+                room.release()
+                _report(chunk, receipt, rejects)
+                sent = Sent(sent.saved + receipt.saved, sent.late + receipt.late, rejects.count)
+                bar.update(len(chunk.body))
+        await reader
+    finally:
+        for task in (reader, *started):
+            task.cancel()
+        await asyncio.gather(reader, *started, return_exceptions=True)
+    return sent
+
+
+def _in_flight(nodes: int) -> int:
+    """A wave that is not full waits longer in a larger cluster. In a small one, more would only delay other senders."""
+    return min(nodes * max(2, nodes - 1), MOST_IN_FLIGHT)
+
+
+async def _save(cluster: Cluster, chunk: Chunk, node: int, patience_s: float) -> Receipt:
+    return await cluster.save(chunk.body, node, patience_s) if chunk.body else Receipt(0, 0, [])
+
+
+def _report(chunk: Chunk, receipt: Receipt, rejects: Rejects) -> None:
+    refused = [(chunk.file_line(each.line), each.reason) for each in receipt.rejected]
+    for line, reason in sorted(refused + [(each.line, each.reason) for each in chunk.rejected]):
+        rejects.report(chunk.source, line, reason)
+
+
+async def _next_in_thread(source: Iterator[Chunk]) -> Chunk | None:
+    """A daemon thread, since an executor's would keep the process alive while it waits on an idle pipe."""
+    outcome: concurrent.futures.Future[Chunk | None] = concurrent.futures.Future()
+    outcome.set_running_or_notify_cancel()
+
+    def read() -> None:
+        try:
+            outcome.set_result(next(source, None))
+        except Exception as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=read, daemon=True).start()
+    return await asyncio.wrap_future(outcome)

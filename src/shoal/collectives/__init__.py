@@ -1,0 +1,1 @@
+"""Sums and exchanges over a team of seats, which know nothing of what they carry."""

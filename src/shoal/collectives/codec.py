@@ -1,0 +1,74 @@
+"""Values as bytes between seats: MessagePack, extended with arrays, tuples and long integers."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+import zstandard
+from msgspec.msgpack import Ext
+
+from shoal.collectives import packing
+
+FORMAT = b"\x02"
+_ARRAY, _SCALAR, _TUPLE, _LONG = range(4)
+_PLAIN = {type(None), bool, float, str, bytes}
+
+
+class MalformedPayload(ValueError):
+    """The bytes are not a value that `encode` wrote."""
+
+
+def encode(value: object) -> bytes:
+    """Structs travel as builtins, for the receiver to `msgspec.convert`; everything else keeps its type."""
+    return FORMAT + msgspec.msgpack.encode(_extended(value))
+
+
+def decode(payload: bytes) -> Any:
+    if payload[:1] != FORMAT:
+        raise MalformedPayload("A seat sent a payload in an unknown format.")
+    try:
+        return _unpack(memoryview(payload)[1:])
+    except (ValueError, TypeError, SyntaxError, OverflowError, RecursionError, zstandard.ZstdError) as error:
+        raise MalformedPayload(f"A seat sent a malformed payload: {error}") from error
+
+
+def _extended(value: object) -> object:
+    if type(value) in _PLAIN:
+        return value
+    match value:
+        case np.ndarray():
+            return Ext(_ARRAY, packing.pack(value))
+        case np.generic():
+            return Ext(_SCALAR, packing.pack(np.asarray(value)))
+        case int():
+            fits = -(2**63) <= value < 2**64
+            return value if fits else Ext(_LONG, value.to_bytes(value.bit_length() // 8 + 1, "little", signed=True))
+        case list():
+            return value if set(map(type, value)) <= _PLAIN else [_extended(item) for item in value]
+        case tuple():
+            return Ext(_TUPLE, msgspec.msgpack.encode(_extended(list(value))))
+        case dict():
+            return {_plain_key(key): _extended(item) for key, item in value.items()}
+        case msgspec.Struct():
+            return value
+    raise TypeError(f"A {type(value).__name__} cannot travel between seats.")
+
+
+def _plain_key(key: object) -> object:
+    return key.item() if isinstance(key, np.generic) else key
+
+
+def _unpack(data: memoryview) -> Any:
+    return msgspec.msgpack.decode(data, ext_hook=_unpack_extension)
+
+
+def _unpack_extension(code: int, data: memoryview) -> object:
+    if code == _ARRAY:
+        return packing.unpack(data)
+    if code == _SCALAR:
+        return packing.unpack(data)[()]
+    if code == _TUPLE:
+        return tuple(_unpack(data))
+    if code == _LONG:
+        return int.from_bytes(data, "little", signed=True)
+    raise ValueError(f"extension {code} is unknown")

@@ -1,0 +1,135 @@
+"""One seat's part in a keyed sum, made ready before it travels, so that several sums can share their hops."""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.ordering import Keys, in_order
+from shoal.arrays.runs import block_starts, blocks, firsts, ranges
+
+Answer = Callable[[Keys, Array], Array]
+
+_GOLDEN = 0x9E3779B97F4A7C15
+_UNDO_GOLDEN = pow(_GOLDEN, -1, 2**64)
+
+
+@dataclass(frozen=True)
+class Ask:
+    """Distinct keys in order, and our totals for them. Seats own ranges of keys, so the top bits must be a hash.
+
+    Keys with equal `key >> route_shift` meet in one call of `answer(distinct sorted keys, the team's totals)`, which
+    gives a row for each key. `finish` turns the rows for our keys into the result.
+
+    `part` is (i, n) if every seat's keys lie in the ith of n equal ranges. The seats then share out just that range.
+    """
+
+    keys: Keys
+    totals: Array
+    answer: Answer
+    route_shift: int = 0
+    finish: Callable[[Array], Array] = np.asarray
+    part: tuple[int, int] = (0, 1)
+
+    @classmethod
+    def of(cls, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> "Ask":
+        """For keys that may repeat, in any order. The result has a row for each."""
+        if keys.dtype != np.uint64 or values.dtype.kind not in "biuf" or values.shape[:1] != keys.shape:
+            raise ValueError("A keyed sum takes uint64 keys, and a number or a row of numbers for each.")
+        distinct, totals, place = _add_up(keys, values, route_shift)
+        return cls(distinct, totals, answer, route_shift, lambda rows: rows.take(place, axis=0))
+
+    @classmethod
+    def scrambled(cls, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> "Ask":
+        """The same for keys that are not hashes, at the cost of one more sort."""
+
+        def unscrambled(scrambled: Keys, totals: Array) -> Array:
+            order, ordered = in_order(_multiply(scrambled, _UNDO_GOLDEN, route_shift), route_shift)
+            answered = answer(ordered, totals.take(order, axis=0))
+            rows = np.empty_like(answered)
+            rows[order] = answered
+            return rows
+
+        return cls.of(_multiply(keys, _GOLDEN, route_shift), values, unscrambled, route_shift)
+
+    @classmethod
+    def joined(cls, asks: Sequence["Ask"]) -> "Ask":
+        """Asks with one answer, over ascending ranges of keys. Their results lie end to end."""
+        finishes, ends = [ask.finish for ask in asks], np.cumsum([len(ask.keys) for ask in asks[:-1]], dtype=int)
+        return replace(
+            asks[0],
+            keys=np.concatenate([ask.keys for ask in asks]),
+            totals=np.concatenate([ask.totals for ask in asks]),
+            finish=lambda rows: np.concatenate([f(own) for f, own in zip(finishes, np.split(rows, ends), strict=True)]),
+        )
+
+    def merged(self, parts: Sequence[Sequence[Array]]) -> "Ask":
+        """The same sum for several seats' keys and totals, in place of ours. The result is their rows end to end."""
+        keys, totals = zip(*parts, strict=True)
+        lengths = list(map(len, keys))
+        starts = block_starts(max(keys, key=len), sum(lengths), self.route_shift)
+        cuts = np.array([[0, *theirs.searchsorted(starts).tolist(), len(theirs)] for theirs in keys])
+        all_keys, all_totals = np.concatenate(keys), np.concatenate(totals)
+        cuts += np.cumsum([0, *lengths[:-1]])[:, None]
+        place = np.empty(len(all_keys), np.int32)
+        all_distinct, all_sums, before = [], [], 0
+        for lows, highs in pairwise(cuts.T):
+            at = ranges(lows, highs - lows)
+            distinct, sums, own = _add_up(all_keys.take(at), all_totals.take(at, axis=0), self.route_shift)
+            place[at] = own + before
+            all_distinct.append(distinct)
+            all_sums.append(sums)
+            before += len(distinct)
+        return replace(
+            self,
+            keys=np.concatenate(all_distinct),
+            totals=np.concatenate(all_sums),
+            finish=lambda rows: rows.take(place, axis=0),
+        )
+
+    def then(self, step: Callable[[Array], Array]) -> "Ask":
+        """The same ask, with `step` applied to its result."""
+        finish = self.finish
+        return replace(self, finish=lambda rows: step(finish(rows)))
+
+    def answered(self) -> Array:
+        """The result, if our totals are the whole team's."""
+        wide = _wide(self.totals)
+        spans = blocks(self.keys, self.route_shift)
+        return self.finish(np.concatenate([self.answer(self.keys[at], self.totals[at].astype(wide)) for at in spans]))
+
+
+def _add_up(keys: Keys, values: Array, route_shift: int) -> tuple[Keys, Array, Array]:
+    """The distinct keys in order, their totals, and each given key's place among them."""
+    order, ordered = in_order(keys, route_shift)
+    is_first = firsts(ordered)
+    distinct = np.compress(is_first, ordered)
+    is_first[:1] = False
+    place = np.empty(len(keys), np.int32)
+    place[order] = np.cumsum(is_first, dtype=np.int32)
+    totals = np.zeros((len(distinct), *values.shape[1:]), _wide(values))
+    width = math.prod(values.shape[1:])
+    cells = place if width == 1 else (place[:, None] * np.int64(width) + np.arange(width)).ravel()
+    np.add.at(totals.ravel(), cells, values.astype(totals.dtype, copy=False).ravel())
+    return distinct, _narrowed(totals), place
+
+
+def _wide(values: Array) -> np.dtype[np.generic]:
+    return values.dtype if values.dtype.kind == "f" else np.dtype(np.int64)
+
+
+def _narrowed(totals: Array) -> Array:
+    if totals.dtype.kind == "f" or totals.min(initial=0) < 0 or (most := totals.max(initial=0)) >> 32:
+        return totals
+    return totals.astype(np.min_scalar_type(most))
+
+
+def _multiply(keys: Keys, odd: int, route_shift: int) -> Keys:
+    """A one-to-one map that mixes the bits above `route_shift` and leaves those below."""
+    mixed = keys >> np.uint64(route_shift)
+    mixed *= np.uint64(((odd - 1) << route_shift) % 2**64)
+    mixed += keys
+    return mixed

@@ -1,0 +1,145 @@
+"""The collective operations of the analysis. Every seat makes the same calls, in order, on its own people."""
+
+import functools
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from typing import Any, TypeVar, cast, overload
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.ordering import Keys
+from shoal.collectives import codec
+from shoal.collectives.all_to_all import AllToAll
+from shoal.collectives.keyed_sum import Answer, Ask
+from shoal.collectives.tree import Branch
+from shoal.collectives.wire import Kind, Post, Wire
+from shoal.runtime.grid import Grid
+
+__all__ = ["Kind", "LaneError", "Post", "Team", "add"]
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+
+class LaneError(RuntimeError):
+    """A sum did not hold each lane exactly once."""
+
+
+class Team:
+    """One seat's view of the team. `lanes` gives the seat of each lane; a seat may hold several or none."""
+
+    def __init__(self, post: Post, seat: int, lanes: Sequence[int], size: int, root: int) -> None:
+        if not all(0 <= member < size for member in (seat, root, *lanes)):
+            raise ValueError(f"The seat, the root and every lane's seat must be within the team of {size}.")
+        self.seat, self.lanes, self.size, self.root = seat, tuple(lanes), size, root
+        self.is_root = seat == root
+        self.seconds: dict[str, float] = {}
+        grid = Grid.of(size)
+        self._wire = Wire(post, seat)
+        self._branch = Branch.of(grid, root, seat)
+        self._hops = AllToAll(self._wire, grid)
+        self._own_lanes = np.flatnonzero(np.array(self.lanes) == seat).astype(np.int32)
+
+    @classmethod
+    def solo(cls) -> "Team":
+        """The central run: one seat, which sends nothing."""
+        return cls(_NoPost(), seat=0, lanes=[0], size=1, root=0)
+
+    @property
+    def received(self) -> dict[str, int]:
+        """Bytes received, by the kind of the phase."""
+        return self._wire.received
+
+    def seat_of(self, name_hash: int) -> int:
+        return self.lanes[int(name_hash) % len(self.lanes)]
+
+    def seats_of(self, name_hashes: Keys) -> Array:
+        return np.take(self.lanes, (name_hashes % np.uint64(len(self.lanes))).astype(np.intp))
+
+    @contextmanager
+    def phase(self, name: str, kind: Kind) -> Iterator[None]:
+        """Add the time spent inside to `seconds[name]`, and the bytes to `received[kind]`."""
+        outer, self._wire.kind = self._wire.kind, kind
+        start = time.perf_counter()
+        try:
+            yield
+        finally:
+            self.seconds[name] = self.seconds.get(name, 0.0) + time.perf_counter() - start
+            self._wire.kind = outer
+
+    def collect(self, part: T, merge: Callable[[list[T]], T]) -> T | None:
+        """Merge the seats' parts up the tree, in a fixed order, for the root only. `merge` may get a single part."""
+        self._wire.next_step()
+        below = [codec.decode(self._wire.receive(child)) for child in self._branch.children]
+        lanes = np.concatenate([self._own_lanes, *(theirs for theirs, _ in below)])
+        merged = merge([part, *(theirs for _, theirs in below)])
+        if self._branch.parent is None:
+            self._check_each_once(lanes)
+            return merged
+        self._wire.send(self._branch.parent, codec.encode([lanes, merged]))
+        return None
+
+    @overload
+    def combine(self, part: T, merge: Callable[[list[T]], T]) -> T: ...
+    @overload
+    def combine(self, part: T, merge: Callable[[list[T]], T], finish: Callable[[T], R]) -> R: ...
+    def combine(self, part: T, merge: Callable[[list[T]], T], finish: Callable[[T], Any] | None = None) -> Any:
+        """Collect, run `finish` on the root alone, and give everyone its answer bit for bit."""
+        merged = cast(T, self.collect(part, merge))
+        return self.broadcast(finish(merged) if finish and self.is_root else merged)
+
+    @overload
+    def sum(self, array: Array) -> Array: ...
+    @overload
+    def sum(self, array: Array, finish: Callable[[Array], R]) -> R: ...
+    def sum(self, array: Array, finish: Callable[[Array], Any] = np.asarray) -> Any:
+        return self.combine(array, add, finish)
+
+    def broadcast(self, value: T | None) -> T:
+        """The root's value, on every seat. The others' values are ignored."""
+        self._wire.next_step()
+        parent = self._branch.parent
+        if self.size == 1:
+            return cast(T, value)
+        payload = codec.encode(value) if parent is None else self._wire.receive(parent)
+        for child in reversed(self._branch.children):
+            self._wire.send(child, payload)
+        return cast(T, codec.decode(payload))
+
+    def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> Array:
+        """Add values up by key, and return the row that `answer(distinct sorted keys, totals)` gives each of ours.
+
+        Keys may repeat. `values` has a number or a row for each, and integers widen.
+        Keys with equal `key >> route_shift` meet in one call. Every seat runs `answer`, perhaps on no keys.
+        """
+        return self.ask(Ask.scrambled(keys, values, answer, route_shift))[0]
+
+    def ask(self, *asks: Ask) -> list[Array]:
+        """The results of several keyed sums, for the hops and payloads of one."""
+        return self._hops.keyed(asks)
+
+    def exchange(self, items: Mapping[int, list[T]]) -> list[T]:
+        """Hand each list to its seat, and return the items handed to us, in the order of their senders."""
+        return self._hops.exchange(items)
+
+    def _check_each_once(self, lanes: Array) -> None:
+        times = np.bincount(lanes, minlength=len(self.lanes))
+        expected = np.arange(len(times)) < len(self.lanes)
+        if (times != expected).any():
+            missing, extra = np.flatnonzero(times < expected).tolist(), np.flatnonzero(times > expected).tolist()
+            raise LaneError(f"A sum must hold each lane once. Missing lanes: {missing}. Extra lanes: {extra}.")
+
+
+def add(parts: list[Array]) -> Array:
+    """The merge of a plain sum."""
+    return functools.reduce(np.add, parts)
+
+
+class _NoPost:
+    def send(self, seat: int, step: int, payload: bytes) -> None:
+        raise LookupError(f"A team of one has no seat {seat}.")
+
+    def receive(self, seat: int, step: int) -> bytes:
+        raise LookupError(f"A team of one has no seat {seat}.")

@@ -1,0 +1,93 @@
+"""One etcd member's configuration file, and the command line that it becomes."""
+
+import shutil
+import subprocess
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from yarl import URL
+
+from shoal.deploy.certificates import located
+from shoal.node.config import Tls
+from shoal.runtime.configs import read_config
+from shoal.runtime.errors import CommandError
+
+CHECKOUT_TOOLS = Path(__file__).parents[3] / ".tools"  # where scripts/get-etcd puts it
+HISTORY = "5m"
+
+
+class EtcdMember(msgspec.Struct, frozen=True):
+    name: str
+    client_url: str
+    peer_url: str
+
+
+class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`listen` is the IP address to bind. Relative paths start at the file's folder."""
+
+    format: Literal[1] = 1
+    name: str
+    dir: str
+    listen: str
+    tls: Tls
+    members: list[EtcdMember]
+
+    def __post_init__(self) -> None:
+        if [member.name for member in self.members].count(self.name) != 1:
+            raise ValueError(f"`members` must list {self.name} once")
+
+    @property
+    def me(self) -> EtcdMember:
+        return next(member for member in self.members if member.name == self.name)
+
+    @property
+    def others(self) -> list[EtcdMember]:
+        return [member for member in self.members if member.name != self.name]
+
+
+def read_etcd_config(path: Path) -> EtcdConfig:
+    config = read_config(path, EtcdConfig, "an etcd member's configuration")
+    folder = path.resolve().parent
+    return msgspec.structs.replace(config, dir=str(folder / config.dir), tls=located(config.tls, folder))
+
+
+def etcd_program() -> str:
+    if program := shutil.which("etcd") or shutil.which("etcd", path=CHECKOUT_TOOLS):
+        return program
+    raise CommandError("there is no etcd on PATH; install etcd 3.4 or later (on Debian: apt install etcd-server)")
+
+
+def _current_name(flag: str) -> str:
+    """etcd 3.6 took the prefix off its experimental flags, and later versions refuse it."""
+    usage = subprocess.run([etcd_program(), "--help"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+    return flag if f"--{flag}".encode() in usage else f"experimental-{flag}"
+
+
+def etcd_argv(config: EtcdConfig, state: Literal["new", "existing"], peer_urls: Mapping[str, str]) -> list[str]:
+    """etcd reads `state` and `peer_urls` only when its disk is empty."""
+    flags = {
+        "name": config.name,
+        "data-dir": config.dir,
+        "listen-client-urls": URL(config.me.client_url).with_host(config.listen),
+        "listen-peer-urls": URL(config.me.peer_url).with_host(config.listen),
+        "advertise-client-urls": config.me.client_url,
+        "initial-advertise-peer-urls": config.me.peer_url,
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+        "initial-cluster-state": state,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": HISTORY,
+        "snapshot-count": 10_000,
+        "pre-vote": "true",  # a member that was cut off does not unseat the leader when it returns
+        "strict-reconfig-check": "false",  # it refuses to take a member back while any other is down
+        _current_name("peer-skip-client-san-verification"): "true",  # a host may dial out from another address
+        "logger": "zap",
+        "log-level": "error",
+    }
+    for side in ("", "peer-"):
+        flags[f"{side}cert-file"] = config.tls.cert
+        flags[f"{side}key-file"] = config.tls.key
+        flags[f"{side}trusted-ca-file"] = config.tls.ca
+        flags[f"{side}client-cert-auth"] = "true"
+    return [etcd_program(), *(f"--{flag}={value}" for flag, value in flags.items())]

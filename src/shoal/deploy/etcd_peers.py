@@ -1,0 +1,100 @@
+"""What an etcd member's supervisor says to the other members, and asks of them."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Callable
+from typing import Any
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from yarl import URL
+
+from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
+from shoal.ledger.etcd.gateway import HEADERS
+from shoal.ledger.etcd.restart import Report, Waiting
+from shoal.node.tls import client_context, server_context
+
+REPORT_PATH = "/shoal/1/waiting"
+ANSWER_S = 2.0
+TROUBLE = (aiohttp.ClientError, OSError, msgspec.DecodeError)
+
+
+class Listed(msgspec.Struct):
+    """A member as etcd lists it. One that has yet to start has no name."""
+
+    id: str = msgspec.field(name="ID")
+    peer_urls: list[str] = msgspec.field(name="peerURLs")
+    name: str = ""
+
+
+class Listing(msgspec.Struct):
+    members: list[Listed] = []
+
+
+@contextlib.asynccontextmanager
+async def reporting(config: EtcdConfig, report: Callable[[], Waiting]) -> AsyncIterator[None]:
+    """Answers on the member's peer port while etcd does not. Raises OSError if something else is listening there."""
+
+    async def answer(_request: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(report()))
+
+    context = server_context(config.tls)
+    context.verify_mode = ssl.CERT_REQUIRED
+    application = web.Application()
+    application.router.add_get(REPORT_PATH, answer)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1, lingering_time=0)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, config.listen, URL(config.me.peer_url).port, ssl_context=context).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+class Peers:
+    def __init__(self, config: EtcdConfig) -> None:
+        self._config = config
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=client_context(config.tls), force_close=True),
+            headers=HEADERS,
+            timeout=aiohttp.ClientTimeout(total=ANSWER_S),
+        )
+
+    async def reports(self) -> dict[str, Report]:
+        reports = await asyncio.gather(*map(self._report, self._config.others))
+        return {member.name: report for member, report in zip(self._config.others, reports, strict=True)}
+
+    async def has_quorum(self, member: EtcdMember) -> bool:
+        """By a linearizable read, which also brings that member's list of members up to date."""
+        try:
+            await self._call(member, "kv/range", {"key": b"/"})
+        except TROUBLE:
+            return False
+        return True
+
+    async def remove_me(self, through: EtcdMember) -> None:
+        for listed in (await self._call(through, "cluster/member/list", {})).members:
+            if self._config.me.peer_url in listed.peer_urls:
+                await self._call(through, "cluster/member/remove", {"ID": listed.id})
+
+    async def add_me(self, through: EtcdMember) -> dict[str, str]:
+        """Gives this member a new identity. Returns every member's peer URL, by name."""
+        listing = await self._call(through, "cluster/member/add", {"peerURLs": [self._config.me.peer_url]})
+        names = {member.peer_url: member.name for member in self._config.members}
+        return {names.get(url, each.name or each.id): url for each in listing.members for url in each.peer_urls}
+
+    async def _report(self, member: EtcdMember) -> Report:
+        try:
+            async with self.session.get(member.peer_url + REPORT_PATH) as response:
+                if response.status == 404:  # etcd's own answer
+                    return "running"
+                return msgspec.json.decode(await response.read(), type=Waiting)
+        except TROUBLE:
+            return "silent"
+
+    async def _call(self, member: EtcdMember, path: str, request: dict[str, Any]) -> Listing:
+        async with self.session.post(f"{member.client_url}/v3/{path}", data=msgspec.json.encode(request)) as response:
+            response.raise_for_status()
+            return msgspec.json.decode(await response.read(), type=Listing)

@@ -1,0 +1,1 @@
+"""From counted messages to groups: index, screen, propose, confirm, judge and describe."""

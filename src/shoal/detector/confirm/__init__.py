@@ -1,0 +1,1 @@
+"""From a seed to a candidate's members, on the unscreened messages."""

@@ -1,0 +1,28 @@
+"""The detector. Every seat runs it on its own people, and the groups do not depend on how people are split."""
+
+from shoal.collectives.team import Team
+from shoal.detector.campaigns import campaigns
+from shoal.detector.conversations import conversations
+from shoal.detector.describe import describe
+from shoal.detector.findings import Findings
+from shoal.detector.index.tokens import Index
+from shoal.detector.timing.rhythm import rhythms
+from shoal.records.question import Question
+from shoal.records.table import Table
+
+
+def detect(table: Table, question: Question, team: Team) -> Findings | None:
+    """A collective operation. None except on the root."""
+    with team.phase("index", "counts"):
+        index = Index.of(table, question, team)
+    if not len(index.bins):
+        return Findings([], 0.0) if team.is_root else None
+    found, fit = campaigns(index, question.merge, team)
+    with team.phase("rhythm", "factors"):
+        found += rhythms(index, found, team)
+    if question.rooms is not None:
+        subgroups, fit = conversations(index, found, question.merge, team)
+        found += subgroups
+    with team.phase("describe", "evidence"):
+        groups = describe(index, found, team)
+    return None if groups is None else Findings(groups, fit)

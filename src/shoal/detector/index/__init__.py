@@ -1,0 +1,1 @@
+"""A seat's messages, arranged by time, user and keyword."""

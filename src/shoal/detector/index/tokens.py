@@ -1,0 +1,211 @@
+"""A seat's messages, arranged for the detector: in order of user, and looked up by keyword.
+
+A token is one keyword in one message, however often the message repeats it. It is packed into 64 bits, the word
+(the top of the keyword's hash) above the message's number, so one sort orders tokens by word, user, room and bin.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.runs import blocks, distinct, firsts, merge_rows, ranges, runs
+from shoal.collectives.keyed_sum import Ask
+from shoal.collectives.team import Team
+from shoal.detector.index.bins import BIN_BITS, Bins, Ticks
+from shoal.records.question import Question
+from shoal.records.record import stable_hashes
+from shoal.records.table import Table
+
+MESSAGE_BITS = 28
+WORD_BITS = 64 - MESSAGE_BITS
+TOKENS_AT_ONCE = 1 << 22
+"""A seat with more works through its words in slices, which bounds its temporary arrays."""
+SHORTEST_COPY, FEWEST_COPIERS = 5, 5
+
+_MESSAGE_MASK = np.uint64((1 << MESSAGE_BITS) - 1)
+_MESSAGES_AT_ONCE = 1 << 12
+
+
+def word_of(packed: Array) -> Array:
+    """The word of a token, or of a keyword's hash."""
+    return packed >> np.uint64(MESSAGE_BITS)
+
+
+def key_of(packed: Array) -> Array:
+    """The same, left in the top bits, where a keyed sum needs it."""
+    return packed & ~_MESSAGE_MASK
+
+
+def message_of(tokens: Array) -> Array:
+    return np.asarray((tokens & _MESSAGE_MASK).view(np.int64))
+
+
+@dataclass(frozen=True)
+class Totals:
+    """The whole team's. `length` is the mean words in a message, and `slices` what the largest seat needs."""
+
+    users: int
+    messages: int
+    length: float
+    slices: int
+
+
+@dataclass(frozen=True)
+class Index:
+    """Columns from `row` to `copied` have an entry for each message, and the next three for each user.
+
+    `room_size` is the team's messages in the message's room, and `in_room` its user's. A message is `copied` if
+    its text is long, and enough users sent the same to make a group. `activity` is a user's messages, and `volume`
+    their words in messages of mean length. `draw`, in [0, 1), depends only on their name.
+    `uses` is the team's messages with each of this seat's sorted `words`.
+    """
+
+    table: Table
+    bins: Bins
+    totals: Totals
+    row: Array
+    user: Array
+    bin: Array
+    length: Array
+    room: Array
+    room_size: Array
+    in_room: Array
+    copied: Array
+    activity: Array
+    volume: Array
+    draw: Array
+    tokens: Array
+    words: Array
+    uses: Array
+
+    @classmethod
+    def of(cls, table: Table, question: Question, team: Team) -> "Index":
+        if len(table) >> MESSAGE_BITS:
+            raise ValueError(f"One node can analyze {1 << MESSAGE_BITS} messages at once. Ask for a shorter range.")
+        bins, totals = _agree(table, question, team)
+        row, bin_, in_room = _ordered(table, bins)
+        lengths = np.diff(table.word_starts).astype(np.int32)
+        user, room, length = table.user.take(row), table.room.take(row), lengths.take(row)
+        tokens = _tokens(table, row)
+        said = _uses(tokens)
+        room_size, uses, copied = team.ask(_room_sizes(room), said, _copies(table.text.take(row), user, length))
+        return cls(
+            table=table,
+            bins=bins,
+            totals=totals,
+            row=row,
+            user=user,
+            bin=bin_,
+            length=length,
+            room=room,
+            room_size=room_size,
+            in_room=np.repeat(in_room, in_room),
+            copied=copied,
+            activity=np.bincount(table.user, minlength=len(table.names)).astype(np.int32),
+            volume=np.bincount(table.user, lengths, len(table.names)) / max(totals.length, 1),
+            draw=(stable_hashes(table.names) >> np.uint64(40)) / (1 << 24),
+            tokens=tokens,
+            words=word_of(said.keys),
+            uses=uses,
+        )
+
+    def uses_of(self, words: Array) -> Array:
+        """For words that this seat has."""
+        return np.asarray(self.uses[np.searchsorted(self.words, words)])
+
+    def ticks(self, per_bin: int, messages: Array | slice = slice(None)) -> Array:
+        """The messages' times, with each bin cut into equal parts."""
+        within = (self.table.ts[self.row[messages]] - self.bins.start) / self.bins.length_s
+        part = ((within - np.floor(within)) * per_bin).astype(np.int32)
+        return np.asarray(self.bin[messages].astype(np.int32) * per_bin + part)
+
+    def find(self, words: Array) -> tuple[Array, Array]:
+        """Where each word's tokens are, end to end, and how many there are for each."""
+        lowest = words << np.uint64(MESSAGE_BITS)
+        starts = np.searchsorted(self.tokens, lowest)
+        lengths = np.searchsorted(self.tokens, lowest | _MESSAGE_MASK, "right") - starts
+        return ranges(starts, lengths), lengths
+
+    def tokens_in(self, messages: Array) -> Array:
+        """Sorted, and numbered by their message's place in `messages`."""
+        lengths = self.length[messages]
+        hashes = self.table.words[ranges(self.table.word_starts[self.row[messages]], lengths)]
+        return distinct(key_of(hashes) | np.repeat(np.arange(len(messages), dtype=np.uint64), lengths))
+
+
+def sliced(tokens: Array, slices: int) -> list[Array]:
+    """Cut at the same words on every seat."""
+    cuts = np.array([((at << WORD_BITS) // slices) << MESSAGE_BITS for at in range(1, slices)], np.uint64)
+    return np.split(tokens, np.searchsorted(tokens, cuts))
+
+
+def _agree(table: Table, question: Question, team: Team) -> tuple[Bins, Totals]:
+    def merge(parts: list[tuple[Ticks, int, int, int]]) -> tuple[Ticks, int, int, int]:
+        ticks, users, words, most = zip(*parts, strict=True)
+        return merge_rows(ticks), sum(users), sum(words), max(most)
+
+    own = Bins.ticks(table.ts, question), len(table.names), len(table.words), len(table.words)
+    widened, users, words, most = team.combine(own, merge, lambda whole: (Bins.widened(whole[0], question), *whole[1:]))
+    bins = Bins(*widened)
+    messages = int(bins.messages.sum())
+    return bins, Totals(users, messages, words / max(messages, 1), most // TOKENS_AT_ONCE + 1)
+
+
+def _ordered(table: Table, bins: Bins) -> tuple[Array, Array, Array]:
+    """Rows by user, room and bin; their bins; and the length of each user's run in each room."""
+    bin_ = bins.of(table.ts)
+    room_bits = 64 - MESSAGE_BITS - BIN_BITS
+    key = table.user.astype(np.uint64) << np.uint64(room_bits) | table.room >> np.uint64(64 - room_bits)
+    row = np.argsort(key << np.uint64(BIN_BITS) | bin_)
+    return row.astype(np.int32), bin_.take(row), runs(key.take(row))[1].astype(np.int32)
+
+
+def _tokens(table: Table, row: Array) -> Array:
+    number = np.empty(len(row), np.uint64)
+    number[row] = np.arange(len(row), dtype=np.uint64)
+    tokens = np.empty_like(table.words)
+    for first in range(0, len(row), _MESSAGES_AT_ONCE):
+        starts = table.word_starts[first : first + _MESSAGES_AT_ONCE + 1]
+        at, numbers = slice(starts[0], starts[-1]), number[first : first + _MESSAGES_AT_ONCE]
+        np.bitwise_or(key_of(table.words[at]), np.repeat(numbers, np.diff(starts)), out=tokens[at])
+    tokens.sort()
+    count = 0
+    for at in blocks(tokens, 0):
+        once = np.compress(firsts(tokens[at]), tokens[at])
+        tokens[count : count + len(once)] = once
+        count += len(once)
+    return tokens[:count]
+
+
+def _as_count(_: Array, totals: Array) -> Array:
+    return totals.astype(np.int32)
+
+
+def _room_sizes(room: Array) -> Ask:
+    starts, lengths = runs(room)
+    return Ask.of(room[starts], lengths, _as_count).then(lambda sizes: np.repeat(sizes, lengths))
+
+
+def _uses(tokens: Array) -> Ask:
+    def of_block(block: Array) -> Ask:
+        keys = key_of(block)
+        starts, lengths = runs(keys)
+        return Ask(keys.take(starts), lengths.astype(np.int32), _as_count)
+
+    return Ask.joined([of_block(tokens[at]) for at in blocks(tokens, MESSAGE_BITS)])
+
+
+def _copies(text: Array, user: Array, length: Array) -> Ask:
+    long = np.flatnonzero(length >= SHORTEST_COPY)
+    texts = np.sort(key_of(text.take(long)) | long.view(np.uint64))
+    keys, message = key_of(texts), message_of(texts)
+    starts, lengths = runs(keys)
+    users = np.add.reduceat(firsts(keys) | firsts(user.take(message)), starts, dtype=np.int32)
+
+    def by_message(is_copy: Array) -> Array:
+        copied = np.zeros(len(user), bool)
+        copied[message[ranges(starts[is_copy], lengths[is_copy])]] = True
+        return copied
+
+    return Ask(keys.take(starts), users, lambda _, users: users >= FEWEST_COPIERS).then(by_message)

@@ -1,0 +1,1 @@
+"""Tells groups from innocent crowds."""

@@ -1,0 +1,1 @@
+"""Keeps what ordinary talk does not explain."""

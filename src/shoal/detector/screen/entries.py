@@ -1,0 +1,207 @@
+"""The screen: keep the tokens that ordinary talk does not explain, so that Tucker3 spends no component on a room."""
+
+import functools
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.runs import blocks, distinct, firsts, ranges, runs
+from shoal.collectives.keyed_sum import Ask
+from shoal.collectives.team import Team
+from shoal.detector.chance import repeats_beyond
+from shoal.detector.index.bins import BIN_BITS
+from shoal.detector.index.tokens import MESSAGE_BITS, WORD_BITS, Index, key_of, message_of, sliced, word_of
+from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, marks, places, room_codes, without_room
+from shoal.detector.screen.phrases import Phrase, in_shared_phrases
+
+FREQUENT = 10_000
+"""Above this many uses, a word is counted by room only in rooms large enough to move its count."""
+TALKATIVE = 4.0
+"""Whoever says a given word tends to be talkative: about this many times the mean user, in real chat."""
+REPEAT_CHANCE = 0.25
+FULL_WEIGHT = 16
+FAINT = 0.2
+"""An entry with this share of the full weight would have under a five-hundredth of its energy."""
+
+_ROOM_BITS = MESSAGE_BITS - BIN_BITS - 1
+_HABIT, _REPEAT, _COPY = 64, 128, 256
+
+
+@dataclass(frozen=True)
+class Entries:
+    """Kept tokens, in order of keyword and message. Weights run from 1 to FULL_WEIGHT.
+
+    An entry is `timed` in a burst, and `phrased` if it is in none but is half of a clear phrase.
+    """
+
+    word: Array
+    message: Array
+    weight: Array
+    timed: Array
+    phrased: Array
+
+    @classmethod
+    def none(cls) -> "Entries":
+        return cls(*(np.zeros(0, kind) for kind in (np.uint64, np.int64, np.uint8, bool, bool)))
+
+    @property
+    def keyword(self) -> Array:
+        """A phrased word is a keyword of its own. Those who repeat the word alone would swamp its few users' cells."""
+        keyword = self.word.copy()
+        keyword[self.phrased] |= np.uint64(1 << WORD_BITS)
+        return keyword
+
+    def take(self, which: Array) -> "Entries":
+        return Entries(
+            self.word[which], self.message[which], self.weight[which], self.timed[which], self.phrased[which]
+        )
+
+    def without(self, messages: list[Array]) -> "Entries":
+        return self.take(~np.isin(self.message, np.concatenate([self.message[:0], *messages])))
+
+    def for_bursts(self) -> "Entries":
+        """With more weight on entries in bursts, and less on the rest, above all the weak ones."""
+        weight = self.weight / FULL_WEIGHT
+        weight = np.where(self.timed, np.sqrt(weight), 0.6 * np.square(weight))
+        return replace(self, weight=np.ceil(FULL_WEIGHT * weight).astype(np.uint8))
+
+
+def screen(index: Index, team: Team) -> tuple[Entries, Array]:
+    """The entries, and for each of the index's tokens, whether it is its room's own talk."""
+    at, mark, talk = _wanted(index, team)
+    word, message = word_of(index.tokens.take(at)), message_of(index.tokens.take(at))
+
+    habit = _has(mark, _HABIT) & _has(mark, Mark.SHARED_HABIT)
+    burst = _has(mark, Mark.BURST)
+    phrase, scripted = team.ask(
+        in_shared_phrases(index, word, message, _is_own_repeat(mark)),
+        _scripted(index, word, message, _has(mark, Mark.ANY_BURST)),
+    )
+    talk[at[scripted]] = False
+    company = np.bincount(message[burst], minlength=len(index.row)).take(message) >= 2
+    clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST)
+    kept = np.flatnonzero(habit | clear | _has(mark, _COPY) | (phrase > Phrase.NONE) | scripted | (burst & company))
+    prominence = _prominence(index, message[kept], clear[kept])
+    kept, prominence = kept[prominence > FAINT], prominence[prominence > FAINT]
+    word, message, timed = word[kept], message[kept], (burst | scripted)[kept]
+    weight = prominence * _beyond_room(index, word, message, timed, team)
+    phrased = (phrase[kept] == Phrase.CLEAR) & ~timed
+    entries = Entries(word, message, np.ceil(FULL_WEIGHT * weight).astype(np.uint8), timed, phrased)
+    return entries.take(np.concatenate([np.flatnonzero((weight > FAINT) & side) for side in (~phrased, phrased)])), talk
+
+
+def _prominence(index: Index, message: Array, clear: Array) -> Array:
+    """From 0 to 1: how much of the entry's message, or of all that its user says, the screen kept."""
+    user = index.user[message]
+    in_message = 2 * np.bincount(message)[message] / np.maximum(index.length[message], 4)
+    in_user = np.bincount(user)[user] / (index.volume[user] * index.totals.length)
+    return np.asarray(np.maximum(in_message, in_user).clip(0.8 * clear, 1))
+
+
+def _beyond_room(index: Index, word: Array, message: Array, timed: Array, team: Team) -> Array:
+    """From 0.4 to 1: lower for a room's regular, when the word's entries, or its burst's, are mostly in that room."""
+
+    def elsewhere(keys: Array, entries: Array) -> Array:
+        starts, lengths = runs(keys >> np.uint64(_ROOM_BITS))
+        return np.asarray(100 - 100 * entries // np.repeat(np.add.reduceat(entries, starts), lengths), np.uint8)
+
+    when = (index.bin[message] + np.uint64(1)) * timed << np.uint64(_ROOM_BITS)
+    keys = word << np.uint64(MESSAGE_BITS) | when | index.room[message] >> np.uint64(64 - _ROOM_BITS)
+    spread = team.ask(Ask.of(keys, np.ones(len(keys), np.uint8), elsewhere, _ROOM_BITS))[0] / 100
+    visit = np.cumsum(firsts(index.user) | firsts(index.room), dtype=np.int32)
+    regular = np.bincount(visit[distinct(message)])[visit[message]] < 0.5 * index.in_room[message]
+    return np.where(regular, np.clip(1.5 * spread + index.room_size[message] / index.totals.messages, 0.4, 1), 1)
+
+
+def _has(mark: Array, flags: int) -> Array:
+    return np.asarray(mark & int(flags) > 0)
+
+
+def _is_own_repeat(mark: Array) -> Array:
+    return np.asarray(mark & int(_REPEAT | Mark.TALK) == _REPEAT)
+
+
+def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
+    """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk."""
+    place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
+    facts = np.stack([index.user, place, index.room_size, index.copied * _COPY], 1, dtype=np.int32, casting="unsafe")
+    at, mark, talk, before = [], [], [], 0
+    for part, tokens in enumerate(sliced(index.tokens, index.totals.slices)):
+        ask = Ask.joined([_marked(index, tokens[block], facts) for block in blocks(tokens, MESSAGE_BITS)])
+        [marked] = team.ask(replace(ask, part=(part, index.totals.slices)))
+        del ask
+        wanted = np.flatnonzero(_is_own_repeat(marked) | _has(marked, int(Mark.BURST | Mark.ANY_BURST) | _COPY))
+        at.append(before + wanted)
+        mark.append(marked.take(wanted))
+        talk.append(_has(marked, Mark.TALK))
+        before += len(tokens)
+    return np.concatenate(at), np.concatenate(mark), np.concatenate(talk)
+
+
+def _marked(index: Index, all_tokens: Array, facts: Array) -> Ask:
+    """Each token's marks. A message's `facts` lie together, to be fetched at once."""
+    starts, lengths = runs(key_of(all_tokens))
+    uses = index.uses_of(word_of(all_tokens.take(starts)))
+    enough = np.repeat(uses >= FEWEST_USERS, lengths)
+    lengths *= uses >= FEWEST_USERS
+    tokens = all_tokens[enough]
+    message, word_part = message_of(tokens), key_of(tokens)
+    user, place, room_size, copy = facts.take(message, axis=0).T
+    place = place.astype(np.uint32)
+
+    new_user = firsts(word_part) | firsts(user)
+    repeated, habit, devoted = _repeats(index, new_user, message, user, np.repeat(uses, lengths))
+    role = (new_user | firsts(place ^ without_room(place))).astype(np.uint8)
+    role[devoted] *= np.uint8(Role.DEVOTED)
+    role[habit] = np.maximum(role[habit], new_user[habit] * np.uint8(Role.HABIT))
+    counted = new_user | firsts(place)
+    least_size = (uses > FREQUENT) * np.ceil(30 * np.sqrt(uses, dtype=np.float32)).astype(np.int32)
+    by_room = room_size >= np.repeat(least_size, lengths)
+    by_room[habit] = True
+    place = place * by_room | without_room(place)
+    own = copy.astype(np.uint16)
+    own[repeated] |= _REPEAT
+    own[habit] |= _HABIT
+
+    def by_token(mark: Array) -> Array:
+        all_marks = np.zeros(len(enough), np.uint16)
+        all_marks[enough] = own | mark
+        return all_marks
+
+    answer = functools.partial(marks, bin_shares=index.bins.shares, second_use=TALKATIVE / 2 / index.totals.users)
+    return Ask.of(word_part | (place | role), counted, answer, MESSAGE_BITS).then(by_token)
+
+
+def _repeats(index: Index, new_user: Array, message: Array, user: Array, uses: Array) -> tuple[Array, Array, Array]:
+    """Tokens whose user repeats the word: somewhat, beyond chance, and in much of what they say in that room."""
+    again = np.flatnonzero(~new_user)
+    starts, times = runs(again - np.arange(len(again)))
+    first, times = again[starts] - 1, times + 1
+    activity = index.activity.take(user[first])
+    expected = index.volume.take(user[first]) * (uses[first] / index.totals.messages)
+    always = times >= np.maximum(3, 0.75 * activity)
+    is_habit = always | repeats_beyond(times, expected, HABIT_CHANCE)
+    is_repeat = is_habit | (repeats_beyond(times, expected, REPEAT_CHANCE) & (times >= 4 * expected))
+    habit = ranges(first[is_habit], times[is_habit])
+    is_devoted = np.repeat(times[is_habit], times[is_habit]) >= 0.3 * index.in_room.take(message[habit])
+    return ranges(first[is_repeat], times[is_repeat]), habit, habit[is_devoted]
+
+
+def _scripted(index: Index, word: Array, message: Array, bursting: Array) -> Ask:
+    """Tokens of bursts that come mostly from messages made of little else. A room's topic is mixed with other talk."""
+    at = np.flatnonzero(bursting)
+    said = message[at]
+    together = np.bincount(said, minlength=len(index.row))[said]
+    dense = (together >= 3) & (2.5 * together >= index.length[said])
+    cells = (word[at] << np.uint64(BIN_BITS) | index.bin[said]) << np.uint64(MESSAGE_BITS - BIN_BITS)
+
+    def answer(_: Array, totals: Array) -> Array:
+        return np.asarray((totals[:, 0] >= FEWEST_USERS - 1) & (totals[:, 0] >= totals[:, 1]))
+
+    def by_token(is_scripted: Array) -> Array:
+        scripted = np.zeros(len(word), bool)
+        scripted[at] = dense & is_scripted
+        return scripted
+
+    return Ask.of(cells, np.stack([dense, ~dense], 1), answer).then(by_token)

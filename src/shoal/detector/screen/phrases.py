@@ -1,0 +1,75 @@
+"""Repeated pairs of words that users share. They expose campaigns whose single words are ordinary."""
+
+from enum import IntEnum
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import blocks, firsts, runs
+from shoal.collectives.keyed_sum import Ask
+from shoal.detector.chance import sigmas
+from shoal.detector.index.tokens import Index
+
+NEIGHBOURS = 4
+"""A word pairs with this many of its message's repeated words, the next in order of hash, to keep the cost linear."""
+PHRASE_SIGMAS, CLEAR_SIGMAS = 3.5, 4.5
+ORDINARY = 200
+"""A word with this many uses for each user of a phrase is mostly said by other people."""
+
+_MIX = np.uint64(0x9E3779B97F4A7C15)
+_USER_BITS = np.uint64(24)
+
+
+class Phrase(IntEnum):
+    NONE = 0
+    SHARED = 1
+    """Half of a pair that more users repeat than chance allows."""
+    CLEAR = 2
+    """Far more, and the word is an ordinary one."""
+
+
+def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array) -> Ask:
+    """For tokens in order of word: the `Phrase` that each is in."""
+    at = np.flatnonzero(repeated)
+    at = np.sort(message.take(at) << 32 | at) & 0xFFFFFFFF
+    user = index.user.take(message.take(at)).astype(np.uint64)
+    parts = [_repeated_pairs(at[block], word, message, user[block]) for block in blocks(user, 0)]
+    pair, new_user, halves = (np.concatenate(column, axis=-1) for column in zip(*parts, strict=True))
+
+    def by_token(users: Array) -> Array:
+        some, totals = np.flatnonzero(users >= 2), index.totals
+        starts, lengths = runs(word)
+        uses = np.repeat(index.uses_of(word.take(starts)), lengths).take(halves[:, some])
+        together = uses[0] / totals.messages * uses[1] / totals.users
+        chance = np.minimum(np.square(4 * together), 0.25)
+        surprise = sigmas(users[some] - 1, totals.users, chance + 0.002 / totals.users)
+        result = np.zeros(len(word), np.uint8)
+        result[halves[:, some[surprise > PHRASE_SIGMAS]]] = Phrase.SHARED
+        result[halves[:, some][(surprise > CLEAR_SIGMAS) & (uses > ORDINARY * users[some])]] = Phrase.CLEAR
+        return result
+
+    return Ask.of(pair, new_user, lambda _, users: users).then(by_token)
+
+
+def _repeated_pairs(at: Array, word: Array, message: Array, user: Array) -> tuple[Array, Array, Array]:
+    """Each use of a pair that its user repeats: the pair's hash, whether it is that user's first, and its two tokens.
+
+    `at` is all the repeated tokens of some users, in order of message.
+    """
+    said, words = message.take(at), word.take(at)
+    gaps = range(1, NEIGHBOURS + 1)
+    lefts = [np.flatnonzero(said[gap:] == said[: max(len(said) - gap, 0)]) for gap in gaps]
+    left, right = np.concatenate(lefts), np.concatenate([places + gap for gap, places in zip(gaps, lefts, strict=True)])
+    pair = (words.take(left) * _MIX + words.take(right)) * _MIX >> _USER_BITS << _USER_BITS
+    key = pair ^ user.take(left)
+    twice = _repeated(key)
+    return pair.take(twice), firsts(key.take(twice)), at.take(np.stack([left.take(twice), right.take(twice)]))
+
+
+def _repeated(keys: Array) -> Array:
+    """The places of the keys that occur more than once, with equal keys together."""
+    order, ordered = in_order(keys * _MIX)
+    repeated = ~firsts(ordered)
+    repeated[:-1] |= repeated[1:]
+    return np.compress(repeated, order)

@@ -1,0 +1,1 @@
+"""Groups that share their moments and no words."""

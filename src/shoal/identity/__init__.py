@@ -1,0 +1,1 @@
+"""From names to people, and from copies to messages."""

@@ -1,0 +1,182 @@
+"""Calls to etcd's JSON gateway, with fail-over between its members."""
+
+import asyncio
+import itertools
+import math
+import random
+import ssl
+import time
+from collections.abc import AsyncGenerator, Sequence
+from contextlib import ExitStack, suppress
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from shoal.ledger.calls import TIMEOUT_S
+from shoal.ledger.guard import Guard
+from shoal.runtime.errors import LedgerUnavailable
+
+MOST_CALLS_A_MEMBER = 3
+ABANDON_AFTER_S = 15.0
+HEDGE_S = 0.5
+RETRY_S = 0.1
+FRESH_S = 0.25
+KEEP_ALIVE_S = 600.0
+SILENT_S = 60.0  # a firewall may drop an idle connection without a word
+# Without this header, a member that has lost its quorum holds calls and watches in silence.
+HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+
+Json = dict[str, Any]
+
+
+class Pair(msgspec.Struct):
+    """The gateway leaves out whatever is false, zero or empty, and writes 64-bit integers as strings."""
+
+    key: bytes
+    value: bytes = b""
+    mod_revision: int = 0
+
+
+class Header(msgspec.Struct):
+    revision: int
+
+
+class Answer(msgspec.Struct):
+    header: Header
+    kvs: list[Pair] = []
+    more: bool = False
+    succeeded: bool = False
+
+
+ANSWER = msgspec.json.Decoder(Answer, strict=False)
+
+
+class Gateway:
+    """`member` is the one that last proved, by a linearizable answer, that it has a quorum."""
+
+    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None, guard: Guard) -> None:
+        if not endpoints:
+            raise ValueError("an etcd ledger needs at least one endpoint")
+        self._members = [endpoint.rstrip("/") for endpoint in random.sample(endpoints, len(endpoints))]
+        self._guard = guard
+        self._confirming = asyncio.Lock()
+        self._sent: set[asyncio.Task[Answer]] = set()
+        self._room = {member: asyncio.Semaphore(MOST_CALLS_A_MEMBER) for member in self._members}
+        self._answered_at = -math.inf
+        self._session = _session(ssl_context)
+        self._streams = _session(ssl_context)  # a stream would take the warm connection from the next call
+        self.member = self._members[0]
+
+    @property
+    def quiet_s(self) -> float:
+        return time.monotonic() - self._answered_at
+
+    async def read(self, request: Json) -> Answer:
+        """Asks the usual member, then another whenever one fails or is slow. The first answer wins."""
+        first = self._members.index(self.member)
+        asked: dict[asyncio.Task[Answer], str] = {}
+        trouble = "no answer in time"
+        with suppress(TimeoutError), ExitStack() as unfinished:
+            async with asyncio.timeout(TIMEOUT_S):
+                for turn in itertools.count(1):
+                    member = self._members[(first + turn - 1) % len(self._members)]
+                    if member not in asked.values():
+                        asked[task := asyncio.create_task(self._call(member, "kv/range", request))] = member
+                        task.add_done_callback(_ignore_error)
+                        unfinished.callback(task.cancel)
+                    done, _ = await asyncio.wait(asked, timeout=HEDGE_S, return_when=asyncio.FIRST_COMPLETED)
+                    for task in done:
+                        try:
+                            return self._answered(asked.pop(task), task.result())
+                        except LedgerUnavailable as error:
+                            trouble = str(error)
+                    if done and turn >= len(self._members):
+                        await asyncio.sleep(RETRY_S)
+        raise LedgerUnavailable(f"etcd: {trouble}")
+
+    async def write(self, path: str, request: Json) -> Answer:
+        """Sends a write once, to a member that has just answered. A second copy could land long after the first."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(TIMEOUT_S):
+                while True:
+                    await self.confirm(FRESH_S)
+                    try:
+                        return self._answered(member := self.member, await self._call(member, path, request))
+                    except LedgerUnavailable as error:
+                        self._answered_at = -math.inf
+                        if not isinstance(error.__cause__, aiohttp.ClientConnectorError):
+                            raise
+        raise LedgerUnavailable("etcd: no answer in time")
+
+    async def confirm(self, within_s: float) -> None:
+        """Makes sure that `member` has answered lately. Callers that come together share one read."""
+        async with self._confirming:
+            if self.quiet_s > within_s:
+                await self.read({"key": b"/", "count_only": True})
+
+    async def stream(self, path: str, request: Json) -> AsyncGenerator[bytes, None]:
+        """The lines of a streamed answer, until it ends, breaks or falls silent. aiohttp's reader refuses long ones."""
+        url, timeout = f"{self.member}/v3/{path}", aiohttp.ClientTimeout(connect=ABANDON_AFTER_S, sock_read=SILENT_S)
+        with suppress(aiohttp.ClientError, OSError):
+            async with self._streams.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
+                rest = b""
+                async for chunk in response.content.iter_any():
+                    *lines, rest = (rest + chunk).split(b"\n")
+                    for line in lines:
+                        yield line
+
+    async def close(self) -> None:
+        await asyncio.gather(self._session.close(), self._streams.close())
+        for task in self._sent:
+            task.cancel()
+        if self._sent:
+            await asyncio.wait(self._sent)
+
+    async def _call(self, member: str, path: str, request: Json) -> Answer:
+        """A call that has been sent runs on when its caller gives up, and keeps its place until it ends.
+
+        Cancelling it would close its connection. Hundreds of nodes that each reconnect whenever etcd is slow keep it
+        too busy with handshakes ever to recover.
+        """
+        await self._room[member].acquire()
+        task = asyncio.create_task(self._post(member, path, request))
+        self._sent.add(task)
+        task.add_done_callback(self._sent.discard)
+        task.add_done_callback(lambda _: self._room[member].release())
+        task.add_done_callback(_ignore_error)
+        return await asyncio.shield(task)
+
+    def _answered(self, member: str, answer: Answer) -> Answer:
+        self.member, self._answered_at = member, time.monotonic()
+        return answer
+
+    async def _post(self, member: str, path: str, request: Json) -> Answer:
+        floor = self._guard.floor()
+        if self._session.closed:
+            raise LedgerUnavailable("the ledger is closed")
+        try:
+            async with self._session.post(f"{member}/v3/{path}", data=msgspec.json.encode(request)) as response:
+                body = await response.read()
+            if response.status != 200:
+                raise LedgerUnavailable(f"{member} answered {response.status}: {body[:200].decode(errors='replace')}")
+            answer = ANSWER.decode(body)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise LedgerUnavailable(f"{member}: {str(error) or 'no answer in time'}") from error
+        self._guard.check(floor, answer.header.revision)
+        return answer
+
+
+def _ignore_error(task: asyncio.Task[Answer]) -> None:
+    """Nobody may be waiting for it any more."""
+    if not task.cancelled():
+        task.exception()
+
+
+def _session(ssl_context: ssl.SSLContext | None) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, keepalive_timeout=KEEP_ALIVE_S),
+        headers=HEADERS,
+        skip_auto_headers=["Accept-Encoding"],
+        timeout=aiohttp.ClientTimeout(total=ABANDON_AFTER_S),
+    )

@@ -1,0 +1,69 @@
+"""When an etcd member may start, and on what disk. No I/O.
+
+Raft assumes that a disk never forgets. A member that returns with an old or empty one can vote for a log that lacks an
+acknowledged write, and so erase it. It cannot tell an old disk by looking, so it never trusts its own:
+
+- If the others have a quorum, it gives up its identity and its disk, and joins as a new member.
+- If they have none, it waits to hear from every member. Then the longest waiting log starts, one at a time, until
+  just a quorum runs. That quorum holds the longest log of all, and an election needs every vote in it. With at most
+  one bad disk, that log has every acknowledged write. The rest then join as new members.
+- A new cluster is made only when every member has seen that every disk is blank.
+"""
+
+from collections.abc import Mapping
+from enum import Enum
+from typing import Literal
+
+import msgspec
+
+from shoal.ledger.etcd.wal import Position
+
+FOUNDING_TERM = 1  # etcd logs the first member list in this term, before any election
+
+
+class Waiting(msgspec.Struct, frozen=True):
+    """What a member that has not started tells the others. `failures` counts the times etcd gave up on this disk."""
+
+    position: Position | None
+    failures: int = 0
+    saw_all_blank: bool = False
+
+    @property
+    def blank(self) -> bool:
+        return self.position is None or self.position.term == FOUNDING_TERM
+
+
+Report = Waiting | Literal["running", "silent"]
+
+
+class Step(Enum):
+    WAIT = "wait"
+    FOUND = "found"
+    RESUME = "resume"
+
+
+def quorum(members: int) -> int:
+    return members // 2 + 1
+
+
+def all_blank(reports: Mapping[str, Report]) -> bool:
+    return all(isinstance(report, Waiting) and report.blank for report in reports.values())
+
+
+def without_quorum(name: str, reports: Mapping[str, Report]) -> tuple[Step, str]:
+    """What member `name` does when the others have no quorum, and why. `reports` holds its own too."""
+    if silent := [other for other, report in reports.items() if report == "silent"]:
+        return Step.WAIT, f"there is no quorum, and only with word from {', '.join(silent)} is the newest disk known"
+    waiting = {other: report for other, report in reports.items() if isinstance(report, Waiting)}
+    if all(report.saw_all_blank for report in waiting.values()):
+        return Step.FOUND, "every member's disk is blank, so this is a new ledger"
+    if all_blank(reports):
+        return Step.WAIT, "the other members have yet to see that every disk is blank"
+    if len(reports) - len(waiting) >= quorum(len(reports)):
+        return Step.WAIT, "enough members run to form a quorum, and this one will then join them"
+    ranks = [(-report.failures, report.position, other) for other, report in waiting.items() if report.position]
+    if not ranks:
+        return Step.WAIT, "too few members have a disk to form a quorum"
+    if (first := max(ranks)[-1]) != name:
+        return Step.WAIT, f"{first} starts first: no waiting member has a newer disk"
+    return Step.RESUME, "there is no quorum, and no waiting member has a newer disk"

@@ -1,0 +1,180 @@
+"""The calls that analysts make: reports and exports, evidence, look-ups, verdicts and the allowlist."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Annotated, Literal
+
+import msgspec
+from aiohttp import web
+
+from shoal.casework import exports
+from shoal.casework.decisions import AllowlistChange, BadDecision, NewVerdict
+from shoal.casework.history import PAGE_VERSIONS
+from shoal.casework.report import Report
+from shoal.casework.search import Term
+from shoal.node.http.records import Epoch
+from shoal.node.http.results import Range, published
+from shoal.node.http.web import Refusal, allow, json, read_json, read_parameters
+from shoal.node.parts import parts_of
+from shoal.records.record import fold
+from shoal.refresh.result import Result
+
+GROUP_ID = "g-[0-9a-f]{1,32}"
+GroupId = Annotated[str, msgspec.Meta(pattern=f"^{GROUP_ID}$")]
+Number = Annotated[int, msgspec.Meta(ge=1, lt=10**12)]
+Text = Annotated[str, msgspec.Meta(min_length=1)]
+
+FORMATS: dict[str, tuple[str, Callable[[Report], bytes]]] = {
+    "json": ("application/json", msgspec.json.encode),
+    "csv": ("text/csv; charset=utf-8", exports.as_csv),
+    "graphml": ("application/graphml+xml", exports.as_graphml),
+}
+
+routes = web.RouteTableDef()
+
+
+class Source(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """A version, or a query of a range and maybe some rooms. With neither, the latest version."""
+
+    version: Number | None = None
+    start: Epoch | None = msgspec.field(name="from", default=None)
+    end: Epoch | None = msgspec.field(name="to", default=None)
+    room: tuple[str, ...] = ()
+    allow_missing: bool = False
+
+    def __post_init__(self) -> None:
+        if (self.start is None) != (self.end is None) or (self.room and self.start is None):
+            raise ValueError("a query needs both `from` and `to`")
+        if self.range and self.version:  # making the range also checks it
+            raise ValueError("give a `version` or a range, not both")
+
+    @property
+    def range(self) -> Range | None:
+        return None if self.start is None or self.end is None else Range(self.start, self.end)
+
+
+class ReportAsked(Source, kw_only=True):
+    group: GroupId | None = None
+    format: Literal["json", "csv", "graphml"] = "json"
+
+
+class EvidenceAsked(Source, kw_only=True):
+    group: GroupId
+    member: Text | None = None
+
+
+class Page(msgspec.Struct, forbid_unknown_fields=True):
+    before: Number | None = None
+    limit: Annotated[int, msgspec.Meta(ge=1, le=PAGE_VERSIONS)] = PAGE_VERSIONS
+
+
+class LookUp(Page):
+    user: Text | None = None
+    keyword: Text | None = None
+    group: Text | None = None
+
+    def __post_init__(self) -> None:
+        if sum(term is not None for term in (self.user, self.keyword, self.group)) != 1:
+            raise ValueError("give exactly one of `user`, `keyword` and `group`")
+
+    @property
+    def term(self) -> Term:
+        if self.user:
+            return Term("user", self.user)
+        return Term("keyword", self.keyword) if self.keyword else Term("group", self.group or "")
+
+
+async def _report(request: web.Request, source: Source, group: str | None) -> Report:
+    casework = parts_of(request).casework
+    if span := source.range:
+        result = await casework.query(*span.seconds, source.room or None, source.allow_missing)
+    else:
+        result = msgspec.json.decode((await published(request, str(source.version or "latest"))).result, type=Result)
+    group = group and await casework.id_in(result, group)
+    if group and all(each.id != group for each in result.groups):
+        raise Refusal(404, f"{f'version {result.version}' if result.version else 'the query'} has no group {group}")
+    return await casework.report(result, group)
+
+
+@routes.get("/v1/report")
+@allow("analyst", "admin")
+async def read_report(request: web.Request) -> web.Response:
+    asked = read_parameters(request, ReportAsked, repeated="room")
+    report, (content_type, write) = await _report(request, asked, asked.group), FORMATS[asked.format]
+    name = f"shoal-{f'v{report.version}' if report.version else 'query'}{f'-{asked.group}' if asked.group else ''}"
+    headers = {"Content-Type": content_type, "Content-Disposition": f'attachment; filename="{name}.{asked.format}"'}
+    return web.Response(body=await asyncio.to_thread(write, report), headers=headers)
+
+
+@routes.get("/v1/evidence")
+@allow("analyst", "admin")
+async def read_evidence(request: web.Request) -> web.Response:
+    asked = read_parameters(request, EvidenceAsked, repeated="room")
+    report, member = await _report(request, asked, asked.group), asked.member and fold(asked.member)
+    if not report.groups:
+        raise Refusal(404, f"the allowlist hides {asked.group}")
+    if member and member not in report.groups[0].members:
+        raise Refusal(404, f"that user is not a member of {asked.group}")
+    return json(await parts_of(request).casework.inquiry.evidence(report, report.groups[0], asked.room or None, member))
+
+
+@routes.get("/v1/results")
+@allow("analyst", "admin")
+async def list_versions(request: web.Request) -> web.Response:
+    asked = read_parameters(request, Page)
+    return json(await parts_of(request).casework.history.versions(asked.before, asked.limit))
+
+
+@routes.get("/v1/lookup")
+@allow("analyst", "admin")
+async def look_up(request: web.Request) -> web.Response:
+    asked = read_parameters(request, LookUp)
+    return json(await parts_of(request).casework.history.look_up(asked.term, asked.before, asked.limit))
+
+
+@routes.get("/v1/verdicts")
+@allow("analyst", "admin")
+async def list_verdicts(request: web.Request) -> web.Response:
+    return json(await parts_of(request).casework.decisions.verdicts())
+
+
+@routes.get(f"/v1/verdicts/{{group:{GROUP_ID}}}")
+@allow("analyst", "admin")
+async def read_verdicts(request: web.Request) -> web.Response:
+    return json(await parts_of(request).casework.decisions.verdicts_on(request.match_info["group"]))
+
+
+@routes.put(f"/v1/verdicts/{{group:{GROUP_ID}}}")
+@allow("analyst", "admin")
+async def give_verdict(request: web.Request) -> web.Response:
+    casework, group, verdict = (
+        parts_of(request).casework,
+        request.match_info["group"],
+        await read_json(request, NewVerdict),
+    )
+    if not (await casework.decisions.verdicts_on(group)).rulings and not await casework.history.may_have(group):
+        raise Refusal(404, f"no retained version has a group {group}")
+    return json(await casework.decisions.rule(group, verdict))
+
+
+@routes.delete(f"/v1/verdicts/{{group:{GROUP_ID}}}")
+@allow("analyst", "admin")
+async def undo_verdict(request: web.Request) -> web.Response:
+    return json(await parts_of(request).casework.decisions.rule(request.match_info["group"], None))
+
+
+@routes.get("/v1/allowlist")
+@allow("analyst", "admin")
+async def read_allowlist(request: web.Request) -> web.Response:
+    return json(await parts_of(request).casework.decisions.allowlist())
+
+
+@routes.patch("/v1/allowlist")
+@allow("analyst", "admin")
+async def change_allowlist(request: web.Request) -> web.Response:
+    try:
+        return json(
+            await parts_of(request).casework.decisions.change_allowlist(await read_json(request, AllowlistChange))
+        )
+    except BadDecision as error:
+        raise Refusal(400, str(error)) from error

@@ -1,0 +1,121 @@
+"""Every HTTP call, as the OpenAPI description gives it. A test holds this list to the routes and their answers."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from shoal.casework.decisions import Allowlist, AllowlistChange, NewVerdict, Verdicts
+from shoal.casework.evidence import Evidence
+from shoal.casework.history import Matches, Versions
+from shoal.casework.report import Report
+from shoal.node.http.casework import EvidenceAsked, LookUp, Page, ReportAsked
+from shoal.node.http.records import Clock
+from shoal.node.http.results import Export, Query, Range
+from shoal.node.status import Status
+from shoal.refresh.result import Result
+from shoal.windows.placement import Roster
+from shoal.windows.save.intake import Receipt
+from shoal.windows.settings import Member
+
+ANYONE, ADMIN, READERS, SENDERS = (), ("admin",), ("analyst", "admin"), ("relay", "admin")
+
+
+class Health(msgspec.Struct):
+    ready: bool
+    node: str
+
+
+class SealedWindow(msgspec.Struct):
+    """`aliases` is the digest of its aliases' object, and `late` has the slots that its late records belong to."""
+
+    lane: int
+    start: int
+    digest: str
+    aliases: str | None
+    holders: list[str]
+    late: list[int]
+
+
+class Holders(msgspec.Struct):
+    holders: str = ""
+
+
+@dataclass(frozen=True)
+class Operation:
+    """`body` and `answer` are each a JSON shape or a media type. `errors` are beyond those that any such call has."""
+
+    id: str
+    call: str
+    summary: str
+    roles: tuple[str, ...]
+    answer: Any
+    query: Any = None
+    body: Any = None
+    errors: tuple[int, ...] = ()
+    also_answers: tuple[str, ...] = ()
+
+    @property
+    def method(self) -> str:
+        return self.call.split()[0]
+
+    @property
+    def path(self) -> str:
+        return self.call.split()[1]
+
+
+# fmt: off
+OPERATIONS = [
+    Operation("saveRecords", "POST /v1/records", "Save sightings and aliases, at most 16 MiB of JSON Lines",
+              SENDERS, Receipt, body="application/jsonl"),
+    Operation("listVersions", "GET /v1/results", "List the retained versions",
+              READERS, Versions, query=Page),
+    Operation("readResult", "GET /v1/results/{version}", "Read a version exactly as it was published",
+              READERS, Result, errors=(404,)),
+    Operation("runQuery", "POST /v1/queries", "Find the groups in a sealed range, maybe inside some rooms",
+              READERS, Result, body=Query, errors=(409, 410)),
+    Operation("readReport", "GET /v1/report", "Read or export a version or a query, with the allowlist and verdicts",
+              READERS, Report, query=ReportAsked, errors=(404, 409, 410),
+              also_answers=("text/csv", "application/graphml+xml")),
+    Operation("readEvidence", "GET /v1/evidence", "Recount one group's messages, with samples",
+              READERS, Evidence, query=EvidenceAsked, errors=(404, 409, 410)),
+    Operation("lookUp", "GET /v1/lookup", "Find one of a user, a keyword or a group in the retained versions",
+              READERS, Matches, query=LookUp),
+    Operation("listVerdicts", "GET /v1/verdicts", "List every group's verdicts",
+              READERS, list[Verdicts]),
+    Operation("readVerdicts", "GET /v1/verdicts/{group}", "Read a group's verdicts",
+              READERS, Verdicts, errors=(404,)),
+    Operation("giveVerdict", "PUT /v1/verdicts/{group}", "Give a group a verdict",
+              READERS, Verdicts, body=NewVerdict, errors=(404,)),
+    Operation("undoVerdict", "DELETE /v1/verdicts/{group}", "Undo a group's verdict",
+              READERS, Verdicts, errors=(404,)),
+    Operation("readAllowlist", "GET /v1/allowlist", "Read the allowlist",
+              READERS, Allowlist),
+    Operation("changeAllowlist", "PATCH /v1/allowlist", "Add names to the allowlist, or take them off",
+              READERS, Allowlist, body=AllowlistChange),
+    Operation("readStatus", "GET /v1/status", "Read the cluster's health",
+              READERS, Status),
+    Operation("readMetrics", "GET /metrics", "Read this node's Prometheus metrics",
+              READERS, "text/plain"),
+    Operation("listMessages", "GET /v1/messages", "List each counted message of a range once",
+              ADMIN, "application/jsonl", query=Export, errors=(409, 410)),
+    Operation("listSeals", "GET /v1/seals", "List a range's sealed windows that hold records",
+              ADMIN, list[SealedWindow], query=Range),
+    Operation("readObject", "GET /v1/objects/{digest}", "Fetch a sealed object from its holders, named with commas",
+              ADMIN, "application/octet-stream", query=Holders, errors=(404,)),
+    Operation("moveClock", "POST /v1/clock", "Move a replay clock forward",
+              ADMIN, Clock, body=Clock),
+    Operation("addNode", "POST /v1/nodes", "Add a node, or move its name to a new address",
+              ADMIN, Roster, body=Member),
+    Operation("drainNode", "DELETE /v1/nodes/{name}", "Drain a node",
+              ADMIN, Roster, errors=(400, 404)),
+    Operation("readHealth", "GET /healthz", "Say whether this node is ready",
+              ANYONE, Health, errors=(503,)),
+    Operation("readDescription", "GET /openapi.json", "Read this description",
+              ANYONE, "application/json"),
+    Operation("readConsole", "GET /", "Load the console",
+              ANYONE, "text/html"),
+    Operation("readConsoleFile", "GET /console/{file}", "Load one of the console's files",
+              ANYONE, "text/javascript", errors=(404,), also_answers=("text/css", "image/svg+xml")),
+]
+# fmt: on

@@ -1,0 +1,118 @@
+"""The calls that read: results, queries, counted messages, and the sealed objects behind an audit."""
+
+import math
+
+import msgspec
+from aiohttp import web
+
+from shoal.node.http.records import Epoch
+from shoal.node.http.web import Refusal, allow, json, read_json, read_parameters
+from shoal.node.parts import parts_of
+from shoal.refresh import export
+from shoal.refresh.archive.entries import Published
+from shoal.runtime.tasks import PASSING, together
+
+routes = web.RouteTableDef()
+
+
+class Range(msgspec.Struct, forbid_unknown_fields=True):
+    """Fractions of a second widen to whole seconds."""
+
+    start: Epoch = msgspec.field(name="from")
+    end: Epoch = msgspec.field(name="to")
+
+    def __post_init__(self) -> None:
+        if self.start >= self.end:
+            raise ValueError("`from` must be before `to`")
+
+    @property
+    def seconds(self) -> tuple[int, int]:
+        return math.floor(self.start), math.ceil(self.end)
+
+
+class Query(Range):
+    """No `rooms` means every room. An integer is read as its digits, as in a record."""
+
+    rooms: tuple[str | int, ...] | None = None
+    allow_missing: bool = False
+
+
+class Export(Range):
+    allow_missing: bool = False
+
+
+async def published(request: web.Request, name: str) -> Published:
+    """A version, by its number. `latest` is read from the ledger every time, so it never goes back."""
+    archive = parts_of(request).refresher.archive
+    found = await (archive.latest() if name == "latest" else archive.read(int(name)))
+    if found is None:
+        raise Refusal(404, "no result has been published yet" if name == "latest" else f"there is no version {name}")
+    return found
+
+
+@routes.get("/v1/results/{version:latest|[0-9]{1,12}}")
+@allow("analyst", "admin")
+async def read_result(request: web.Request) -> web.Response:
+    return json((await published(request, request.match_info["version"])).result)
+
+
+@routes.post("/v1/queries")
+@allow("analyst", "admin")
+async def run_query(request: web.Request) -> web.Response:
+    queries, query = parts_of(request).refresher.queries, await read_json(request, Query)
+    rooms = tuple(map(str, query.rooms)) if query.rooms else None
+    return json(await queries.answer(*query.seconds, rooms, query.allow_missing))
+
+
+@routes.get("/v1/messages")
+@allow("admin")
+async def list_messages(request: web.Request) -> web.StreamResponse:
+    parts, asked = parts_of(request), read_parameters(request, Export)
+    scope = await parts.refresher.queries.scope(*asked.seconds)
+    lanes = await export.survey(parts.keeper, parts.refresher.reader, scope)
+    # A list has no coverage to name them in, so a missing window that may hold an alias or a late record counts too.
+    missing = sum(len(lane.alias_gaps) + sum(each.state == "missing" for each in lane.windows) for lane in lanes)
+    await parts.refresher.queries.confirm(scope, 0 if asked.allow_missing else missing)
+    response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
+    await response.prepare(request)
+    try:
+        async for lines in export.lines(parts.keeper, scope, lanes, asked.start, asked.end):
+            await response.write(lines)
+    except (*PASSING, ConnectionError):
+        if request.transport:
+            request.transport.abort()  # the status has gone out, so only a broken body can say that the list is short
+    return response
+
+
+@routes.get("/v1/seals")
+@allow("admin")
+async def list_seals(request: web.Request) -> web.Response:
+    keeper, asked = parts_of(request).keeper, read_parameters(request, Range)
+    settings = keeper.calendar.settings
+    lanes = await together(keeper.seals.scan(lane, settings.slots(*asked.seconds)) for lane in range(settings.lanes))
+    return json(
+        [
+            {
+                "lane": seal.lane,
+                "start": seal.slot * settings.window_s,
+                "digest": seal.digest,
+                "aliases": seal.aliases,
+                "holders": seal.holders,
+                "late": [slot * settings.window_s for slot in seal.late],
+            }
+            for seals in lanes
+            for seal in seals
+            if seal.records
+        ]
+    )
+
+
+@routes.get("/v1/objects/{digest:[0-9a-f]+}")
+@allow("admin")
+async def read_object(request: web.Request) -> web.Response:
+    """Repair may have moved the object since its holders were listed, so their neighbours are asked too."""
+    keeper = parts_of(request).keeper
+    holders = request.query.get("holders", "").split(",")
+    mates = [name for crew in keeper.calendar.placement().crews if set(crew) & set(holders) for name in crew]
+    blob = await keeper.objects.fetch(request.match_info["digest"], holders + mates)
+    return web.Response(body=blob, content_type="application/octet-stream")

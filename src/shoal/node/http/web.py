@@ -1,0 +1,159 @@
+"""What every HTTP handler shares: tokens and roles, JSON in and out, and the status for each kind of failure."""
+
+import asyncio
+import gzip
+import hmac
+import io
+import logging
+import zlib
+from collections.abc import Awaitable, Callable, Mapping
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from shoal.ledger.interface import LedgerWentBack
+from shoal.refresh.queries import NotRetained, NotSealed
+from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.tasks import PASSING
+
+T = TypeVar("T")
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+MOST_JSON_BYTES = 1 << 20
+STALL_S = 20.0
+SHUTDOWN_S = 0.2
+TOKENS = web.AppKey("tokens", Mapping[str, str])
+
+log = logging.getLogger(__name__)
+
+
+class Refusal(Exception):
+    def __init__(self, status: int, reason: str, headers: Mapping[str, str] | None = None) -> None:
+        super().__init__(reason)
+        self.status, self.headers = status, headers
+
+
+def runner_of(app: web.Application) -> web.AppRunner:
+    """aiohttp's own unzipping takes a body that is cut short for a whole one, and goes on with one that was refused."""
+    log.addFilter(_is_own_fault)
+    return web.AppRunner(
+        app, logger=log, access_log=None, shutdown_timeout=SHUTDOWN_S, handler_cancellation=True, auto_decompress=False
+    )
+
+
+def _is_own_fault(record: logging.LogRecord) -> bool:
+    """A client that hangs up, or does not speak HTTP, is not worth a traceback.
+
+    Nor is aiohttp's slip when a request ends just as a shutdown stops waiting for it. The answer has been sent by then.
+    """
+    error = record.exc_info[1] if record.exc_info else None
+    is_slip = isinstance(error, asyncio.InvalidStateError) and record.msg == "Unhandled exception"
+    return not (is_slip or isinstance(error, ConnectionError | HttpProcessingError | web.RequestPayloadError))
+
+
+def allow(*roles: str) -> Callable[[Handler], Handler]:
+    """Demands the token of one of these roles."""
+
+    def guard(handler: Handler) -> Handler:
+        async def guarded(request: web.Request) -> web.StreamResponse:
+            role = role_of(request)
+            if role is None:
+                raise Refusal(401, "send a valid token as Authorization: Bearer TOKEN", {"WWW-Authenticate": "Bearer"})
+            if role not in roles:
+                raise Refusal(403, f"this needs the token of the {' or '.join(roles)} role, not the {role}'s")
+            return await handler(request)
+
+        return guarded
+
+    return guard
+
+
+def role_of(request: web.Request) -> str | None:
+    scheme, _, given = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not given or not given.isascii():
+        return None
+    return next((role for role, token in request.app[TOKENS].items() if hmac.compare_digest(given, token)), None)
+
+
+def json(value: object, status: int = 200, headers: Mapping[str, str] | None = None) -> web.Response:
+    return web.Response(
+        body=msgspec.json.encode(value), status=status, headers=headers, content_type="application/json"
+    )
+
+
+async def read_body(request: web.Request, most_bytes: int, hold: Callable[[int], None] = lambda _: None) -> bytes:
+    """Plain or gzipped. `hold` is told of every further byte that the body takes up, and may refuse it by raising."""
+    encoding = request.headers.get("Content-Encoding", "identity").lower()
+    if encoding not in ("identity", "gzip"):
+        raise Refusal(415, "send the body as it is, or with Content-Encoding: gzip", {"Accept-Encoding": "gzip"})
+    _limit(request.content_length or 0, most_bytes)
+    body = bytearray()
+    while piece := await _next_piece(request):
+        _limit(len(body) + len(piece), most_bytes)
+        hold(len(piece))
+        body += piece
+    return await _unzipped(body, most_bytes, hold) if encoding == "gzip" else bytes(body)
+
+
+def _limit(size: int, most_bytes: int) -> None:
+    if size > most_bytes:
+        raise Refusal(413, f"the body is over {most_bytes >> 20} MiB; send it in smaller parts")
+
+
+async def _next_piece(request: web.Request) -> bytes:
+    try:
+        async with asyncio.timeout(STALL_S):
+            return await request.content.readany()
+    except TimeoutError:
+        raise Refusal(408, f"no more of the body came for {STALL_S:.0f} s; send it again") from None
+    except (web.RequestPayloadError, HttpProcessingError, ConnectionError) as error:
+        raise Refusal(400, "the body is cut short; send it again") from error
+
+
+async def _unzipped(zipped: bytearray, most_bytes: int, hold: Callable[[int], None]) -> bytes:
+    file, body = gzip.GzipFile(fileobj=io.BytesIO(zipped)), bytearray()
+    try:
+        while piece := await asyncio.to_thread(file.read, 1 << 20):
+            _limit(len(body) + len(piece), most_bytes)
+            hold(len(piece))
+            body += piece
+    except (EOFError, zlib.error, gzip.BadGzipFile) as error:
+        raise Refusal(400, f"the body is not a whole gzip file: {error}") from error
+    return bytes(body)
+
+
+async def read_json(request: web.Request, shape: type[T]) -> T:
+    try:
+        return msgspec.json.decode(await read_body(request, MOST_JSON_BYTES), type=shape)
+    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+        raise Refusal(400, f"the body is not what this call takes: {error}") from error
+
+
+def read_parameters(request: web.Request, shape: type[T], repeated: str = "") -> T:
+    """The parameter named `repeated` is read as a list."""
+    given = {name: request.query.getall(name) if name == repeated else value for name, value in request.query.items()}
+    try:
+        return msgspec.convert(given, shape, strict=False)
+    except msgspec.ValidationError as error:
+        raise Refusal(400, f"the parameters are not what this call takes: {error}") from error
+
+
+@web.middleware
+async def errors_as_json(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except Refusal as error:
+        return json({"error": str(error)}, error.status, error.headers)
+    except NotSealed as error:
+        return json({"error": str(error)}, 409, {"Retry-After": str(error.retry_after_s)})
+    except TooLarge as error:
+        return json({"error": str(error)}, 400)
+    except NotRetained as error:
+        return json({"error": str(error)}, 410)
+    except (*PASSING, LedgerWentBack) as error:
+        return json({"error": str(error)}, 503, {"Retry-After": "1"})
+    except web.HTTPClientError as error:
+        allowed = {"Allow": error.headers["Allow"]} if "Allow" in error.headers else None
+        return json({"error": f"{error.reason}: {request.method} {request.rel_url.raw_path}"}, error.status, allowed)

@@ -1,0 +1,82 @@
+"""The answering side of node-to-node calls."""
+
+import asyncio
+import functools
+import logging
+import operator
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from shoal.ledger.interface import LedgerWentBack
+from shoal.node.rpc.channel import UNREADABLE, Channel, Kind, Socket
+from shoal.runtime.network import Call, Handlers, Unavailable
+from shoal.runtime.tasks import PASSING
+
+log = logging.getLogger(__name__)
+
+
+class Dispatcher:
+    """`received` counts the bytes of calls and replies from other nodes, by their kind of traffic."""
+
+    def __init__(self) -> None:
+        self.received, self.messages_received = Counter[str](), Counter[str]()
+        self.accept_note: Callable[[bytes], None] = lambda _: None
+        self._handlers: Handlers = {}
+
+    def open(self, handlers: Handlers) -> None:
+        self._handlers = handlers
+        self._decode = msgspec.msgpack.Decoder(functools.reduce(operator.or_, handlers)).decode
+
+    def count(self, traffic: str, size: int) -> None:
+        self.received[traffic] += size
+        self.messages_received[traffic] += 1
+
+    async def answer(self, call: Call[Any]) -> Any:
+        return await self._handlers[type(call)](call)
+
+    async def serve(self, socket: Socket) -> None:
+        """Calls that are still running when their caller goes are cancelled."""
+        running: dict[int, asyncio.Task[None]] = {}
+
+        async def reply_to(number: int, payload: bytes) -> None:
+            try:
+                channel.send(Kind.REPLY, number, msgspec.msgpack.encode(await self.answer(self._read(payload))))
+            except Exception as error:
+                if not isinstance(error, (*PASSING, LedgerWentBack)):
+                    log.exception("A call from another node failed.")
+                channel.send(Kind.REFUSAL, number, str(error).encode(errors="replace"))
+            except asyncio.CancelledError:
+                if number in running:  # not by the caller, who would wait for ever
+                    channel.send(Kind.REFUSAL, number, b"the work was cancelled")
+                raise
+            finally:
+                running.pop(number, None)
+
+        def receive(kind: Kind, number: int, payload: bytes) -> None:
+            if kind is Kind.CALL:
+                running[number] = asyncio.create_task(reply_to(number, payload))
+            elif kind is Kind.NOTE:
+                self.count("analysis", len(payload))
+                self.accept_note(payload)
+            elif kind is Kind.PING:
+                channel.send(Kind.PING, 0)
+            elif kind is Kind.CANCEL and number in running:
+                running.pop(number).cancel()
+
+        channel = Channel(receive)
+        try:
+            await channel.run(socket)
+        finally:
+            for task in running.values():
+                task.cancel()
+
+    def _read(self, payload: bytes) -> Call[Any]:
+        try:
+            call: Call[Any] = self._decode(payload)
+        except UNREADABLE as error:
+            raise Unavailable(f"the call could not be read: {error}") from error
+        self.count(call.traffic, len(payload))
+        return call

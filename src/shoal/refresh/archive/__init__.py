@@ -1,0 +1,1 @@
+"""Published results, and what each passes to the next."""

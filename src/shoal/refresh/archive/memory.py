@@ -1,0 +1,51 @@
+"""What one version passes on to the next, stored beside it so that it survives a change of lead."""
+
+import msgspec
+
+from shoal.refresh.archive.tracking import Appearance, Known, bounded, recognise, reunited, track
+from shoal.refresh.result import CoveredRelays, Result
+from shoal.windows.settings import Settings
+
+RESULTS_OUTLIVE_MESSAGES = 7
+
+
+class Memory(msgspec.Struct, frozen=True):
+    """`relays` has the start of the last slot in which each known relay was heard.
+
+    `unread` are earlier versions whose own memory could not be read, and is still to be added.
+    """
+
+    relays: dict[str, int] = {}
+    groups: list[Known] = []
+    unread: list[int] = []
+
+    def joined_by(self, earlier: "Memory", version: int) -> tuple["Memory", dict[str, str]]:
+        """With what one of the `unread` versions passed on, and the id that this restores for each stop-gap id."""
+        relays = earlier.relays | {name: max(start, earlier.relays.get(name, 0)) for name, start in self.relays.items()}
+        unread = sorted({*self.unread, *earlier.unread} - {version})
+        groups, restored = reunited(self.groups, earlier.groups, version)
+        return Memory(relays, groups, unread), restored
+
+    def apply_to(self, result: Result) -> None:
+        """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
+        recognise(self.groups, result.groups, result.end)
+        result.coverage.relays = [
+            CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *self.relays}.difference(slot.heard)))
+            for slot in result.coverage.relays
+        ]
+
+    def after(self, result: Result, settings: Settings) -> "Memory":
+        """Completes a numbered result that is about to be published, and returns what to pass on."""
+        assert result.version is not None
+        self.apply_to(result)
+        relays = {relay: start for relay, start in self.relays.items() if start >= result.end - settings.retain_s}
+        for slot in result.coverage.relays:
+            relays |= {relay: max(slot.start, relays.get(relay, 0)) for relay in slot.heard}
+
+        known, result.tracking = {each.id: each for each in self.groups}, {}
+        for group in result.groups:
+            past = known.get(group.id) or Known(group.id, result.end)
+            result.tracking[group.id] = track(past, group, result.start, result.end, settings.every_s)
+            known[group.id] = past.seen(group, Appearance(result.end, result.version))
+        since = result.end - RESULTS_OUTLIVE_MESSAGES * settings.retain_s
+        return Memory(relays, bounded(list(known.values()), since), self.unread)

@@ -1,0 +1,152 @@
+"""Recognises groups from one result to the next, so that each keeps its id."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from itertools import chain
+from typing import NamedTuple
+
+import msgspec
+import xxhash
+
+from shoal.detector.findings import Group
+from shoal.refresh.result import Track
+
+MOST_APPEARANCES = 32
+MOST_NAMES = 50_000
+MOST_DORMANT = 2_000
+
+
+class Appearance(NamedTuple):
+    """The newest version that had the group, of the range that ends at `end`."""
+
+    end: int
+    version: int
+
+
+class Known(msgspec.Struct, frozen=True, array_like=True):
+    """Bit i of a member's number says that they were in `appearances[i]`. Those are in no order.
+
+    Several are kept because an old range may be reissued after newer ones, and is compared with the range before it.
+    """
+
+    id: str
+    first_seen: int
+    keywords: list[str] = []
+    appearances: list[Appearance] = []
+    members: dict[str, int] = {}
+
+    @property
+    def last_seen(self) -> int:
+        return max(self.appearances).end
+
+    def roster(self, appearance: Appearance) -> set[str]:
+        bit = 1 << self.appearances.index(appearance)
+        return {name for name, bits in self.members.items() if bits & bit}
+
+    def as_group(self, appearance: Appearance) -> Group:
+        return Group(id=self.id, members=sorted(self.roster(appearance)), keywords=self.keywords, rooms=[], score=0)
+
+    def before(self, end: int) -> Appearance | None:
+        return max((each for each in self.appearances if each.end < end), default=None)
+
+    def nearest(self, end: int) -> Appearance:
+        return self.before(end + 1) or min(self.appearances)
+
+    def seen(self, group: Group, now: Appearance) -> "Known":
+        """The appearance takes the place of the same range's, or else a free one, or else the oldest."""
+        ends = [each.end for each in self.appearances]
+        free = len(ends) if len(ends) < MOST_APPEARANCES else ends.index(min(ends))
+        place = ends.index(now.end) if now.end in ends else free
+        bit = 1 << place
+        members = {name: rest for name, bits in self.members.items() if (rest := bits & ~bit)}
+        members |= {name: members.get(name, 0) | bit for name in group.members}
+        return Known(
+            self.id,
+            min(self.first_seen, now.end),
+            group.keywords if now.end >= max(ends, default=0) else self.keywords,
+            [*self.appearances[:place], now, *self.appearances[place + 1 :]],
+            members,
+        )
+
+
+def recognise(known: Sequence[Known], groups: Sequence[Group], end: int) -> None:
+    """Gives each group the id of the known one that it is, or else an id that no other has. Best matches go first."""
+    ids: dict[int, str] = {}
+    for *_, known_id, place in sorted(_matches(known, groups, end), reverse=True):
+        if -place not in ids and known_id not in ids.values():
+            ids[-place] = known_id
+    taken = {each.id for each in known}
+    for place, group in enumerate(groups):
+        while place not in ids and group.id in taken:
+            group.id = "g-" + xxhash.xxh3_64_hexdigest(group.id.encode())[:10]
+        group.id = ids.get(place, group.id)
+        taken.add(group.id)
+
+
+def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Iterator[tuple[float, int, int, str, int]]:
+    """Likeness, shared keywords and nearness in time, then the known id and the group's place, negated.
+
+    Keywords alone never match: a verdict follows the id, and must not pass to strangers who use the same words.
+    """
+    places: dict[str, tuple[int, ...]] = {}
+    for place, group in enumerate(groups):
+        in_others = {name: (*places[name], place) for name in places.keys() & group.members}
+        places |= dict.fromkeys(group.members, (place,)) | in_others
+    for old in known:
+        shared = Counter(chain.from_iterable(filter(None, map(places.get, old.members))))
+        if not shared:
+            continue
+        roster = old.roster(nearest := old.nearest(end))
+        for place, ever in shared.items():
+            group = groups[place]
+            likeness = 2 * len(roster.intersection(group.members)) / (len(roster) + len(group.members))
+            words = len(set(old.keywords).intersection(group.keywords))
+            same_words = 2 * words >= max(min(len(old.keywords), len(group.keywords)), 1)
+            if likeness >= 0.5 or (same_words and 2 * ever >= min(len(roster), len(group.members))):
+                yield likeness, words, -abs(nearest.end - end), old.id, -place
+
+
+def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Track:
+    """A group continues if its last range was the one before, or touches or overlaps this one."""
+    if (last := known.before(end)) is None:
+        return Track("new" if known.first_seen >= end else "continuing", min(known.first_seen, end), None, [], [])
+    before, members = known.roster(last), set(group.members)
+    return Track(
+        "continuing" if last.end >= min(start, end - every_s) else "returning",
+        known.first_seen,
+        last.version,
+        sorted(members - before),
+        sorted(before - members),
+    )
+
+
+def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> tuple[list[Known], dict[str, str]]:
+    """Adds what a version knew to what has been learnt without it. A group that was taken for new gets its id back.
+
+    Also returns the id that took the place of each stop-gap id.
+    """
+    since = {each.id: sorted(one for one in each.appearances if one.version > version) for each in ours}
+    known = {each.id: each for each in theirs}
+    newcomers = {each.id: each.as_group(min(each.appearances)) for each in ours if each.id not in known}
+    resting = [each for each in theirs if not since.get(each.id)]
+    recognise(resting, list(newcomers.values()), max((each.last_seen for each in theirs), default=0))
+    for each in ours:
+        true_id = newcomers[each.id].id if each.id in newcomers else each.id
+        if true_id not in known:
+            known[true_id] = each
+            continue
+        for appearance in since[each.id]:
+            known[true_id] = known[true_id].seen(each.as_group(appearance), appearance)
+    return list(known.values()), {id: group.id for id, group in newcomers.items() if group.id != id}
+
+
+def bounded(known: Sequence[Known], since: int) -> list[Known]:
+    """Every group of the newest range, then the most recent of those seen since this time, while there is room."""
+    ordered = sorted(known, key=lambda each: (-each.last_seen, each.id))
+    kept = [each for each in ordered if each.last_seen == ordered[0].last_seen >= since]
+    room = MOST_NAMES
+    for each in ordered[len(kept) :][:MOST_DORMANT]:
+        if each.last_seen >= since and len(each.members) <= room:
+            kept.append(each)
+            room -= len(each.members)
+    return kept

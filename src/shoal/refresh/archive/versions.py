@@ -1,0 +1,168 @@
+"""This node's view of the published results: the head that orders them, their pointers, and their objects."""
+
+import asyncio
+import logging
+from collections import OrderedDict, defaultdict
+from collections.abc import Sequence
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from shoal.ledger.interface import Entry
+from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
+from shoal.refresh.archive.memory import Memory
+from shoal.refresh.archive.restored import RestoredIds
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
+from shoal.windows.keeper import Keeper
+from shoal.windows.seal.second_opinion import CanFetch
+from shoal.windows.store.interface import Copy
+from shoal.windows.store.objects import Holds
+
+MOST_CACHED = 8
+MEMORY_PATIENCE_S = 20.0
+MEMORY_RETRY_S = 0.5
+MOST_UNREAD = 8
+MOST_TRIED_BY_QUERY = 4
+
+log = logging.getLogger(__name__)
+
+
+class Replaced(Exception):
+    """Another node has claimed the lead."""
+
+
+class Archive:
+    def __init__(self, keeper: Keeper) -> None:
+        self.head, self.changed, self.restored = Head(), Signal(), RestoredIds(keeper.ledger)
+        self._keeper, self._ledger, self._revision = keeper, keeper.ledger, 0
+        self._cache = OrderedDict[int, Published]()
+        self._reading = Once[int, Published]()
+
+    async def follow(self) -> None:
+        while True:
+            self._accept(await keep_trying(lambda: self._ledger.watch(HEAD, self._revision), "follow the results"))
+
+    async def fresh_head(self) -> Head:
+        """At least as new as the ledger was when this was called."""
+        if entry := await self._ledger.get(HEAD):
+            self._accept(entry)
+        return self.head
+
+    async def advance(self, before: Head, after: Head, also: dict[str, bytes] | None = None) -> Head:
+        """Raises Replaced unless the ledger still has `before`."""
+        value = msgspec.json.encode(after)
+        revision = await self._ledger.swap(HEAD, self._revision, value, also) if before == self.head else None
+        if revision is None:
+            await self.fresh_head()
+            raise Replaced
+        self._accept(Entry(value, revision))
+        return after
+
+    async def pointer(self, version: int) -> Pointer | None:
+        entry = await self._ledger.get(pointer_key(version))
+        return entry and msgspec.json.decode(entry.value, type=Pointer)
+
+    async def pointers(self, versions: range) -> list[Pointer]:
+        entries = await self._ledger.scan(pointer_key(max(versions.start, 0)), pointer_key(versions.stop))
+        return [msgspec.json.decode(entry.value, type=Pointer) for entry in entries.values()]
+
+    async def newest_versions(self, first_end: int, last_end: int) -> dict[int, int]:
+        """The newest version of each published range, by its end."""
+        entries = await self._ledger.scan(range_key(first_end), range_key(last_end + 1))
+        return {int(key.partition("/")[2]): int(entry.value) for key, entry in entries.items()}
+
+    async def read(self, version: int) -> Published | None:
+        """None if there is no such version, or it has expired."""
+        if version < self.head.oldest:
+            return None
+        if version in self._cache:
+            self._cache.move_to_end(version)
+            return self._cache[version]
+        pointer = await self.pointer(version)  # outside the shared run, which may have begun before it was published
+        return await self._reading.run(version, lambda: self._fetch(pointer)) if pointer else None
+
+    async def latest(self) -> Published | None:
+        """Read from the ledger every time, so it never goes back. None only if nothing has been published."""
+        version = (await self.fresh_head()).latest
+        if (published := await self.read(version)) is None and version:
+            raise Unavailable(f"version {version} expired while it was being read")
+        return published
+
+    async def load(self, copy: Copy, holders: Sequence[str]) -> Published:
+        """Leaves the cache alone, for a reader that goes through many versions."""
+        blob = await self._keeper.objects.fetch(copy.digest, holders, copy.lane)
+        return msgspec.json.decode(await asyncio.to_thread(zstandard.decompress, blob), type=Published)
+
+    async def _fetch(self, pointer: Pointer) -> Published:
+        published = await self.load(pointer.copies[0], pointer.holders)
+        self._cache[pointer.version] = published
+        if len(self._cache) > MOST_CACHED:
+            self._cache.popitem(last=False)
+        return published
+
+    async def memory(self, head: Head, most_tried: int | None = MOST_TRIED_BY_QUERY) -> Memory:
+        """What the newest version that can be read passed on, with whatever it lacked that can be read by now.
+
+        The ids that this restores are noted in the ledger first, so that no group is shown without its verdict.
+        """
+        version, memory = await self._newest_memory(head, most_tried)
+        restored, unreadable = dict[str, str](), set[int]()
+        while lacked := sorted(set(memory.unread) - unreadable, reverse=True):
+            for earlier, found in zip(lacked, await together(map(self._memory_in, lacked)), strict=True):
+                if found is None:
+                    unreadable.add(earlier)
+                else:
+                    memory, ids = memory.joined_by(found, earlier)
+                    restored |= ids
+        await self.restored.note(head.version, restored)
+        unread = [each for each in (*memory.unread, *range(version + 1, head.version + 1)) if each >= head.oldest]
+        return replace(memory, unread=unread[-MOST_UNREAD:])
+
+    async def memory_to_build_on(self, head: Head) -> Memory:
+        """For a lead. It goes without the newest version only after a wait, and if a mate cannot read it either."""
+        loop = asyncio.get_running_loop()
+        give_up_at = loop.time() + MEMORY_PATIENCE_S
+        while head.version and not await or_none(self.read(head.version)):
+            if (pointer := await self.pointer(head.version)) is None:
+                raise Replaced
+            question, what = CanFetch(pointer.digest, pointer.holders, pointer.lane), f"version {head.version}"
+            if not await self._keeper.second_opinion.confirm_loss(question, what):
+                raise Unavailable(f"{what} cannot be read, but this node is cut off")
+            if loop.time() > give_up_at:
+                log.warning("Version %d cannot be read. Until it can, some groups may have other ids.", head.version)
+                break
+            await asyncio.sleep(MEMORY_RETRY_S)
+        return await self.memory(head, most_tried=None)
+
+    async def _newest_memory(self, head: Head, most_tried: int | None) -> tuple[int, Memory]:
+        """Raises Unavailable rather than pass over a version that a node has, once `most_tried` such have failed."""
+        if memory := await self._memory_in(head.version):
+            return head.version, memory
+        for tried, version in enumerate(await self._held(range(head.oldest, head.version))):
+            if tried == most_tried:
+                raise Unavailable("the results that give the group ids cannot be fetched")
+            if memory := await self._memory_in(version):
+                return version, memory
+        return head.oldest - 1, Memory()
+
+    async def _held(self, versions: range) -> list[int]:
+        """Those that may be readable, newest first. It takes one scan of the ledger, and one call to each holder."""
+        keeper, asked = self._keeper, defaultdict[str, list[str]](list)
+        pointers, crews = await self.pointers(versions) if versions else [], keeper.calendar.placement().crews
+        for pointer in pointers:
+            for name in dict.fromkeys((keeper.name, *pointer.holders, *crews[pointer.lane])):
+                asked[name].append(pointer.digest)
+        answers = await together(or_none(keeper.network.call(name, Holds(some))) for name, some in asked.items())
+        held = {digest for answer in answers for digest in answer or ()}
+        return [each.version for each in reversed(pointers) if each.digest in held or each.version in self._cache]
+
+    async def _memory_in(self, version: int) -> Memory | None:
+        published = await or_none(self.read(version))
+        return msgspec.json.decode(published.memory, type=Memory) if published else None
+
+    def _accept(self, entry: Entry) -> None:
+        if entry.revision > self._revision:
+            self.head, self._revision = msgspec.json.decode(entry.value, type=Head), entry.revision
+            self.changed.fire()

@@ -1,0 +1,1 @@
+"""What the node that leads a refresh does."""

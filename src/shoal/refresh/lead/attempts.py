@@ -1,0 +1,71 @@
+"""Gets a job done by the cluster, starting again without whichever nodes fail it."""
+
+import asyncio
+import itertools
+import logging
+import time
+from collections.abc import Awaitable
+
+from msgspec.structs import replace
+
+from shoal.refresh.everyone import Route
+from shoal.refresh.lead.pace import Pace
+from shoal.refresh.result import Result
+from shoal.refresh.work.plan import Job, Plan
+from shoal.refresh.work.tables import TooLarge
+from shoal.refresh.work.worker import Outcome, RollCall, Work
+from shoal.runtime.network import Unavailable
+from shoal.windows.keeper import Keeper
+
+MOST_ATTEMPTS = 5
+
+log = logging.getLogger(__name__)
+
+
+class Attempts:
+    def __init__(self, keeper: Keeper, pace: Pace) -> None:
+        self._keeper, self._pace = keeper, pace
+        self._ids = (f"{keeper.name}-{time.time_ns()}-{number}" for number in itertools.count())
+
+    async def run(self, job: Job) -> Result | None:
+        """None only if the result would have the signature that the job excepts."""
+        name, network, calendar = self._keeper.name, self._keeper.network, self._keeper.calendar
+        layout = calendar.placement()
+        if name not in layout.seats:
+            raise Unavailable(f"{name} has left the cluster")
+        route = Route.everywhere(self._keeper)
+        absent, blamed = set(calendar.page.away), set[str]()
+        for number in range(1, MOST_ATTEMPTS + 1):
+            plan = Plan.made(next(self._ids), job, layout, name, absent | blamed)
+            working = network.call(name, Work(plan, route.seats))
+            outcome = await (self._unless_slow(plan, working) if number == 1 else working)
+            if outcome.too_large:
+                raise TooLarge(outcome.too_large)
+            if outcome.busy:
+                raise Unavailable(f"{outcome.busy} is busy with other queries")
+            if outcome.blamed is None:
+                if (result := outcome.result) and result.cost:
+                    result.read_through = job.read_through
+                    result.cost = replace(result.cost, lead=name, attempts=number)
+                return result
+            log.warning("%s failed attempt %d at the range that ends at %d.", outcome.blamed, number, job.question.end)
+            if outcome.blamed == name:
+                break
+            blamed.add(outcome.blamed)
+            if number > 1:  # one failure is the usual case, and needs no roll call
+                absent = set(layout.names).difference(await network.call(name, RollCall(route)))
+        raise Unavailable("too many nodes failed during the analysis")
+
+    async def _unless_slow(self, plan: Plan, working: Awaitable[Outcome]) -> Outcome:
+        """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""
+        work = asyncio.ensure_future(working)
+        straggler = asyncio.ensure_future(self._pace.straggler(plan))
+        try:
+            done, _ = await asyncio.wait([work, straggler], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            work.cancel()
+            straggler.cancel()
+        if work in done:
+            return work.result()
+        log.warning("%s gets to run less than half of the time.", straggler.result())
+        return Outcome(blamed=straggler.result())

@@ -1,0 +1,81 @@
+"""The lead's changes to the archive: adding a version, and expiring old ones."""
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from shoal.refresh.archive.entries import Head, Pointer, Published, pointer_key, range_key
+from shoal.refresh.archive.memory import Memory
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.result import Result
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import or_none
+from shoal.windows.keeper import Keeper
+from shoal.windows.seal.contents import digest_of
+from shoal.windows.settings import CREW_SIZE
+
+
+class Publisher:
+    def __init__(self, keeper: Keeper, archive: Archive) -> None:
+        self._keeper, self._archive = keeper, archive
+
+    async def publish(self, head: Head, result: Result, memory: Memory) -> Head:
+        """Stores the result as the next version, then moves the head in the same write that adds its pointer."""
+        settings, version, end = self._keeper.calendar.settings, head.version + 1, result.end
+        result.version = version
+        memory = memory.after(result, settings)
+        published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(msgspec.json.encode(memory)))
+        blob = zstandard.compress(msgspec.json.encode(published), 1)
+        pointer = Pointer(
+            lane=version % settings.lanes,
+            holders=(),
+            version=version,
+            start=result.start,
+            end=end,
+            read_through=result.read_through,
+            digest=digest_of(blob),
+            signature=result.signature,
+            missing=result.coverage.unread_windows(settings),
+        )
+        pointer = replace(pointer, holders=await self._store(pointer, blob))
+        after = replace(
+            head,
+            version=version,
+            latest=version if end >= head.done else head.latest,
+            done=max(head.done, end),
+            stale=tuple(other for other in head.stale if other != end),
+            gapped=tuple(sorted({*head.gapped, end} if pointer.missing else {*head.gapped} - {end})),
+        )
+        also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
+        return await self._archive.advance(head, after, also)
+
+    async def _store(self, pointer: Pointer, blob: bytes) -> tuple[str, ...]:
+        for nodes in self._places(pointer.lane):
+            if holders := await or_none(self._keeper.objects.store([(pointer.copies[0], blob)], nodes)):
+                return holders
+        raise Unavailable("no two nodes could store the result")
+
+    def _places(self, lane: int) -> list[list[str]]:
+        """The lane's crew, then the nodes one step along the ring, then this node with its neighbours on each side."""
+        layout, away = self._keeper.calendar.placement(), self._keeper.calendar.page.away
+        crew = layout.crews[lane]
+
+        def staying_from(name: str) -> list[str]:
+            return [other for other in layout.ring_from(name) if other not in layout.roster.draining]
+
+        ring = sorted(dict.fromkeys((*crew, *staying_from(crew[0]))), key=lambda name: name in away)
+        here, *onward = staying_from(self._keeper.name)
+        choices = ring, [*ring[1:], ring[0]], [here, *onward], [here, *reversed(onward)]
+        return [nodes[:CREW_SIZE] for nodes in choices]
+
+    async def expire(self, head: Head, before: int) -> Head:
+        """Forgets the oldest versions, as far as their ranges end before this time."""
+        oldest = head.oldest
+        while oldest < head.latest and (pointer := await self._archive.pointer(oldest)) and pointer.end < before:
+            oldest += 1
+        if oldest == head.oldest:
+            return head
+        head = await self._archive.advance(head, replace(head, oldest=oldest))
+        await self._keeper.ledger.delete(pointer_key(0), pointer_key(oldest))
+        await self._keeper.ledger.delete(range_key(0), range_key(before))
+        return head

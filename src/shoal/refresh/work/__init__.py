@@ -1,0 +1,1 @@
+"""What every node does in a refresh or a query."""

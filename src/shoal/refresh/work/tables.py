@@ -1,0 +1,159 @@
+"""Sealed windows as tables of keywords. They are made as each window seals, so a refresh finds most of them ready."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple
+
+from shoal.records.record import MESSAGE_PREFIX, Heard
+from shoal.records.stubs import Stubs
+from shoal.records.table import Table
+from shoal.refresh.work.reading import look_back, look_back_retained
+from shoal.runtime.tasks import Once, or_none
+from shoal.windows.keeper import Keeper
+from shoal.windows.save.crew import decode_batch
+from shoal.windows.seal.contents import unpack
+from shoal.windows.seal.seals import Seal
+from shoal.windows.settings import Window
+
+HEAD_START_S = 4.0
+QUERY_BYTES_A_RECORD = 2048  # about four times what the analysis needs, since a node has other work
+MOST_QUERY_RECORDS = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // QUERY_BYTES_A_RECORD
+
+
+class TooLarge(Exception):
+    """A query's range holds more than a node has memory for."""
+
+
+class Loaded(NamedTuple):
+    table: Table
+    heard: list[Heard]
+
+
+class _HeadStart(NamedTuple):
+    """The messages that an open window had shortly before its end."""
+
+    messages: set[bytes]
+    table: Table
+
+
+def _head_start(batches: list[bytes]) -> _HeadStart:
+    messages = {record for batch in batches for record in decode_batch(batch) if record.startswith(MESSAGE_PREFIX)}
+    return _HeadStart(messages, Table.of(list(messages)))
+
+
+def _loaded(blob: bytes, head_start: _HeadStart | None) -> Loaded:
+    """A head start is used only if all of it was sealed, which a record that was never acknowledged need not be."""
+    contents = unpack(blob)
+    if head_start:
+        rest = [message for message in contents.messages if message not in head_start.messages]
+        if len(rest) + len(head_start.messages) == len(contents.messages):
+            return Loaded(Table.concat([head_start.table, Table.of(rest)]), contents.heard)
+    return Loaded(Table.of(contents.messages), contents.heard)
+
+
+class Tables:
+    def __init__(self, keeper: Keeper) -> None:
+        self._keeper = keeper
+        self._ready: dict[Window, Loaded] = {}
+        self._stubs: dict[Window, Stubs] = {}
+        self._head_starts: dict[Window, _HeadStart] = {}
+        self._loading = Once[Window, Loaded]()
+        self._stubbing = Once[Window, Stubs]()
+        self._one_at_a_time = asyncio.Lock()  # more threads would only take turns with the event loop
+
+    def if_ready(self, seal: Seal) -> Loaded | None:
+        return self._ready.get(seal.window)
+
+    async def load(self, seal: Seal) -> Loaded:
+        return self._ready.get(seal.window) or await self._loading.run(seal.window, partial(self._make, seal))
+
+    async def stubs(self, seal: Seal) -> Stubs:
+        """A table's stubs outlive it by a horizon. Without them, only the front of each record is decoded."""
+        return self._stubs.get(seal.window) or await self._stubbing.run(seal.window, partial(self._make_stubs, seal))
+
+    async def _make_stubs(self, seal: Seal) -> Stubs:
+        blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+        async with self._one_at_a_time:
+            stubs = await asyncio.to_thread(lambda: Stubs.of(unpack(blob).messages))
+        if seal.slot >= self._oldest_stubs():
+            self._stubs[seal.window] = stubs
+        return stubs
+
+    def load_within_memory(self) -> Callable[[Seal], Awaitable[Loaded]]:
+        """A `load` for one query, whose range is the asker's choice."""
+        records: dict[Window, int] = {}
+
+        async def load(seal: Seal) -> Loaded:
+            records[seal.window] = seal.records
+            if sum(records.values()) > MOST_QUERY_RECORDS:
+                raise TooLarge(f"has memory for {MOST_QUERY_RECORDS:,} messages of one query; ask for a shorter range")
+            return await self.load(seal)
+
+        return load
+
+    async def _make(self, seal: Seal) -> Loaded:
+        blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+        async with self._one_at_a_time:
+            loaded = await asyncio.to_thread(_loaded, blob, self._head_starts.pop(seal.window, None))
+        if seal.slot >= self._oldest_kept():
+            self._ready[seal.window], self._stubs[seal.window] = loaded, Stubs.of_table(loaded.table)
+        return loaded
+
+    def _oldest_kept(self) -> int:
+        """Enough for the next refresh, and for reissuing the last one."""
+        settings = self._keeper.calendar.settings
+        span_s = settings.horizon_s + min(settings.every_s, settings.horizon_s)
+        return self._keeper.calendar.page.closed + 1 - span_s // settings.window_s
+
+    def _oldest_stubs(self) -> int:
+        settings = self._keeper.calendar.settings
+        return settings.slot(look_back(self._oldest_kept() * settings.window_s, settings))
+
+    def _own_lanes(self) -> list[int]:
+        return [
+            lane for lane, crew in enumerate(self._keeper.calendar.placement().crews) if crew[0] == self._keeper.name
+        ]
+
+    async def start_early(self) -> None:
+        """Makes most of a period's last tables just before it ends, while nobody is waiting for them."""
+        keeper, settings = self._keeper, self._keeper.calendar.settings
+        if settings.clock is not None or settings.window_s <= 2 * HEAD_START_S:
+            return
+        while True:
+            await asyncio.sleep(settings.every_s - (keeper.liveness.now() + HEAD_START_S) % settings.every_s)
+            self._head_starts = {}
+            for window in (Window(lane, settings.slot(keeper.liveness.now())) for lane in self._own_lanes()):
+                if held := await or_none(keeper.disk.read(window)):
+                    async with self._one_at_a_time:
+                        self._head_starts[window] = await asyncio.to_thread(_head_start, held[0])
+            await asyncio.sleep(HEAD_START_S)
+
+    async def keep_ready(self) -> None:
+        keeper = self._keeper
+        while True:
+            seen, page, oldest = keeper.sealer.sealed.count, keeper.calendar.page, self._oldest_kept()
+            self._ready = {window: loaded for window, loaded in self._ready.items() if window.slot >= oldest}
+            lanes, oldest_stubs = self._own_lanes(), self._oldest_stubs()
+            self._stubs = {window: stubs for window, stubs in self._stubs.items() if window.slot >= oldest_stubs}
+            horizon = page.settings.horizon_s // page.settings.window_s
+            for slot in page.opened_in(page.closed + 1 - horizon, page.closed + 1):
+                for window in (Window(lane, slot) for lane in lanes):
+                    if (seal := keeper.seals.known.get(window)) and seal.records and window not in self._ready:
+                        self._loading.start(window, partial(self._make, seal))
+            self._prepare_stubs()
+            await keeper.sealer.sealed.after(seen)
+
+    def _prepare_stubs(self) -> None:
+        """Between refreshes, makes what the next will look back at, also for the lanes that this node would take on."""
+        keeper, page, settings = self._keeper, self._keeper.calendar.page, self._keeper.calendar.settings
+        closed_through = (page.closed + 1) * settings.window_s
+        if not (wait_s := -closed_through % settings.every_s):
+            return
+        start = closed_through + wait_s - settings.horizon_s
+        slots = list(page.opened_in(settings.slot(look_back_retained(start, page)), settings.slot(start)))
+        lanes = [lane for lane, crew in enumerate(keeper.calendar.placement().crews) if keeper.name in crew[:2]]
+        for window in (Window(lane, slot) for lane in lanes for slot in slots):
+            if (seal := keeper.seals.known.get(window)) and seal.records and window not in self._stubs:
+                self._stubbing.start(window, partial(self._make_stubs, seal))

@@ -1,0 +1,127 @@
+"""A node's part in an attempt: it passes the plan on, reads its lanes, and runs its seat.
+
+The call that brings the plan stays open until the root has the result or something fails. A node that dies or falls
+silent therefore fails its caller, and the end of the lead's call stops every seat.
+"""
+
+import asyncio
+import logging
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.collectives.team import Team
+from shoal.identity.copies import Earlier
+from shoal.refresh.everyone import Route, ask_the_rest, branches
+from shoal.refresh.result import Result
+from shoal.refresh.work.examine import Holdings, examine
+from shoal.refresh.work.mail import Mail, SeatPost
+from shoal.refresh.work.plan import Plan
+from shoal.refresh.work.reading import Reader
+from shoal.refresh.work.right_of_way import RightOfWay
+from shoal.refresh.work.tables import Tables, TooLarge
+from shoal.runtime.network import Call, Handlers
+from shoal.runtime.tasks import PASSING, or_none, together
+from shoal.windows.keeper import Keeper
+
+log = logging.getLogger(__name__)
+
+
+class Outcome(msgspec.Struct):
+    """`blamed` is a node that failed the attempt, and `busy` one that has no room for another query.
+
+    `too_large` says why the query does not fit in a node's memory.
+    """
+
+    result: Result | None = None
+    blamed: str | None = None
+    busy: str | None = None
+    too_large: str | None = None
+
+
+class Work(Call[Outcome]):
+    """Fill the first of these seats, and pass the plan to the rest."""
+
+    plan: Plan
+    seats: list[int]
+
+
+class RollCall(Call[list[str]]):
+    """The route's nodes that answer."""
+
+    route: Route
+
+
+class Worker:
+    def __init__(self, keeper: Keeper, reader: Reader, tables: Tables) -> None:
+        self._keeper, self._reader, self._tables, self._mail = keeper, reader, tables, Mail(keeper.network)
+        self._right_of_way = RightOfWay()
+        self.handlers: Handlers = {Work: self._work, RollCall: self._roll_call}
+
+    async def _roll_call(self, call: RollCall) -> list[str]:
+        return [self._keeper.name, *await ask_the_rest(self._keeper.network, call.route, RollCall)]
+
+    async def _work(self, call: Work) -> Outcome:
+        plan, seat = call.plan, call.seats[0]
+        if seat == plan.root:
+            plan = replace(plan, job=plan.job.looking_back(self._keeper.calendar.page))
+        others = branches(len(plan.hosts), plan.root, call.seats)
+        if plan.job.is_query and not self._right_of_way.has_room_for(plan):
+            return Outcome(busy=self._keeper.name)
+        post = self._mail.open(plan.attempt, seat, plan.hosts)
+        post.may_run = self._right_of_way.enter(plan)
+        works = [self._fill(plan, seat, post), self._lose_mail(post), *(self._delegate(plan, some) for some in others)]
+        tasks = [asyncio.ensure_future(work) for work in works]
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            return next(task.result() for task in tasks if task in done)
+        finally:
+            for task in tasks:
+                task.cancel()
+            self._mail.close(plan.attempt, seat)
+            self._right_of_way.leave(plan)
+
+    @staticmethod
+    async def _lose_mail(post: SeatPost) -> Outcome:
+        return Outcome(blamed=await post.lost)
+
+    async def _delegate(self, plan: Plan, seats: list[int]) -> Outcome:
+        host = plan.hosts[seats[0]]
+        return await or_none(self._keeper.network.call(host, Work(plan, seats))) or Outcome(blamed=host)
+
+    async def _fill(self, plan: Plan, seat: int, post: SeatPost) -> Outcome:
+        try:
+            result = await self._run_seat(plan, seat, post)
+        except TooLarge as error:
+            return Outcome(too_large=f"{self._keeper.name} {error}")
+        except Exception as error:
+            log.warning("Seat %d failed: %s", seat, error, exc_info=not isinstance(error, PASSING))
+            return Outcome(blamed=self._keeper.name)
+        if seat != plan.root:
+            await asyncio.Future()  # its last payload may yet be lost, and only the root can know that it was not
+        return Outcome(result)
+
+    async def _run_seat(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
+        job, started = plan.job, time.perf_counter()
+        lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
+        load = self._tables.load_within_memory() if job.is_query else self._tables.load
+        readings = await together(self._reader.lane(lane, job.scope, load, self._tables.stubs) for lane in lanes)
+        holdings = Holdings(
+            tables=[part.table for reading in readings for part in reading.parts],
+            aliases=[alias for reading in readings for alias in reading.aliases],
+            heard=[heard for reading in readings for part in reading.parts for heard in part.heard],
+            earlier=Earlier(job.scope.since, [stubs for reading in readings for stubs in reading.earlier]),
+            windows=[window for reading in readings for window in reading.windows],
+            alias_gaps=[gap for reading in readings for gap in reading.alias_gaps],
+        )
+        team = Team(post, seat, plan.lanes, len(plan.hosts), plan.root)
+        team.seconds["seal and read"] = time.perf_counter() - started
+        thread = ThreadPoolExecutor(1, "seat")  # its own, because seats block on each other
+        try:
+            return await asyncio.get_running_loop().run_in_executor(
+                thread, examine, holdings, job.question, self._keeper.calendar.settings, team, job.unless
+            )
+        finally:
+            thread.shutdown(wait=False)

@@ -1,0 +1,42 @@
+"""What the protocol needs of a network. A node supplies sockets, and the simulator its own."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any, ClassVar, Generic, Protocol, TypeVar
+
+import msgspec
+
+Reply = TypeVar("Reply")
+
+
+class Unavailable(Exception):
+    """No good answer for now. The outcome is unknown, which is never the same as "absent"."""
+
+
+class Call(msgspec.Struct, Generic[Reply], array_like=True, tag=True):
+    """A request to a node. Its bytes, and its reply's, are counted under `traffic`."""
+
+    traffic: ClassVar[str] = "control"
+
+
+Handlers = dict[type[Call[Any]], Callable[[Any], Awaitable[Any]]]
+
+
+class Network(Protocol):
+    async def call(self, node: str, request: Call[Reply]) -> Reply:
+        """Raises Unavailable when the node refuses or falls silent. The request may still take effect later.
+
+        A node may call itself. Cancelling a call may cancel its handler.
+        """
+
+    def tell(self, node: str, note: bytes, lost: asyncio.Future[str]) -> None:
+        """Sends one way. Unless `lost` is done by then, it gets the node's name if the note may not have arrived."""
+
+    def listen(self, accept: Callable[[bytes], None]) -> None:
+        """Names what takes this node's notes."""
+
+    def sound(self, node: str) -> None:
+        """Starts finding out whether the node is silent, so that a later call need not."""
+
+    def is_down(self, node: str) -> bool:
+        """A hint that saves time. No answer's correctness depends on it."""

@@ -1,0 +1,134 @@
+"""Small ways of waiting that the protocol's roles share."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable
+from typing import Any, Generic, TypeVar
+
+from shoal.runtime.errors import LedgerUnavailable
+from shoal.runtime.network import Unavailable
+
+T = TypeVar("T")
+K = TypeVar("K", bound=Hashable)
+PASSING = (Unavailable, LedgerUnavailable)
+
+log = logging.getLogger(__name__)
+_running: set[asyncio.Task[Any]] = set()
+
+
+def spawn(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """Starts work that may outlive its caller. Errors other than passing ones go to the loop's handler."""
+    task = asyncio.create_task(work)
+    _running.add(task)
+    task.add_done_callback(_finished)
+    return task
+
+
+def _finished(task: asyncio.Task[Any]) -> None:
+    _running.discard(task)
+    if not task.cancelled() and (error := task.exception()) and not isinstance(error, PASSING):
+        task.get_loop().call_exception_handler({"message": "a background task failed", "exception": error})
+
+
+async def or_none(work: Awaitable[T]) -> T | None:
+    try:
+        return await work
+    except Unavailable:
+        return None
+
+
+async def together(works: Iterable[Awaitable[T]]) -> list[T]:
+    """Like `gather`, but the first failure cancels the rest."""
+    tasks = [asyncio.ensure_future(work) for work in works]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def first_done(*works: Awaitable[object], timeout_s: float | None = None) -> None:
+    """Runs until one of them ends or fails, or the time is up, and cancels the rest."""
+    tasks = [asyncio.ensure_future(work) for work in works]
+    try:
+        await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+        for task in tasks:
+            if task.done():
+                task.result()
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def keep_trying(step: Callable[[], Awaitable[T]], what: str, longest_pause_s: float = 2.0) -> T:
+    pause_s = 0.1
+    while True:
+        try:
+            return await step()
+        except PASSING as error:
+            if pause_s < longest_pause_s:
+                log.warning("Cannot %s yet: %s", what, error)
+        await asyncio.sleep(pause_s)
+        pause_s = min(2 * pause_s, longest_pause_s)
+
+
+async def first_answer(sources: Iterable[Callable[[], Coroutine[Any, Any, T]]], patience_s: float) -> T:
+    """Asks each source in turn, moving on when one fails or is slow. A slow one may still answer first.
+
+    If all fail, the ledger's failure is the one raised, since it may explain the others.
+    """
+    waiting, asked = list(sources), list[asyncio.Task[T]]()
+    failure: BaseException = Unavailable("there is nobody to ask")
+    try:
+        while waiting or asked:
+            if waiting:
+                asked.append(spawn(waiting.pop(0)()))
+            await asyncio.wait(asked, timeout=patience_s if waiting else None, return_when=asyncio.FIRST_COMPLETED)
+            for task in [task for task in asked if task.done()]:
+                asked.remove(task)
+                try:
+                    return task.result()
+                except PASSING as error:
+                    failure = failure if isinstance(failure, LedgerUnavailable) else error
+        raise failure
+    finally:
+        for task in asked:
+            task.cancel()
+
+
+class Signal:
+    """Counts changes, so that a waiter cannot miss one that came while it was busy."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self._event = asyncio.Event()
+
+    def fire(self) -> None:
+        self.count += 1
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def after(self, count: int, timeout_s: float | None = None) -> bool:
+        """Waits for a change since `count`, and says whether one came."""
+        if self.count == count:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    await self._event.wait()
+        return self.count != count
+
+
+class Once(Generic[K, T]):
+    """Callers that want the same thing at the same time share one run, which none of them can cancel."""
+
+    def __init__(self) -> None:
+        self._runs: dict[K, asyncio.Task[T]] = {}
+
+    def start(self, key: K, work: Callable[[], Coroutine[Any, Any, T]]) -> asyncio.Task[T]:
+        if key not in self._runs:
+            self._runs[key] = spawn(work())
+            self._runs[key].add_done_callback(lambda _: self._runs.pop(key))
+        return self._runs[key]
+
+    async def run(self, key: K, work: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        return await asyncio.shield(self.start(key, work))

@@ -1,0 +1,120 @@
+"""Keeps the calendar true: closes slots on time, and marks silent crew mates away so that later slots avoid them."""
+
+import asyncio
+import logging
+import statistics
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.tasks import Once, keep_trying, or_none
+from shoal.windows.calendar import Calendar, Page
+
+PROBE_EVERY_S = 1.0
+AWAY_AFTER_S = 5.0
+START_UP_S = 30.0
+CLOSING_TURN_S = 0.15
+MOST_CLOSING_TURNS = 10
+
+log = logging.getLogger(__name__)
+
+
+class Probe(Call[float]):
+    """The node's wall clock."""
+
+
+class Liveness:
+    def __init__(self, name: str, calendar: Calendar, network: Network, wall: Callable[[], float]) -> None:
+        self.handlers: Handlers = {Probe: self._tell_time}
+        self._name, self._calendar, self._network, self._wall = name, calendar, network, wall
+        self._loop = asyncio.get_running_loop()
+        self._started = self._alone_at = self._loop.time()
+        self._offsets: dict[str, float] = {}  # each answering mate's wall clock, less this node's steady one
+        self._away_at: dict[str, float] = {}
+        self._probes = Once[str, None]()
+
+    async def _tell_time(self, _: Probe) -> float:
+        return self._wall()
+
+    def now(self) -> float:
+        """The replay clock, or the median of this node's clock and its mates', which outvotes one wrong clock."""
+        if (clock := self._calendar.page.clock) is not None:
+            return clock
+        steady = self._loop.time()
+        return statistics.median_low([self._wall(), *(steady + offset for offset in self._offsets.values())])
+
+    @property
+    def uptime_s(self) -> float:
+        return self._loop.time() - self._started
+
+    @property
+    def company(self) -> list[str]:
+        """The mates that answered their last probe."""
+        return list(self._offsets)
+
+    @property
+    def has_company(self) -> bool:
+        """A node that reaches none of its mates is probably the one that is cut off, and judges nobody."""
+        return bool(self._offsets) or len(self._calendar.urls) == 1
+
+    @property
+    def company_s(self) -> float:
+        """How long this node has had company without a break."""
+        return self._loop.time() - self._alone_at if self.has_company else 0.0
+
+    def _mates(self) -> list[str]:
+        """The two present nodes on either side in the ring, and one more in case all of those are silent."""
+        layout, away = self._calendar.placement(), self._calendar.page.away
+        ring = list(layout.ring_from(self._name))[1:] if self._name in layout.seats else []
+        present = [name for name in ring if name not in away]
+        answering = [name for name in present if not self._network.is_down(name)]
+        return list(dict.fromkeys([*present[:2], *present[-2:], *answering[:1], *ring[:1]]))
+
+    async def watch_mates(self) -> None:
+        while True:
+            mates = self._mates()
+            self._offsets = {name: offset for name, offset in self._offsets.items() if name in mates}
+            patience_s = max(AWAY_AFTER_S, START_UP_S - self.uptime_s)
+            self._away_at = {name: self._away_at.get(name, self._loop.time() + patience_s) for name in mates}
+            for name in mates:
+                self._probes.start(name, partial(self._probe, name))
+            await asyncio.sleep(PROBE_EVERY_S if self._offsets else PROBE_EVERY_S / 5)
+
+    async def _probe(self, name: str) -> None:
+        if (wall := await or_none(self._network.call(name, Probe()))) is None:
+            self._offsets.pop(name, None)
+        else:
+            self._alone_at = self._alone_at if self.has_company else self._loop.time()
+            self._offsets[name] = wall - self._loop.time()
+            self._away_at[name] = self._loop.time() + AWAY_AFTER_S
+
+    async def mark_absences(self) -> None:
+        while True:
+            await asyncio.sleep(PROBE_EVERY_S)
+            page = self._calendar.page
+            if self.has_company and (away := self._with_absences(page).away) != page.away:
+                log.warning("New windows will now avoid: %s.", ", ".join(away) or "nobody")
+                await keep_trying(partial(self._calendar.update, self._with_absences), "mark who is away")
+
+    def _with_absences(self, page: Page) -> Page:
+        now = self._loop.time()
+        silent = {name for name, at in self._away_at.items() if at < now and self._network.is_down(name)}
+        return replace(page, away=tuple(sorted({*page.away, *silent} - {self._name})))
+
+    async def close_slots(self) -> None:
+        """Nodes take turns to close a slot, each a little later than the last, so that they seldom race."""
+        settings = self._calendar.settings
+        if settings.clock is not None:
+            return  # moving a replay clock closes its slots
+        while True:
+            slot, layout = self._calendar.page.closed + 1, self._calendar.placement()
+            turn = (layout.seats.get(self._name, 0) - slot) % len(layout.names)
+            delay_s = CLOSING_TURN_S * min(turn, MOST_CLOSING_TURNS + turn / 20)
+            wait_s = (slot + 1) * settings.window_s + settings.grace_s + delay_s - self.now()
+            if wait_s > 0 or not self.has_company:
+                await asyncio.sleep(min(wait_s, PROBE_EVERY_S) + 0.001 if wait_s > 0 else PROBE_EVERY_S / 5)
+            else:
+                close = partial(self._calendar.update, lambda page: page.closing_at(self.now()))
+                await keep_trying(close, f"close slot {slot}")

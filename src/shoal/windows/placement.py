@@ -1,0 +1,97 @@
+"""Who is in the cluster, and which three nodes crew each lane."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.runtime.grid import Grid
+from shoal.windows.settings import CREW_SIZE, QUORUM, Member, Window
+
+
+class Roster(msgspec.Struct, frozen=True):
+    """Members in ring order, and the member that each lane's crew starts from.
+
+    `arrivals` repeats a name for each time that it was added or moved, so that a process can tell that its name has
+    been elsewhere even after it has come back.
+    """
+
+    members: tuple[Member, ...]
+    homes: tuple[str, ...]
+    draining: tuple[str, ...] = ()
+    arrivals: tuple[str, ...] = ()
+
+    @classmethod
+    def founded(cls, founders: Sequence[Member], lanes: int) -> "Roster":
+        """Zones take turns along the ring, so that neighbours are in different ones."""
+        sizes, seen, place = Counter(member.zone for member in founders), Counter[str](), {}
+        for member in founders:
+            place[member.name] = (seen[member.zone] + 0.5) / sizes[member.zone], member.zone
+            seen[member.zone] += 1
+        ring = tuple(sorted(founders, key=lambda member: place[member.name]))
+        return cls(ring, tuple(ring[lane % len(ring)].name for lane in range(lanes)))
+
+    def joined_by(self, member: Member) -> "Roster":
+        """A known name moves to its new address. A new one takes its share of lanes from the busiest homes."""
+        members = {known.name: known for known in self.members} | {member.name: member}
+        homes = list(self.homes)
+        while (busiest := Counter(homes).most_common(1)[0])[1] > homes.count(member.name) + 1:
+            homes[homes.index(busiest[0])] = member.name
+        draining = tuple(name for name in self.draining if name != member.name)
+        stays = any((known.name, known.url) == (member.name, member.url) for known in self.members)
+        arrivals = self.arrivals if stays else (*self.arrivals, member.name)
+        return Roster(tuple(members.values()), tuple(homes), draining, arrivals)
+
+    def drained_of(self, name: str) -> "Roster":
+        draining = tuple(sorted({*self.draining, name}))
+        staying = [member.name for member in self.members if member.name not in draining]
+        if len(staying) < CREW_SIZE:
+            raise ValueError(f"draining {name} would leave fewer than {CREW_SIZE} nodes; add one first")
+        homes = list(self.homes)
+        while name in homes:
+            homes[homes.index(name)] = min(staying, key=homes.count)
+        return replace(self, homes=tuple(homes), draining=draining)
+
+    def left_by(self, name: str) -> "Roster":
+        members = tuple(member for member in self.members if member.name != name)
+        return replace(self, members=members, draining=tuple(other for other in self.draining if other != name))
+
+
+class Placement:
+    """The crews that a roster gives while some nodes are away."""
+
+    def __init__(self, roster: Roster, away: Sequence[str]) -> None:
+        self.roster = roster
+        self.names = [member.name for member in roster.members]
+        self.seats = {name: seat for seat, name in enumerate(self.names)}
+        self.grid = Grid.of(len(self.names))
+        passed_over = {*away, *roster.draining}
+        by_home = {home: self._crew_from(home, passed_over) for home in roster.homes}
+        self.crews = [by_home[home] for home in roster.homes]
+
+    def ring_from(self, name: str) -> Iterator[str]:
+        """From the first seat, for a node that has just left."""
+        seat = self.seats.get(name, 0)
+        return (self.names[(seat + step) % len(self.names)] for step in range(len(self.names)))
+
+    def _crew_from(self, home: str, passed_over: set[str]) -> tuple[str, ...]:
+        """A crew is never short, because that would lower its quorum: nodes that are away fill it."""
+        present = (name for name in self.ring_from(home) if name not in passed_over)
+        absent = (name for name in self.ring_from(home) if name in passed_over and name not in self.roster.draining)
+        return tuple(itertools.islice(itertools.chain(present, absent), CREW_SIZE))
+
+    def owners(self, window: Window) -> tuple[str, ...]:
+        """The window's owner, then those who take over from it."""
+        crew = self.crews[window.lane]
+        turn = window.slot % len(crew)
+        return crew[turn:] + crew[:turn]
+
+    def lanes_of(self, name: str) -> list[int]:
+        return [lane for lane, crew in enumerate(self.crews) if name in crew]
+
+
+def quorum(crew: Sequence[str]) -> int:
+    """Two, except in a cluster of one node."""
+    return min(QUORUM, len(crew))

@@ -1,0 +1,1 @@
+"""From a request to two synced copies."""

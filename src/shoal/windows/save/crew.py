@@ -1,0 +1,123 @@
+"""A crew member's side of a window: it appends until the slot closes, then says what it has."""
+
+import asyncio
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.tasks import keep_trying, together
+from shoal.windows.calendar import Calendar
+from shoal.windows.seal.contents import digest_of
+from shoal.windows.settings import Window
+from shoal.windows.store.interface import Disk
+
+decode_batch = msgspec.msgpack.Decoder(list[bytes]).decode
+
+
+class Append(Call[int | None]):
+    """The member's epoch, once the batch is synced. None if the slot is closed, even for records that it holds."""
+
+    traffic = "ingest"
+    window: Window
+    epoch: int
+    batch: bytes
+
+
+class Testimony(msgspec.Struct, array_like=True):
+    """A member that vouches has every record whose acknowledgement counted on it."""
+
+    batches: list[bytes]
+    vouches: bool
+
+
+class Fence(Call[Testimony]):
+    """After this the member confirms nothing more for the window. It leaves out the batches with these digests."""
+
+    traffic = "sealing"
+    window: Window
+    known: frozenset[str] = frozenset()
+
+
+class Recall(Call[list[bytes]]):
+    """The window's batches so far. After this the member confirms nothing in an earlier epoch."""
+
+    traffic = "sealing"
+    window: Window
+    epoch: int
+
+
+class CrewMember:
+    """The fence is this node's knowledge that the ledger has closed the slot.
+
+    That needs no disk write, because a node reads the ledger before it serves anything. It must be made after that
+    read: its disk may be old or empty, so it vouches for a slot that had been opened by then only after catching up.
+    """
+
+    def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk) -> None:
+        self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
+        self._page_at_start = calendar.page
+        self._caught_up: dict[Window, set[int]] = {}  # the hashes of the batches that it then had
+        self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall}
+
+    async def append(self, call: Append) -> int | None:
+        slot = call.window.slot
+        await self._calendar.require(
+            lambda page: slot <= page.closed or (page.span(slot) and page.epoch >= call.epoch), "the slot is not open"
+        )
+        page = self._calendar.page
+        if slot <= page.closed:
+            return None
+        await self._disk.append(call.window, call.batch)  # queued with no wait since the check: before any later read
+        return page.epoch
+
+    async def fence(self, call: Fence) -> Testimony:
+        await self._calendar.require(lambda page: call.window.slot <= page.closed, "the slot is not closed")
+        recalled = self._caught_up.get(call.window)
+        batches, whole = await self._disk.read(call.window)
+        if call.window.slot < self._calendar.page.alias_floor:
+            raise Unavailable("the window is not retained")  # its batches may have been dropped unsealed
+        news = [batch for batch in batches if digest_of(batch) not in call.known] if call.known else batches
+        if recalled is not None:
+            return Testimony(news, whole and recalled <= set(map(hash, batches)))
+        return Testimony(news, whole and self.was_present_for(call.window.slot))
+
+    async def recall(self, call: Recall) -> list[bytes]:
+        await self._calendar.require(lambda page: page.epoch >= call.epoch, "the epoch has not begun")
+        return (await self._disk.read(call.window))[0]
+
+    def was_present_for(self, slot: int) -> bool:
+        return self._page_at_start.span(slot) is None
+
+    async def catch_up(self) -> None:
+        """Copies each open window from both mates, so that one of them may fail next and the window still seal.
+
+        Copying alone would not do: a batch that this node confirmed before it lost its disk may reach a mate just after
+        the copy, and be acknowledged. So a new epoch begins first, and confirmations count together only within one.
+        """
+        start = self._page_at_start
+        windows = [
+            window for window in self._calendar.crewed_by(self._name, start.closed + 1) if start.span(window.slot)
+        ]
+        if not windows:
+            return
+        epoch, room = start.epoch + 1, asyncio.Semaphore(4)
+        begin = partial(self._calendar.update, lambda page: replace(page, epoch=max(page.epoch, epoch)))
+        await keep_trying(begin, "begin a new epoch")
+
+        async def copy(window: Window) -> None:
+            async with room:
+                if window.slot > self._calendar.page.closed:
+                    await self._copy_from_mates(window, epoch)
+
+        await together(keep_trying(partial(copy, window), f"catch up on lane {window.lane}") for window in windows)
+
+    async def _copy_from_mates(self, window: Window, epoch: int) -> None:
+        """A mate may drop its batches once the window is sealed, but then no testimony matters any more."""
+        crew = self._calendar.placement(window.slot).crews[window.lane]
+        held = await together(self._network.call(name, Recall(window, epoch)) for name in crew)
+        own = set(held[crew.index(self._name)])
+        lacking = dict.fromkeys(batch for batches in held for batch in batches if batch not in own)
+        await together(self._disk.append(window, batch) for batch in lacking)
+        self._caught_up[window] = set(map(hash, (*own, *lacking)))

@@ -1,0 +1,135 @@
+"""Where records enter: each is given a window, and followed until it is saved there or in a later one."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable
+from itertools import compress
+
+import msgspec
+import numpy as np
+
+from shoal.records.parse import Parsed, Rejected
+from shoal.records.record import Heard, encode
+from shoal.runtime.network import Unavailable
+from shoal.windows.calendar import Calendar
+from shoal.windows.save.routing import Router
+from shoal.windows.save.waves import Parcels
+from shoal.windows.settings import Window
+
+RETRY_FOR_S = 4.0
+RETRY_PAUSE_S = 0.25
+MOST_HEARD = 50_000
+
+
+class Receipt(msgspec.Struct):
+    """`late` counts the saved records that went to a later window than their own."""
+
+    saved: int
+    late: int
+    rejected: list[Rejected]
+
+
+class Intake:
+    def __init__(self, calendar: Calendar, router: Router, now: Callable[[], float]) -> None:
+        self._calendar, self._router, self._now = calendar, router, now
+        self._heard: set[tuple[int, int, str | None]] = set()  # (lane, slot, relay) known to be saved
+
+    async def take(self, parsed: Parsed) -> Receipt:
+        """Returns only when every record is saved or rejected; otherwise raises, and all may be sent again."""
+        settings = self._calendar.settings
+        untimely = self._untimely(parsed)
+        lanes = (parsed.name_hash % np.uint64(settings.lanes)).tolist()
+        slots = (parsed.ts // settings.window_s).astype(np.int64).tolist()
+        records, relays = parsed.records, parsed.relays
+        if untimely:
+            keep = [row not in untimely for row in range(len(records))]
+            lanes, slots = list(compress(lanes, keep)), list(compress(slots, keep))
+            records, relays = list(compress(records, keep)), list(compress(relays, keep))
+
+        parcels = defaultdict[tuple[int, int], list[bytes]](list)
+        for window, record in zip(zip(lanes, slots, strict=True), records, strict=True):
+            parcels[window].append(record)
+        heard = set(zip(lanes, slots, relays, strict=True)) - self._heard
+        for lane, slot, relay in heard:
+            if relay is not None:
+                parcels[lane, slot].append(encode(Heard(relay, float(slot * settings.window_s))))
+
+        late = await self._save({Window._make(window): some for window, some in parcels.items()})
+        if len(self._heard) > MOST_HEARD:
+            self._heard.clear()
+        self._heard.update(key for key in heard if key[:2] not in late)
+        late_records = sum(window in late for window in zip(lanes, slots, strict=True)) if late else 0
+        rejected = [*parsed.rejected, *(Rejected(parsed.lines[row], reason) for row, reason in untimely.items())]
+        return Receipt(len(records), late_records, sorted(rejected, key=lambda rejection: rejection.line))
+
+    def _untimely(self, parsed: Parsed) -> dict[int, str]:
+        settings, age = self._calendar.settings, self._now() - parsed.ts
+        untimely = {
+            row: f"ts is {age[row]:.0f} s old, and the limit is {settings.oldest_s} s"
+            for row in np.flatnonzero(age > settings.oldest_s).tolist()
+        }
+        if settings.clock is None:
+            for row in np.flatnonzero(age < -settings.window_s).tolist():
+                untimely[row] = f"ts is {-age[row]:.0f} s ahead of the clock, and the limit is {settings.window_s} s"
+        return untimely
+
+    async def _save(self, pending: Parcels) -> dict[Window, Window]:
+        """Saves each parcel, and says where those that could not go to their own window went.
+
+        A save that takes longer than a window would always find the first open one closed. So from its second miss on,
+        it aims at the slot in which a save as slow as the last would end.
+        """
+        loop, settings, moved = asyncio.get_running_loop(), self._calendar.settings, dict[Window, Window]()
+        give_up_at, aim_at = None, 0.0
+        while pending:
+            began, is_retry = loop.time(), bool(moved)
+            await self._calendar.open(
+                {moved.get(own, own).slot for own in pending} if moved else {s for _, s in pending}
+            )
+            closed = self._calendar.page.closed
+            if stale := [own for own in pending if own.slot <= closed and moved.get(own, own).slot <= closed]:
+                moved |= {own: self._later(own, max(closed + 1, settings.slot(aim_at))) for own in stale}
+                continue
+            unsaved = await self._router.entering.submit(_regrouped(pending, moved))
+            pending = {own: some for own, some in pending.items() if moved.get(own, own) in unsaved} if unsaved else {}
+            if is_retry and settings.clock is None and "closed" in unsaved.values():
+                aim_at = self._now() + loop.time() - began
+            for own in pending:
+                target = moved.get(own, own)
+                if unsaved[target] == "closed":
+                    moved[own] = self._later(own, max(target.slot + 1, settings.slot(aim_at)))
+                elif give_up_at and (slot := self._slot_with_new_crew(target)):
+                    moved[own] = self._later(own, slot)
+            if "unknown" in unsaved.values():
+                give_up_at = give_up_at or loop.time() + RETRY_FOR_S
+                if loop.time() > give_up_at:
+                    raise Unavailable("a window's crew could not confirm two copies")
+                await asyncio.sleep(RETRY_PAUSE_S)
+        if aim_at:  # what is acknowledged lies no further ahead than the next slot
+            await asyncio.sleep((settings.slot(aim_at) - 1) * settings.window_s - self._now())
+        return moved
+
+    def _slot_with_new_crew(self, window: Window) -> int | None:
+        """Once most of a window's crew is marked away, its lane's records move on to a slot with another crew."""
+        calendar = self._calendar
+
+        def is_lost(slot: int) -> bool:
+            return sum(name in calendar.page.away for name in calendar.placement(slot).crews[window.lane]) > 1
+
+        if not is_lost(window.slot):
+            return None
+        return next((slot for slot in range(window.slot + 1, window.slot + 4) if not is_lost(slot)), None)
+
+    def _later(self, own: Window, slot: int) -> Window:
+        if slot - own.slot > self._calendar.settings.late_slots:
+            raise Unavailable("a record grew too old while it was being saved")
+        return Window(own.lane, slot)
+
+
+def _regrouped(pending: Parcels, moved: dict[Window, Window]) -> Parcels:
+    if not moved:
+        return pending
+    parcels: Parcels = {}
+    for own, records in pending.items():
+        parcels.setdefault(moved.get(own, own), []).extend(records)
+    return parcels

@@ -1,0 +1,62 @@
+"""An owner's side of a window: it merges copies, and acknowledges what two of the crew have synced.
+
+Acknowledgements count against the crew, not against the owner. Any node may therefore act as owner at any moment,
+and one that wakes from a pause can do no harm.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+
+from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.tasks import PASSING, spawn, together
+from shoal.windows.calendar import Calendar
+from shoal.windows.placement import quorum
+from shoal.windows.save.crew import Append
+from shoal.windows.save.waves import Parcels, Unsaved, Waves
+from shoal.windows.settings import Window
+
+MOST_REMEMBERED = 1_000_000
+
+
+class Save(Call[Unsaved]):
+    traffic = "ingest"
+    parcels: Parcels
+
+
+class Owner:
+    def __init__(self, calendar: Calendar, network: Network, gap_s: Callable[[], float]) -> None:
+        self.waves = Waves(self._save_wave, gap_s)
+        self.handlers: Handlers = {Save: lambda call: self.waves.submit(call.parcels)}
+        self._calendar, self._network = calendar, network
+        self._saved: dict[Window, set[bytes]] = {}  # only spares the crew a copy: sealing takes a union anyway
+
+    async def _save_wave(self, parcels: Parcels) -> Unsaved:
+        closed = self._calendar.page.closed
+        self._saved = {window: records for window, records in self._saved.items() if window.slot > closed}
+        if sum(map(len, self._saved.values())) > MOST_REMEMBERED:
+            self._saved = {}
+        outcomes = await together(self._save(window, records) for window, records in parcels.items())
+        return {window: outcome for window, outcome in zip(parcels, outcomes, strict=True) if outcome != "saved"}
+
+    async def _save(self, window: Window, records: list[bytes]) -> Literal["saved", "closed", "unknown"]:
+        await self._calendar.require(lambda page: not page.unopened([window.slot]), "the slot is not open")
+        if window.slot <= self._calendar.page.closed:
+            return "closed"
+        saved = self._saved.setdefault(window, set())
+        fresh = set(records) - saved
+        if not fresh:
+            return "saved"
+        crew = self._calendar.placement(window.slot).crews[window.lane]
+        call = Append(window, self._calendar.page.epoch, msgspec.msgpack.encode(list(fresh)))
+        epochs: list[int | None] = []
+        for answer in asyncio.as_completed([spawn(self._network.call(name, call)) for name in crew]):
+            with contextlib.suppress(*PASSING):
+                epochs.append(epoch := await answer)
+                if epoch is not None and epochs.count(epoch) >= quorum(crew):
+                    saved |= fresh
+                    return "saved"
+        return "closed" if None in epochs else "unknown"

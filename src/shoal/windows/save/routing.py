@@ -1,0 +1,177 @@
+"""Carries records to their window's owner, over the grid.
+
+A large wave takes two hops: along the sender's row, then down the owner's column. That costs a call to each node of the
+row, so a small wave goes whole to the row's hub instead. The hub sends what its row gave it down its column, and the
+hubs there deliver along their own rows. The columns take turns as hubs, by the clock. A node with a wrong clock picks
+another hub, which only costs calls.
+
+Nothing is acknowledged by a hop: each waits for the owner's answer and passes it back.
+"""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from itertools import chain
+
+from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.tasks import together
+from shoal.windows.calendar import Calendar
+from shoal.windows.save.owner import Save
+from shoal.windows.save.waves import Parcels, Unsaved, Waves
+from shoal.windows.settings import Window
+
+MOST_ROUTES = 50_000
+MOST_POOLED_BYTES = 500_000
+FULL_POOL = 100_000
+TURN_GAPS = 2
+LEAST_TURN_LEFT = 0.1
+LINGER_GAPS = 0.4
+LOOK_AHEAD_S = 1.5
+IDLE_AFTER_S = 30.0
+
+
+class Forward(Call[Unsaved]):
+    traffic = "ingest"
+    parcels: Parcels
+
+
+class Pool(Call[Unsaved]):
+    """To the hub of the sender's row."""
+
+    traffic = "ingest"
+    parcels: Parcels
+
+
+class Spread(Call[Unsaved]):
+    """From a hub, to the hub of the owners' row."""
+
+    traffic = "ingest"
+    parcels: Parcels
+
+
+class _Leg:
+    """One hop. Each window has a list of nodes to try, and goes to the next whenever its fate is unknown."""
+
+    def __init__(
+        self,
+        calendar: Calendar,
+        network: Network,
+        call: Callable[[Parcels], Call[Unsaved]],
+        choices: Callable[[Window], Sequence[str]],
+    ) -> None:
+        self._calendar, self._network, self._call, self._choices = calendar, network, call, choices
+        self._routed_by = calendar.placement()
+        self._routes: dict[Window, Sequence[str]] = {}
+
+    async def send(self, parcels: Parcels, turn: int = 0) -> Unsaved:
+        if not turn and (len(self._routes) > MOST_ROUTES or self._routed_by is not self._calendar.placement()):
+            self._routes, self._routed_by = {}, self._calendar.placement()
+        routes, by_node = self._routes, defaultdict[str, Parcels](dict)
+        unsaved: Unsaved = {}
+        for window, records in parcels.items():
+            route = routes.get(window) or routes.setdefault(window, self._choices(window))
+            if turn < len(route):
+                by_node[route[turn]][window] = records
+            else:
+                unsaved[window] = "unknown"
+                del routes[window]  # it may have been made from a page that did not have the slot yet
+        for answer in await together(self._send_to(node, some, turn) for node, some in by_node.items()):
+            unsaved |= answer
+        return unsaved
+
+    async def _send_to(self, node: str, parcels: Parcels, turn: int) -> Unsaved:
+        try:
+            unsaved = await self._network.call(node, self._call(parcels))
+        except Unavailable:
+            return await self.send(parcels, turn + 1)
+        if again := {window: parcels[window] for window, why in unsaved.items() if why == "unknown"}:
+            closed = {window: why for window, why in unsaved.items() if why == "closed"}
+            return closed | await self.send(again, turn + 1)
+        return unsaved
+
+
+class Router:
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Network,
+        gap_s: Callable[[], float],
+        entering_gap_s: Callable[[], float],
+        wall: Callable[[], float],
+    ) -> None:
+        self._name, self._calendar, self._network, self._gap_s, self._wall = name, calendar, network, gap_s, wall
+        self._busy_until = 0.0
+        self._to_corners = _Leg(calendar, network, Forward, self._corners)
+        self._to_owners = _Leg(calendar, network, Save, self._owners)
+        self.entering = Waves(self._enter, entering_gap_s)
+        passing = Waves(self._to_owners.send, lambda: gap_s() if self._has_rows() else 0)
+        to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
+        pooling = Waves(to_hubs.send, self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL)
+        spreading = Waves(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL)
+        self._waves = self.entering, passing, pooling, spreading
+        self.handlers: Handlers = {
+            Forward: lambda call: passing.submit(call.parcels),
+            Pool: lambda call: pooling.submit(call.parcels),
+            Spread: lambda call: spreading.submit(call.parcels),
+        }
+
+    @property
+    def backlog(self) -> int:
+        return sum(waves.backlog for waves in self._waves)
+
+    async def look_ahead(self) -> None:
+        """A hub's links are idle between its turns. Sounded ahead, they find a silent node as soon as busy ones."""
+        while True:
+            await asyncio.sleep(self._rest_of_turn_s() if self._has_rows() else IDLE_AFTER_S)
+            if self._has_rows() and asyncio.get_running_loop().time() < self._busy_until:
+                layout, hub = self._calendar.placement(), self._hub_seat(LOOK_AHEAD_S)
+                is_own_turn = layout.names[hub] == self._name
+                for seat in (*layout.grid.feeders(hub), *layout.grid.column(hub)) if is_own_turn else (hub,):
+                    self._network.sound(layout.names[seat])
+
+    async def _enter(self, parcels: Parcels) -> Unsaved:
+        """A large wave repays its own calls, and would only swamp a hub."""
+        if self._has_rows() and sum(map(len, chain.from_iterable(parcels.values()))) <= MOST_POOLED_BYTES:
+            self._note_use()
+            hub = self._calendar.placement().names[self._hub_seat()]
+            if hub not in self._calendar.page.away:
+                with contextlib.suppress(Unavailable):
+                    return await self._network.call(hub, Pool(parcels))
+        return await self._to_corners.send(parcels)
+
+    async def _spread(self, parcels: Parcels) -> Unsaved:
+        """Most copies of a message meet here."""
+        self._note_use()
+        return await self._to_owners.send({window: list(dict.fromkeys(some)) for window, some in parcels.items()})
+
+    def _note_use(self) -> None:
+        self._busy_until = asyncio.get_running_loop().time() + IDLE_AFTER_S
+
+    def _hub_seat(self, ahead_s: float = 0.0) -> int:
+        layout, turn_s = self._calendar.placement(), TURN_GAPS * self._gap_s()
+        turn = int((self._wall() + ahead_s) / turn_s + LEAST_TURN_LEFT)
+        return layout.grid.corner(layout.seats.get(self._name, 0), turn)
+
+    def _rest_of_turn_s(self) -> float:
+        """A turn that is nearly over is passed by, since a wave might not reach its hub in time."""
+        turn_s = TURN_GAPS * self._gap_s()
+        return turn_s and turn_s * (1 + LEAST_TURN_LEFT - (self._wall() / turn_s + LEAST_TURN_LEFT) % 1)
+
+    def _has_rows(self) -> bool:
+        """On a grid of one row the corner is the owner, which has a wave of its own."""
+        grid = self._calendar.placement().grid
+        return grid.width < grid.size
+
+    def _owners(self, window: Window) -> Sequence[str]:
+        """Those who are away come last, or each hub in turn would have to find out that they are silent."""
+        return sorted(self._calendar.placement(window.slot).owners(window), key=self._calendar.page.away.__contains__)
+
+    def _corners(self, window: Window, column_first: bool = False) -> Sequence[str]:
+        """One way round, then the other, then straight from here."""
+        layout = self._calendar.placement()
+        here, there = layout.seats.get(self._name, 0), layout.seats.get(self._owners(window)[0], 0)
+        ways = layout.grid.corner(here, there), layout.grid.corner(there, here)
+        names = dict.fromkeys(layout.names[seat] for seat in (*(ways[::-1] if column_first else ways), here))
+        return sorted(names, key=self._calendar.page.away.__contains__)

@@ -1,0 +1,80 @@
+"""Batching: everything that arrives within a short while moves on as one wave."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Literal
+
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import spawn
+from shoal.windows.settings import Window
+
+Parcels = dict[Window, list[bytes]]
+Unsaved = dict[Window, Literal["closed", "unknown"]]
+
+MOST_RECORDS = 1_000_000
+FULL_WAVE = 10_000
+LONE_WAVES = 2
+
+
+class Waves:
+    """Starts a wave at once when idle, and otherwise at most one in each gap. Waves may overlap.
+
+    Where senders come in bursts, the first of them lingers for the rest, unless the last few waves had one sender each.
+    """
+
+    def __init__(
+        self,
+        send: Callable[[Parcels], Awaitable[Unsaved]],
+        gap_s: Callable[[], float],
+        linger_s: Callable[[], float] | None = None,
+        full: int = FULL_WAVE,
+    ) -> None:
+        self.backlog = 0
+        self._send, self._gap_s, self._linger_s, self._full = send, gap_s, linger_s, full
+        self._lone_waves = LONE_WAVES
+        self._parcels: Parcels = {}
+        self._waiters: list[asyncio.Future[Unsaved]] = []
+        self._size = 0
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def submit(self, parcels: Parcels) -> Unsaved:
+        """The windows whose records are not known to be saved."""
+        if self.backlog > MOST_RECORDS:
+            raise Unavailable("the node's queue is full")
+        gathered, size = self._parcels, sum(map(len, parcels.values()))
+        for window, records in parcels.items():
+            if window in gathered:
+                gathered[window] += records
+            else:
+                gathered[window] = records.copy()
+        self._size += size
+        self.backlog += size
+        waiter: asyncio.Future[Unsaved] = asyncio.get_running_loop().create_future()
+        self._waiters.append(waiter)
+        if self._timer is None and self._linger_s and self._lone_waves < LONE_WAVES:
+            self._timer = asyncio.get_running_loop().call_later(self._linger_s(), self._start)
+        if self._timer is None or self._size >= self._full:
+            self._start()
+        return {window: why for window, why in (await waiter).items() if window in parcels}
+
+    def _start(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+        if self._waiters:
+            spawn(self._run(self._parcels, self._waiters, self._size))
+            self._lone_waves = self._lone_waves + 1 if len(self._waiters) == 1 else 0
+            self._parcels, self._waiters, self._size = {}, [], 0
+            self._timer = asyncio.get_running_loop().call_later(self._gap_s(), self._start)
+
+    async def _run(self, parcels: Parcels, waiters: list[asyncio.Future[Unsaved]], size: int) -> None:
+        unsaved: Unsaved | None = None
+        try:
+            unsaved = await self._send(parcels)
+        finally:
+            self.backlog -= size
+            if len(waiters) == 1 and not self.backlog:
+                self._start()  # ends the gap: a lone sender that waits for each answer has nobody to be batched with
+            for waiter in waiters:
+                if not waiter.done():
+                    waiter.set_result(dict.fromkeys(parcels, "unknown") if unsaved is None else unsaved)

@@ -1,0 +1,148 @@
+"""Sealing: fence the crew, store the union of what it has, then write the digest to the ledger.
+
+Every acknowledged record is on two members. Any two members that vouch include one of them. If fewer vouch, all three
+are read, and with at most one bad disk among them the record is still there. Rival sealers may get different unions,
+each with every acknowledged record, and the ledger keeps the first.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Sequence
+from functools import partial
+
+from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.tasks import Once, Signal, first_answer, keep_trying, or_none, spawn
+from shoal.windows.calendar import Calendar
+from shoal.windows.placement import quorum
+from shoal.windows.save.crew import Fence, Testimony, decode_batch
+from shoal.windows.seal.contents import digest_of, pack
+from shoal.windows.seal.seals import Seal, Seals
+from shoal.windows.settings import Window
+from shoal.windows.store.interface import Copy
+from shoal.windows.store.objects import Objects
+
+OWNER_PATIENCE_S = 8.0
+OWN_COPY_WAIT_S = 0.5
+MOST_AT_ONCE = 8
+
+
+class Settle(Call[Seal]):
+    """Asks a node to seal a closed window, or to say how it was sealed."""
+
+    window: Window
+
+
+class Sealer:
+    def __init__(self, name: str, calendar: Calendar, network: Network, seals: Seals, objects: Objects) -> None:
+        self.sealed = Signal()
+        self.handlers: Handlers = {
+            Settle: lambda call: self._sealing.run(call.window, partial(self._seal, call.window))
+        }
+        self._name, self._calendar, self._network, self._seals, self._objects = name, calendar, network, seals, objects
+        self._sealing, self._tending = Once[Window, Seal](), Once[Window, None]()
+        self._room = asyncio.Semaphore(MOST_AT_ONCE)
+        self._tended_through: int | None = None
+        self._tried_slots: dict[int, int] = {}  # by lane
+
+    async def run(self) -> None:
+        """Sees to it that every window that this node crews is sealed once its slot closes."""
+        while True:
+            seen = self._calendar.changed.count
+            await keep_trying(self._tend_closed_slots, "read the seals")
+            await self._calendar.changed.after(seen)
+
+    async def _tend_closed_slots(self) -> None:
+        page = self._calendar.page
+        first = page.alias_floor if self._tended_through is None else self._tended_through + 1
+        windows = self._calendar.crewed_by(self._name, first, page.closed + 1)
+        if self._tended_through is None:
+            await self._seals.catch_up_on(windows)
+            self.sealed.fire()
+        for window in windows:
+            if window not in self._seals.known:
+                self._tending.start(window, partial(self._tend, window))
+        self._tended_through = page.closed
+
+    async def _tend(self, window: Window) -> None:
+        async def step() -> None:
+            if window.slot >= self._calendar.page.alias_floor:
+                await self.settled(window)
+
+        await keep_trying(step, f"seal lane {window.lane} of slot {window.slot}")
+
+    async def settled(self, window: Window) -> Seal:
+        """A closed window's seal. The owner makes it, or else the first node after it that can."""
+        if seal := self._seals.known.get(window):
+            return seal
+        if self._calendar.page.span(window.slot) is None:
+            return self._seals.of_unopened(window)
+        nodes = dict.fromkeys((*self._calendar.placement(window.slot).owners(window), self._name))
+        seal = await first_answer(
+            (partial(self._network.call, name, Settle(window)) for name in nodes), OWNER_PATIENCE_S
+        )
+        self._seals.learn(seal)
+        self.sealed.fire()
+        return seal
+
+    async def _seal(self, window: Window) -> Seal:
+        await self._calendar.require(lambda page: window.slot <= page.closed, "the slot is not closed")
+        async with self._room:
+            if seal := self._seals.known.get(window):
+                return seal
+            if not self._is_first_try(window) and (seal := await self._seals.get(window)):
+                return seal
+            if window.slot < self._calendar.page.alias_floor or self._calendar.page.span(window.slot) is None:
+                raise Unavailable("the window is not retained")
+            crew = self._calendar.placement(window.slot).crews[window.lane]
+            proposal = await self._store(window, await self._recover(window, crew), crew)
+            if seal := await self._seals.propose(proposal):
+                return seal
+            raise Unavailable("the window is not retained")
+
+    def _is_first_try(self, window: Window) -> bool:
+        """When a slot closes, every owner would ask the ledger at once for a seal that is almost never there."""
+        closed, owner = self._calendar.page.closed, self._calendar.placement(window.slot).owners(window)[0]
+        is_first = window.slot == closed and owner == self._name and self._tried_slots.get(window.lane) != closed
+        if is_first:
+            self._tried_slots[window.lane] = closed
+        return is_first
+
+    async def _recover(self, window: Window, crew: Sequence[str]) -> list[bytes]:
+        """Batches that hold every acknowledged record. This node's are read first, so its mates need not send them."""
+        heard: list[Testimony] = []
+        own: list[bytes] = []
+        if fences := [spawn(or_none(self._network.call(name, Fence(window)))) for name in crew if name == self._name]:
+            await asyncio.wait(fences, timeout=OWN_COPY_WAIT_S)
+            if fences[0].done() and (testimony := fences[0].result()):
+                own = testimony.batches
+        call = Fence(window, frozenset(map(digest_of, own)))
+        fences += [spawn(or_none(self._network.call(name, call))) for name in crew if name != self._name]
+        for fence in asyncio.as_completed(fences):
+            if testimony := await fence:
+                heard.append(testimony)
+            if self.is_enough(heard, crew):
+                return list(dict.fromkeys(itertools.chain(own, *(testimony.batches for testimony in heard))))
+        vouching = sum(testimony.vouches for testimony in heard)
+        raise Unavailable(f"{len(heard)} of {', '.join(crew)} answered, and {vouching} can vouch")
+
+    @staticmethod
+    def is_enough(heard: Sequence[Testimony], crew: Sequence[str]) -> bool:
+        return len(heard) == len(crew) or sum(testimony.vouches for testimony in heard) >= quorum(crew)
+
+    async def _store(self, window: Window, batches: list[bytes], crew: Sequence[str]) -> Seal:
+        records = itertools.chain.from_iterable(map(decode_batch, batches))
+        packed = await asyncio.to_thread(pack, window, records, self._calendar.settings)
+        blobs = {"messages": packed.main} | ({"aliases": packed.aliases} if packed.aliases else {})
+        copies = {kind: Copy(kind, *window, digest_of(blob)) for kind, blob in blobs.items()}
+        objects = [(copies[kind], blob) for kind, blob in blobs.items()]
+        return Seal(
+            lane=window.lane,
+            slot=window.slot,
+            owner=self._name,
+            holders=await self._objects.store(objects, crew) if packed.records else tuple(crew),
+            records=packed.records,
+            digest=copies["messages"].digest,
+            aliases=copies["aliases"].digest if packed.aliases else None,
+            late=packed.late,
+            late_alias=packed.late_alias,
+        )

@@ -1,0 +1,131 @@
+"""The ledger's entries for stored objects. The first seal of a window wins; only its holders ever change."""
+
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.ledger.interface import Ledger
+from shoal.windows.calendar import Calendar
+from shoal.windows.seal.contents import digest_of, pack
+from shoal.windows.settings import Window
+from shoal.windows.store.interface import Copy
+
+
+class Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Something that a lane's crew keeps. A node is a holder only after it has synced its copies."""
+
+    lane: int
+    holders: tuple[str, ...]
+
+    @property
+    def key(self) -> str:
+        raise NotImplementedError
+
+    @property
+    def serial(self) -> int:
+        raise NotImplementedError
+
+    @property
+    def copies(self) -> list[Copy]:
+        raise NotImplementedError
+
+
+S = TypeVar("S", bound=Stored)
+
+
+class Seal(Stored, frozen=True, kw_only=True):
+    """`owner` is the node that sealed the window. An empty window has a digest but no object."""
+
+    slot: int
+    owner: str
+    records: int
+    digest: str
+    aliases: str | None = None
+    late: tuple[int, ...] = ()
+    late_alias: int | None = None
+
+    @property
+    def window(self) -> Window:
+        return Window(self.lane, self.slot)
+
+    @property
+    def key(self) -> str:
+        return _key(self.lane, self.slot)
+
+    @property
+    def serial(self) -> int:
+        return self.slot
+
+    @property
+    def copies(self) -> list[Copy]:
+        objects = (("messages", self.digest if self.records else None), ("aliases", self.aliases))
+        return [Copy(kind, self.lane, self.slot, digest) for kind, digest in objects if digest]
+
+    def has_late_for(self, slots: range) -> bool:
+        """Whether this later window holds a record that a result over those slots must read."""
+        return any(slot in slots for slot in self.late) or (
+            self.late_alias is not None and self.late_alias < slots.stop
+        )
+
+
+def _key(lane: int, slot: int) -> str:
+    return f"seal/{lane:05}/{max(slot, 0):012}"
+
+
+async def change_holders(ledger: Ledger, item: S, change: Callable[[tuple[str, ...]], Sequence[str]]) -> S | None:
+    """The entry after the change, or None if it is gone."""
+    while entry := await ledger.get(item.key):
+        current = msgspec.json.decode(entry.value, type=type(item))
+        changed = replace(current, holders=tuple(change(current.holders)))
+        if changed == current or await ledger.swap(item.key, entry.revision, msgspec.json.encode(changed)):
+            return changed
+    return None
+
+
+class Seals:
+    """Reads and writes seals. It remembers those of this node's own lanes, whose holders may be out of date."""
+
+    def __init__(self, ledger: Ledger, calendar: Calendar) -> None:
+        self.known: dict[Window, Seal] = {}
+        self._ledger, self._calendar = ledger, calendar
+
+    async def get(self, window: Window) -> Seal | None:
+        entry = await self._ledger.get(_key(*window))
+        return entry and self.learn(msgspec.json.decode(entry.value, type=Seal))
+
+    def learn(self, seal: Seal) -> Seal:
+        self.known[seal.window] = seal
+        return seal
+
+    async def scan(self, lane: int, slots: range) -> list[Seal]:
+        """As the ledger has them now."""
+        entries = await self._ledger.scan(_key(lane, slots.start), _key(lane, slots.stop))
+        return [msgspec.json.decode(entry.value, type=Seal) for entry in entries.values()]
+
+    async def catch_up(self, lane: int, slots: Sequence[int], afresh: bool = False) -> None:
+        """Learns, in one read, whichever of these ascending slots are sealed."""
+        if unknown := [slot for slot in slots if afresh or (lane, slot) not in self.known]:
+            for seal in await self.scan(lane, range(unknown[0], unknown[-1] + 1)):
+                self.learn(seal)
+
+    async def catch_up_on(self, windows: Iterable[Window]) -> None:
+        for lane, some in itertools.groupby(sorted(windows), lambda window: window.lane):
+            await self.catch_up(lane, [window.slot for window in some])
+
+    async def propose(self, seal: Seal) -> Seal | None:
+        """The window's seal, which is a rival's if that came first."""
+        if await self._ledger.swap(seal.key, 0, msgspec.json.encode(seal)):
+            return self.learn(seal)
+        return await self.get(seal.window)
+
+    def of_unopened(self, window: Window) -> Seal:
+        """A slot that closed without being opened is empty, and needs no entry."""
+        owners = self._calendar.placement(window.slot).owners(window)
+        digest = digest_of(pack(window, (), self._calendar.settings).main)
+        return Seal(lane=window.lane, slot=window.slot, owner=owners[0], holders=owners, records=0, digest=digest)
+
+    async def delete_below(self, lane: int, slot: int) -> None:
+        await self._ledger.delete(_key(lane, 0), _key(lane, slot))

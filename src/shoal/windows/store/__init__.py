@@ -1,0 +1,1 @@
+"""Objects and batches on disk, and their repair."""

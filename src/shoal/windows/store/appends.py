@@ -1,0 +1,206 @@
+"""The batches of unsealed windows, in SQLite. One thread runs requests in order; those that wait share a commit."""
+
+import asyncio
+import contextlib
+import logging
+import queue
+import shutil
+import sqlite3
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import xxhash
+
+from shoal.runtime.network import Unavailable
+from shoal.windows.settings import Window
+
+FILE_NAME = "appends-1.db"  # the number is the format's version
+MOST_QUEUED_BYTES = 256 << 20
+MOST_RESERVE_BYTES = 256 << 20
+PAGE_BYTES = 16384
+SHRINK_PAGES, SHRINK_STEPS = 16, 256
+SHRINK_RETRY_S = 1.0
+_NOT_DAMAGE = {
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_PERM,
+    sqlite3.SQLITE_PROTOCOL,
+    sqlite3.SQLITE_READONLY,
+    sqlite3.SQLITE_TOOBIG,
+}
+
+T = TypeVar("T")
+_Request = tuple[Callable[[], Any], asyncio.Future[Any], int]
+log = logging.getLogger(__name__)
+
+
+def _checksum(window: Window, batch: bytes) -> bytes:
+    return xxhash.xxh3_64_digest(batch, seed=(window.slot << 20 ^ window.lane) % 2**64)
+
+
+def _is_damage(error: Exception) -> bool:
+    """A full or failing disk leaves the file sound. Every other error means that its contents are wrong."""
+    if isinstance(error, OSError | MemoryError | OverflowError):
+        return False
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF not in _NOT_DAMAGE
+
+
+class Appends:
+    def __init__(self, folder: Path) -> None:
+        self._path, self._loop = folder / FILE_NAME, asyncio.get_running_loop()
+        self._requests = queue.SimpleQueue[_Request | None]()
+        self._queued_bytes = self._refused_bytes = 0
+        self._shrink_at = 0.0
+        self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
+        self._written = Counter[Window]()  # since the node started; touched only by the thread
+        self._uncommitted: list[Window] = []
+        self._db: sqlite3.Connection | None = None
+        self.windows = set(self._list())
+        self._thread = threading.Thread(target=self._serve, name="appends", daemon=True)
+        self._thread.start()
+
+    def append(self, window: Window, batch: bytes) -> asyncio.Future[None]:
+        def insert() -> None:
+            self._connection().execute(
+                "INSERT INTO batches VALUES (?, ?, ?, ?)", (*window, _checksum(window, batch), batch)
+            )
+            self._uncommitted.append(window)
+
+        if self._queued_bytes > MOST_QUEUED_BYTES:
+            raise Unavailable("the disk is too far behind")
+        was_full, size = self._refused_bytes > 0, self._queued_bytes + len(batch)
+        self._refused_bytes = 0 if self._has_room(size) else size
+        if self._refused_bytes:
+            if not was_full:
+                log.warning("The disk under %s is nearly full, so records are refused.", self._path.parent)
+            self._request(self._shrink).cancel()  # it still runs
+            raise Unavailable("the disk is full")
+        self.windows.add(window)
+        return self._request(insert, len(batch))
+
+    def read(self, window: Window) -> asyncio.Future[tuple[list[bytes], bool]]:
+        def select() -> tuple[list[bytes], bool]:
+            query = "SELECT CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches WHERE lane = ? AND slot = ?"
+            rows = self._connection().execute(query, window).fetchall()
+            sound = [batch for checksum, batch in rows if batch and checksum == _checksum(window, batch)]
+            return sound, len(rows) == len(sound) >= self._written[window] + self._uncommitted.count(window)
+
+        return self._request(select)
+
+    async def discard(self, window: Window) -> None:
+        def delete() -> None:
+            self._connection().execute("DELETE FROM batches WHERE lane = ? AND slot = ?", window)
+            self._written.pop(window, None)
+
+        await self._request(delete)
+        self.windows.discard(window)
+        if not self._has_room(0):
+            self._request(self._shrink).cancel()
+
+    def is_full(self) -> bool:
+        """Looks afresh, since there may have been no batch since room was made or taken."""
+        return not self._has_room(self._refused_bytes)
+
+    def close(self) -> None:
+        self._requests.put(None)
+        self._thread.join(2)
+
+    def _request(self, work: Callable[[], T], size: int = 0) -> asyncio.Future[T]:
+        future: asyncio.Future[T] = self._loop.create_future()
+        self._queued_bytes += size
+        self._requests.put((work, future, size))
+        return future
+
+    def _has_room(self, size: int) -> bool:
+        """Only sealing frees the appends, and it needs as much room again as they take."""
+        try:
+            taken = self._path.stat().st_size
+        except FileNotFoundError:
+            taken = 0
+        return shutil.disk_usage(self._path.parent).free >= taken + 2 * size + self._reserve_bytes
+
+    def _shrink(self) -> None:
+        """The file keeps the room of discarded windows until asked. Each step needs a little room in the log."""
+        if time.monotonic() < self._shrink_at:
+            return
+        self._shrink_at = time.monotonic() + SHRINK_RETRY_S  # a failure closes the file, so not for every refusal
+        db = self._connection()
+        for _ in range(SHRINK_STEPS):
+            db.executescript(f"PRAGMA wal_checkpoint(TRUNCATE); PRAGMA incremental_vacuum({SHRINK_PAGES});")
+            if db.execute("PRAGMA freelist_count").fetchall() == [(0,)]:
+                break
+        self._shrink_at = 0.0
+
+    def _list(self) -> list[Window]:
+        try:
+            rows = self._connection().execute("SELECT DISTINCT lane, slot FROM batches").fetchall()
+            return [Window(int(lane), int(slot)) for lane, slot in rows]
+        except (sqlite3.Error, ValueError, TypeError) as error:
+            self._recover_from(error)
+            return []
+
+    def _connection(self) -> sqlite3.Connection:
+        if self._db is None:
+            self._db = sqlite3.connect(self._path, check_same_thread=False)
+            if not self._path.stat().st_size:  # these write, which a full disk would refuse
+                self._db.executescript(f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL;")
+            log_pages = min(1000, self._reserve_bytes // 8 // PAGE_BYTES + 1)  # a checkpoint must fit in the reserve
+            self._db.executescript(
+                f"""
+                PRAGMA locking_mode = EXCLUSIVE;
+                PRAGMA journal_mode = WAL;
+                PRAGMA synchronous = FULL;
+                PRAGMA fullfsync = ON;
+                PRAGMA secure_delete = FAST;
+                PRAGMA wal_autocheckpoint = {log_pages};
+                PRAGMA journal_size_limit = 33554432;
+                CREATE TABLE IF NOT EXISTS batches (lane INTEGER, slot INTEGER, checksum BLOB, batch BLOB);
+                CREATE INDEX IF NOT EXISTS by_window ON batches (lane, slot);
+                """
+            )
+        return self._db
+
+    def _recover_from(self, error: Exception) -> None:
+        """Closing rolls back. A damaged file is set aside: the crew has the other copies, and this node won't vouch."""
+        if self._db is not None:
+            self._db.close()
+            self._db = None
+        if _is_damage(error):
+            log.error("%s is damaged (%s), so it is set aside and a new one started.", self._path, error)
+            with contextlib.suppress(OSError):
+                self._path.replace(self._path.with_suffix(".damaged"))
+                Path(f"{self._path}-wal").unlink()
+        else:
+            log.warning("Cannot use %s: %s", self._path, error)
+
+    def _serve(self) -> None:
+        while request := self._requests.get():
+            group = [request]
+            while not self._requests.empty() and (request := self._requests.get()):
+                group.append(request)
+            self._uncommitted.clear()
+            outcomes: list[Any]
+            try:
+                outcomes = [work() for work, _, _ in group]
+                self._connection().commit()
+                self._written.update(self._uncommitted)
+            except Exception as error:  # if this thread ended, every later request would wait for ever
+                self._recover_from(error)
+                outcomes = [Unavailable(f"the disk failed: {error}") for _ in group]
+            self._loop.call_soon_threadsafe(self._answer, group, outcomes)
+            if request is None:
+                break
+        if self._db is not None:
+            self._db.close()
+
+    def _answer(self, group: list[_Request], outcomes: list[Any]) -> None:
+        for (_, future, size), outcome in zip(group, outcomes, strict=True):
+            self._queued_bytes -= size
+            if not future.cancelled():
+                (future.set_exception if isinstance(outcome, Unavailable) else future.set_result)(outcome)

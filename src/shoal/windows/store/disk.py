@@ -1,0 +1,125 @@
+"""A node's real disk: the appends, and each sealed object in a file named KIND-LANE-SERIAL-DIGEST."""
+
+import asyncio
+import os
+import re
+import shutil
+import tempfile
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+from weakref import WeakValueDictionary
+
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import spawn
+from shoal.windows.settings import Window
+from shoal.windows.store.appends import Appends
+from shoal.windows.store.interface import Copy
+
+_OBJECT_NAME = re.compile(r"([a-z]+)-(\d+)-(\d+)-([0-9a-f]+)")
+T = TypeVar("T")
+
+
+def _sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class Store:
+    """Implements `Disk`."""
+
+    def __init__(self, folder: Path) -> None:
+        self._objects, self._unfinished = folder / "objects", folder / "unfinished"
+        shutil.rmtree(self._unfinished, ignore_errors=True)
+        self._objects.mkdir(exist_ok=True)
+        self._unfinished.mkdir(exist_ok=True)
+        self._appends = Appends(folder)
+        _sync_folder(folder)
+        _sync_folder(folder.parent)
+        names = filter(None, map(_OBJECT_NAME.fullmatch, os.listdir(self._objects)))
+        self._copies = {name[4]: Copy(name[1], int(name[2]), int(name[3]), name[4]) for name in names}
+        self._turns = WeakValueDictionary[str, asyncio.Lock]()
+
+    def append(self, window: Window, batch: bytes) -> Awaitable[None]:
+        return self._appends.append(window, batch)
+
+    async def read(self, window: Window) -> tuple[list[bytes], bool]:
+        return await self._appends.read(window)
+
+    async def discard(self, window: Window) -> None:
+        await self._appends.discard(window)
+
+    def windows(self) -> list[Window]:
+        return sorted(self._appends.windows)
+
+    def copies(self) -> dict[str, Copy]:
+        return self._copies
+
+    async def put(self, copy: Copy, blob: bytes) -> None:
+        async def write() -> None:
+            await self._in_thread(lambda: self._write(self._path(copy), blob))
+            self._copies[copy.digest] = copy
+
+        await self._change(copy, write)
+
+    async def get(self, digest: str) -> bytes | None:
+        if (copy := self._copies.get(digest)) is None:
+            return None
+        try:
+            return await self._in_thread(self._path(copy).read_bytes)
+        except Unavailable:
+            self._copies.pop(digest, None)  # repair will write it again
+            raise
+
+    async def remove(self, digest: str) -> None:
+        if (copy := self._copies.pop(digest, None)) is None:
+            return
+
+        async def unlink() -> None:
+            self._copies.pop(digest, None)  # a write that went first has listed it again
+            await self._in_thread(lambda: self._path(copy).unlink(missing_ok=True))
+
+        await self._change(copy, unlink)
+
+    def is_full(self) -> bool:
+        return self._appends.is_full()
+
+    def close(self) -> None:
+        self._appends.close()
+
+    async def _change(self, copy: Copy, change: Callable[[], Awaitable[None]]) -> None:
+        """Changes to one object take turns, and outlive a cancelled caller, so the listing always matches the files."""
+
+        async def in_turn() -> None:
+            async with self._turns.setdefault(copy.digest, asyncio.Lock()):
+                await change()
+
+        await asyncio.shield(spawn(in_turn()))
+
+    def _path(self, copy: Copy) -> Path:
+        name = "-".join(map(str, copy))
+        if not _OBJECT_NAME.fullmatch(name):
+            raise Unavailable(f"{name!r} is not an object's name")
+        return self._objects / name
+
+    def _write(self, path: Path, blob: bytes) -> None:
+        descriptor, temporary = tempfile.mkstemp(dir=self._unfinished)
+        try:
+            with open(descriptor, "wb") as file:
+                file.write(blob)
+                file.flush()
+                os.fsync(descriptor)
+            os.replace(temporary, path)
+        finally:
+            Path(temporary).unlink(missing_ok=True)
+        _sync_folder(self._objects)
+
+    @staticmethod
+    async def _in_thread(work: Callable[[], T]) -> T:
+        try:
+            return await asyncio.to_thread(work)
+        except OSError as error:
+            raise Unavailable(f"the disk failed: {error}") from error

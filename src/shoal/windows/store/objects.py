@@ -1,0 +1,92 @@
+"""Immutable objects, named by digest: storing them on several nodes, and fetching them from any."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from functools import partial
+
+from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.tasks import first_answer, or_none, spawn
+from shoal.windows.calendar import Calendar
+from shoal.windows.placement import quorum
+from shoal.windows.seal.contents import digest_of
+from shoal.windows.store.interface import Copy, Disk
+
+LAST_COPY_WAIT_S = 0.5
+FETCH_PATIENCE_S = 0.5
+
+log = logging.getLogger(__name__)
+
+
+class Put(Call[bool]):
+    traffic = "sealing"
+    objects: list[tuple[Copy, bytes]]
+
+
+class Get(Call[bytes]):
+    traffic = "sealing"
+    digest: str
+
+
+class Holds(Call[list[str]]):
+    """Which of these digests the node has."""
+
+    digests: list[str]
+
+
+class Objects:
+    def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk) -> None:
+        self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
+        self.handlers: Handlers = {Put: self._put, Get: lambda call: self.read(call.digest), Holds: self._holds}
+
+    async def _put(self, call: Put) -> bool:
+        for copy, blob in call.objects:
+            await self._disk.put(copy, blob)
+        return True
+
+    async def _holds(self, call: Holds) -> list[str]:
+        copies = self._disk.copies()
+        return [digest for digest in call.digests if digest in copies]
+
+    async def read(self, digest: str) -> bytes:
+        """This node's copy. A damaged one is removed, so that repair fetches another."""
+        blob = await self._disk.get(digest)
+        if blob is not None and digest_of(blob) == digest:
+            return blob
+        if blob is not None:
+            log.error("Object %s does not match its digest, so it will be fetched again.", digest)
+            await self._disk.remove(digest)
+        raise Unavailable(f"{self._name} has no copy of {digest}")
+
+    async def store(self, objects: list[tuple[Copy, bytes]], nodes: Sequence[str]) -> tuple[str, ...]:
+        """The nodes that have synced every object: at least two, and all unless one is slow."""
+        puts = {name: spawn(or_none(self._network.call(name, Put(objects)))) for name in nodes}
+
+        def holders() -> tuple[str, ...]:
+            return tuple(name for name, put in puts.items() if put.done() and put.result())
+
+        for put in asyncio.as_completed(puts.values()):
+            await put
+            if len(holders()) >= quorum(nodes):
+                await asyncio.wait(puts.values(), timeout=LAST_COPY_WAIT_S)
+                return holders()
+        raise Unavailable(f"only {len(holders())} of {', '.join(nodes)} could store an object")
+
+    async def fetch(self, digest: str, holders: Sequence[str], lane: int | None = None) -> bytes:
+        """From this node if it can, else from a holder or the lane's present crew."""
+        sources = (partial(self._network.call, name, Get(digest)) for name in self._sources(holders, lane))
+        return await first_answer(sources, FETCH_PATIENCE_S)
+
+    async def locate(self, digest: str, holders: Sequence[str], lane: int | None = None) -> str:
+        """A node that has the object."""
+
+        async def ask(name: str) -> str:
+            if not await self._network.call(name, Holds([digest])):
+                raise Unavailable(f"{name} has no copy of {digest}")
+            return name
+
+        return await first_answer((partial(ask, name) for name in self._sources(holders, lane)), FETCH_PATIENCE_S)
+
+    def _sources(self, holders: Sequence[str], lane: int | None) -> list[str]:
+        crew = () if lane is None else self._calendar.placement().crews[lane]
+        return list(dict.fromkeys((self._name, *holders, *crew)))

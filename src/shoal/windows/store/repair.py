@@ -1,0 +1,182 @@
+"""Keeps this node's disk in step with the ledger: fetches what its crews should hold, and drops what they need not."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Callable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from shoal.ledger.interface import Ledger
+from shoal.runtime.network import Network, Unavailable
+from shoal.runtime.tasks import PASSING, first_done, or_none, together
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.seal.seals import Seals, Stored, change_holders
+from shoal.windows.store.catalog import Catalog, SealCatalog
+from shoal.windows.store.interface import Copy, Disk
+from shoal.windows.store.objects import Holds, Objects
+
+EVERY_S = 2.0
+AUDIT_EVERY_S, SHEDDING_AUDIT_EVERY_S = 30.0, 300.0
+HOLDS_AT_ONCE = 8
+SCRUB_BYTES_A_PASS = 4 << 20
+LEAST_SCRUB_BYTES = 64 << 10
+
+log = logging.getLogger(__name__)
+
+
+class Repair:
+    """One pass at a time, so that this node never adds itself as a holder while it is also letting go."""
+
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        ledger: Ledger,
+        network: Network,
+        disk: Disk,
+        objects: Objects,
+        seals: Seals,
+        is_shedding: Callable[[], bool],
+    ) -> None:
+        self.catalogs: list[Catalog] = [SealCatalog(calendar, seals)]
+        self.copies_short = 0
+        self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
+        self._disk, self._objects, self._seals, self._is_shedding = disk, objects, seals, is_shedding
+        self._unchecked: list[str] = []
+        self._audited_at = -math.inf
+        self._is_out_of_room = False
+
+    async def run(self) -> None:
+        """Passes repeat while there is work, and otherwise follow the calendar. The pauses let sealing go first."""
+        while True:
+            page, settled = self._calendar.page, False
+            try:
+                settled = await self._pass()
+            except PASSING as error:
+                log.warning("Repair will try again: %s", error)
+            if settled:
+                await first_done(self._change_from(page), timeout_s=5 * EVERY_S)
+            closed = self._calendar.page.closed
+            await asyncio.sleep(EVERY_S)
+            if self._calendar.page.closed != closed:
+                await asyncio.sleep(EVERY_S)
+
+    async def _change_from(self, page: Page) -> None:
+        """A slot's opening does not count. It comes just before a close, when the ledger is at its busiest."""
+        while replace(self._calendar.page, opened=page.opened) == page:
+            await self._calendar.changed.after(self._calendar.changed.count)
+
+    async def _pass(self) -> bool:
+        """An audit trusts no memory: it reads the entries again, then each object over the passes that follow."""
+        now = asyncio.get_running_loop().time()
+        rest_s = SHEDDING_AUDIT_EVERY_S if self._is_shedding() else AUDIT_EVERY_S
+        audit, short, surplus = not self._unchecked and now >= self._audited_at + rest_s, 0, 0
+        if audit:
+            self._unchecked, self._audited_at = list(self._disk.copies()), now
+        self._is_out_of_room = False
+        await self._scrub()
+        for catalog in self.catalogs:
+            mine = self._calendar.placement().lanes_of(self._name)
+            held = [copy for copy in self._disk.copies().values() if copy.kind in catalog.kinds]
+            entries = await catalog.entries(sorted({*mine, *(copy.lane for copy in held)}), audit)
+            await self._drop_unwanted(catalog, held, entries)
+            wanted = list[tuple[Stored, list[Copy]]]()
+            for item in entries:
+                copies = [copy for copy in item.copies if not catalog.has_expired(copy)]
+                if copies and self._name in self._calendar.placement().crews[item.lane]:
+                    wanted.append((item, copies))
+                elif any(copy.digest in self._disk.copies() for copy in copies):
+                    surplus += not await self._hand_over(catalog, item, copies)
+            short += await self._hold_all(catalog, iter(wanted))
+        self.copies_short = short
+        unsealed = await self._drop_appends()
+        return not (short or surplus or unsealed)
+
+    async def _scrub(self) -> None:
+        """Reading a damaged object removes it."""
+        budget = SCRUB_BYTES_A_PASS
+        while self._unchecked and budget > 0:
+            budget -= max(len(await or_none(self._objects.read(self._unchecked.pop())) or b""), LEAST_SCRUB_BYTES)
+
+    async def _drop_unwanted(self, catalog: Catalog, held: list[Copy], entries: Sequence[Stored]) -> None:
+        """Expired objects go, and so does a rival's, but only once the winner has been read."""
+        winners = {(item.lane, item.serial): {copy.digest for copy in item.copies} for item in entries}
+        for copy in held:
+            if catalog.has_expired(copy) or copy.digest not in winners.get((copy.lane, copy.serial), [copy.digest]):
+                await self._disk.remove(copy.digest)
+
+    async def _hold_all(self, catalog: Catalog, wanted: Iterator[tuple[Stored, list[Copy]]]) -> int:
+        """Returns how many are still lacking. One at a time, a busy node would fetch them slower than they are made."""
+
+        async def hold_some() -> int:
+            return sum([not await self._hold(catalog, item, copies) for item, copies in wanted])
+
+        return sum(await together(hold_some() for _ in range(1 if self._disk.is_full() else HOLDS_AT_ONCE)))
+
+    async def _hold(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
+        lacking = [copy for copy in copies if copy.digest not in self._disk.copies()]
+        crew = self._calendar.placement().crews[item.lane]
+        if lacking and self._is_out_of_room:
+            return False
+        try:
+            for copy in lacking:
+                await self._put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
+        except Unavailable:
+            await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
+            return False
+        gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
+        expected = {self._name} if self._is_shedding() else set(crew)
+        if lacking or gone or not expected <= set(item.holders):
+            await self._change_holders(catalog, item, add=[self._name], remove=gone)
+        return True
+
+    async def _put(self, copy: Copy, blob: bytes) -> None:
+        try:
+            await self._disk.put(copy, blob)
+        except Unavailable:
+            self._is_out_of_room = self._disk.is_full()  # or each pass would fetch all that it lacks, only to drop it
+            raise
+
+    async def _has_nothing(self, name: str, copies: list[Copy]) -> bool:
+        """A holder that has left or lost its disk cannot strike itself off. One that is silent may still hold."""
+        if name not in self._calendar.urls:
+            await self._calendar.refresh()  # it may have only just joined
+            return name not in self._calendar.urls
+        return await or_none(self._network.call(name, Holds([copy.digest for copy in copies]))) == []
+
+    async def _hand_over(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
+        """Lets go once the whole crew has copies. The ledger orders this, so two nodes never rely on each other."""
+        crew, digests = self._calendar.placement().crews[item.lane], [copy.digest for copy in copies]
+        for name in crew:
+            if await or_none(self._network.call(name, Holds(digests))) != digests:
+                return False
+        changed = await change_holders(
+            self._ledger, item, lambda now: [n for n in now if n != self._name] if set(crew) <= set(now) else now
+        )
+        if changed and not set(crew) <= set(changed.holders):
+            return False
+        catalog.learn(changed or item)
+        for digest in digests:
+            await self._disk.remove(digest)
+        return True
+
+    async def _change_holders(
+        self, catalog: Catalog, item: Stored, add: Sequence[str] = (), remove: Sequence[str] = ()
+    ) -> None:
+        def change(holders: Sequence[str]) -> list[str]:
+            return [name for name in dict.fromkeys((*holders, *add)) if name not in remove]
+
+        catalog.learn(await change_holders(self._ledger, item, change) or item)
+
+    async def _drop_appends(self) -> int:
+        """A window's appends go once it is sealed, or even its aliases have expired. Returns how many are overdue."""
+        page, unsealed = self._calendar.page, 0
+        for window in self._disk.windows():
+            if window.slot < page.alias_floor or window in self._seals.known:
+                with contextlib.suppress(Unavailable):
+                    await self._disk.discard(window)
+            else:
+                unsealed += window.slot <= page.closed
+        return unsealed

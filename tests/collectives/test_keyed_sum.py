@@ -1,0 +1,92 @@
+"""Keyed sums that share their hops, and the screen however its work is cut."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from shoal.arrays import runs
+from shoal.collectives.keyed_sum import Ask
+from shoal.collectives.threads import run_team
+from shoal.detector.index import tokens as indexing
+from shoal.detector.index.tokens import Index, message_of, word_of
+from shoal.detector.screen.entries import screen
+from shoal.records.record import mixed
+from shoal.records.table import Table
+from shoal.traffic.scenario import Scenario
+from tests.support.chat import PERIOD, generated
+
+
+def totals(_, counts):
+    return counts
+
+
+def hashes(count):
+    return mixed(np.arange(1, count + 1, dtype=np.uint64))
+
+
+@pytest.mark.parametrize("size", [1, 5, 19])
+def test_several_asks_take_the_payloads_of_one(size):
+    def work(team):
+        sent, send = [], team._wire.send
+        team._wire.send = lambda target, payload: (sent.append(target), send(target, payload))
+        seats = Ask.of(hashes(50), np.ones(50, bool), totals)
+        team.ask(seats)
+        alone = len(sent)
+        nothing = Ask.of(hashes(0), np.ones((0, 2)), totals)
+        own = Ask.of(hashes(size)[[team.seat] * 2], np.array([team.seat, -300]), totals).then(np.negative)
+        results = [result.tolist() for result in team.ask(seats, nothing, own)]
+        assert results == [[size] * 50, [], [300 - team.seat] * 2]
+        assert len(sent) == 2 * alone
+
+    run_team(size, work)
+
+
+@pytest.mark.parametrize("size", [1, 3, 19])
+def test_blocks_never_part_keys_that_share_their_high_bits(size, monkeypatch):
+    monkeypatch.setattr(runs, "IN_CACHE", 64)
+    rng = np.random.default_rng(size)
+    family = np.minimum(rng.zipf(1.3, (size, 3000)), 500) - 1
+    keys = hashes(500)[family] << 10 | rng.integers(0, 1024, family.shape, np.uint64)
+
+    def family_total(keys, counts):
+        _, of = np.unique(keys >> 10, return_inverse=True)
+        return np.bincount(of, counts)[of]
+
+    results = run_team(size, lambda team: team.ask(Ask.of(keys[team.seat], np.ones(3000, bool), family_total, 10))[0])
+    assert np.array_equal(results, np.bincount(family.ravel())[family])
+
+
+@pytest.mark.parametrize("part", [0, 3, 6])
+def test_all_seats_share_the_keys_of_one_part(part):
+    keys = hashes(4000) // 7 + np.uint64((part << 64) // 7)
+
+    def work(team):
+        ask = Ask.of(keys, np.ones(len(keys), bool), lambda own, _: np.full(len(own), team.seat))
+        return team.ask(replace(ask, part=(part, 7)))[0]
+
+    owned = np.bincount(run_team(19, work)[0], minlength=19)
+    assert owned.min() > 0.7 * owned.mean()
+
+
+def screened(table, seats):
+    def work(team):
+        own = table.take(table.user % seats == team.seat)
+        index = Index.of(own, PERIOD, team)
+        entries, is_talk = screen(index, team)
+        ids, talk = own.id[index.row], index.tokens[is_talk]
+        kept = np.column_stack([ids[entries.message], entries.word, entries.weight, entries.timed])
+        return kept, np.column_stack([ids[message_of(talk)], word_of(talk)])
+
+    return [sorted(np.concatenate(rows).tolist()) for rows in zip(*run_team(seats, work), strict=True)]
+
+
+def test_the_screen_keeps_the_same_in_any_slices_and_blocks(monkeypatch):
+    table = Table.of(generated(Scenario(users=1000, seed=4))[0])
+    monkeypatch.setattr(runs, "IN_CACHE", 1 << 30)
+    whole = screened(table, 1)
+    assert all(len(rows) > 1000 for rows in whole)
+    monkeypatch.setattr(runs, "IN_CACHE", 2000)
+    monkeypatch.setattr(indexing, "TOKENS_AT_ONCE", 8000)
+    assert screened(table, 1) == whole
+    assert screened(table, 18) == whole

@@ -1,0 +1,164 @@
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from shoal.collectives.team import LaneError, Team
+from shoal.collectives.threads import Abandoned, run_team
+from shoal.collectives.tree import Branch
+from shoal.runtime.grid import Grid
+
+SIZES = [1, 3, 8, 17, 24, 50]
+
+
+def keyed_sum(team, keys, values):
+    return team.keyed(keys, values, lambda _, totals: totals)
+
+
+def joined(parts):
+    return [item for part in parts for item in part]
+
+
+def zipf_keys(seat):
+    rng = np.random.default_rng(seat)
+    count = 0 if seat % 5 == 1 else 500
+    keys = rng.zipf(1.3, count).astype(np.uint64) * np.uint64(0xD6E8FEB86659FD93) & ~np.uint64(31)
+    return keys | rng.integers(0, 30, count, np.uint64), rng.integers(-3, 300, count)
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_a_sum_reaches_every_seat_from_any_root(size):
+    for root in {0, size // 2, size - 1}:
+        answers = run_team(size, lambda team: team.sum(np.array([1, team.seat])), root=root)
+        assert all(answer.tolist() == [size, sum(range(size))] for answer in answers)
+
+
+def test_only_the_root_finishes_and_collects():
+    assert run_team(8, lambda team: team.sum(np.ones(1), lambda _: team.seat), root=5) == [5] * 8
+    collected = run_team(8, lambda team: team.collect([team.seat], joined), root=5)
+    assert sorted(collected.pop(5)) == list(range(8))
+    assert collected == [None] * 7
+
+
+def test_parts_merge_in_the_same_order_every_time():
+    orders = {tuple(run_team(24, lambda team: team.combine([team.seat], joined))[3]) for _ in range(5)}
+    assert len(orders) == 1
+
+
+@pytest.mark.parametrize("size", [*range(1, 40), 50, 399])
+def test_the_tree_spans_the_team_along_rows_and_columns(size):
+    grid = Grid.of(size)
+    for root in {0, size // 2, size - 1}:
+        reached = [root]
+        for seat in reached:
+            for child in Branch.of(grid, root, seat).children:
+                assert Branch.of(grid, root, child).parent == seat
+                assert child in grid.row(seat) or child in grid.column(seat)
+                reached.append(child)
+        assert sorted(reached) == list(range(size))
+
+
+def test_a_seat_may_hold_several_lanes_or_none():
+    answers = run_team(4, lambda team: (team.sum(np.ones(1))[0], team.seat_of(7)), lanes=[3, 3, 0, 1, 3])
+    assert answers == [(4, 0)] * 4
+
+
+@pytest.mark.parametrize(
+    ("belief", "complaint"), [([0, 1, 1], r"Missing lanes: \[2\]"), ([0, 2, 2], r"Extra lanes: \[1\]")]
+)
+def test_the_root_refuses_a_sum_without_each_lane_once(belief, complaint):
+    def work(team):
+        if team.seat == 2:
+            team = Team(team._wire._post, 2, belief, 3, 0)
+        return team.sum(np.ones(1))
+
+    with pytest.raises(LaneError, match=complaint):
+        run_team(3, work)
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_keyed_sums_equal_pooled_counts(size):
+    expected = Counter()
+    for keys, values in map(zipf_keys, range(size)):
+        for key, value in zip(keys.tolist(), values.tolist(), strict=True):
+            expected[key] += value
+
+    def work(team):
+        keys, values = zipf_keys(team.seat)
+        wanted = [expected[key] for key in keys.tolist()]
+        assert keyed_sum(team, keys, values).tolist() == wanted
+        assert keyed_sum(team, keys, np.c_[values, -values]).tolist() == [[total, -total] for total in wanted]
+
+    run_team(size, work)
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_keys_that_share_their_high_bits_are_answered_together(size):
+    pooled = np.unique(np.concatenate([zipf_keys(seat)[0] for seat in range(size)]))
+    siblings = Counter((pooled >> 5).tolist())
+
+    def answer(keys, _):
+        assert (keys[1:] > keys[:-1]).all()
+        _, family, sizes = np.unique(keys >> 5, return_inverse=True, return_counts=True)
+        return sizes[family] / 2
+
+    def work(team):
+        keys, values = zipf_keys(team.seat)
+        rows = team.keyed(keys, values, answer, route_shift=5)
+        assert rows.tolist() == [siblings[key >> 5] / 2 for key in keys.tolist()]
+
+    run_team(size, work)
+
+
+def test_narrow_counts_do_not_overflow():
+    totals = run_team(3, lambda team: keyed_sum(team, np.zeros(2, np.uint64), np.full(2, 200, np.uint8)))
+    assert totals[0].tolist() == [1200, 1200]
+
+
+def test_a_keyed_sum_refuses_keys_without_values():
+    with pytest.raises(ValueError, match="for each"):
+        keyed_sum(Team.solo(), np.zeros(2, np.uint64), np.ones(3, int))
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_an_exchange_delivers_in_the_order_of_the_senders(size):
+    def work(team):
+        return team.exchange({target: [(team.seat, target)] for target in range(size) if (team.seat + target) % 3})
+
+    for seat, items in enumerate(run_team(size, work)):
+        assert items == [(source, seat) for source in range(size) if (source + seat) % 3]
+
+
+@pytest.mark.parametrize("size", [17, 24, 50])
+def test_all_traffic_keeps_to_the_grid(size):
+    grid, links = Grid.of(size), set()
+
+    def work(team):
+        send = team._wire.send
+        team._wire.send = lambda target, payload: (links.add((team.seat, target)), send(target, payload))
+        team.sum(np.ones(1))
+        keyed_sum(team, *zipf_keys(team.seat))
+        team.exchange({target: [0] for target in range(size)})
+
+    for root in 0, size - 1:
+        run_team(size, work, root=root)
+    assert len(links) > size
+    for source, target in links:
+        assert target in (*grid.column(source), *grid.corners(source)) or source in grid.corners(target)
+
+
+def test_phases_count_seconds_and_bytes():
+    def work(team):
+        with team.phase("sweep", "factors"):
+            team.sum(np.random.default_rng(0).random(1000))
+        return team.seconds, team.received
+
+    for seconds, received in run_team(2, work):
+        assert list(seconds) == ["sweep"]
+        assert list(received) == ["factors"]
+        assert 8000 < received["factors"] < 8100
+
+
+def test_a_seat_that_leaves_early_does_not_hang_the_others():
+    with pytest.raises(Abandoned):
+        run_team(3, lambda team: team.seat == 1 or team.sum(np.ones(1)))

@@ -1,0 +1,55 @@
+from collections import Counter
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from shoal.windows.placement import Placement, Roster
+from shoal.windows.settings import Member, Window
+
+
+def roster_of(nodes, lanes=12, zones=1):
+    return Roster.founded([Member(f"n{n}", f"url{n}", f"z{n * zones // nodes}") for n in range(nodes)], lanes)
+
+
+@given(st.integers(3, 20), st.data())
+def test_a_crew_is_three_staying_nodes_and_avoids_as_many_absent_ones_as_it_can(nodes, data):
+    roster = roster_of(nodes)
+    names = st.sampled_from([member.name for member in roster.members])
+    draining, away = data.draw(st.sets(names, max_size=nodes - 3)), data.draw(st.sets(names))
+    for name in sorted(draining):
+        roster = roster.drained_of(name)
+    present = nodes - len(away | draining)
+    for crew in Placement(roster, sorted(away)).crews:
+        assert len(set(crew) - draining) == len(crew) == 3
+        assert len(set(crew) - away) == min(present, 3)
+
+
+def test_each_crew_spans_three_equal_zones():
+    roster = roster_of(12, zones=3)
+    zone = {member.name: member.zone for member in roster.members}
+    assert all(len({zone[name] for name in crew}) == 3 for crew in Placement(roster, ()).crews)
+
+
+def test_a_crew_owns_its_windows_in_turn():
+    layout = Placement(roster_of(5), ())
+    assert [layout.owners(Window(0, slot))[0] for slot in range(4)] == ["n0", "n1", "n2", "n0"]
+
+
+def test_a_new_node_takes_its_share_and_moves_no_other_lane():
+    before = roster_of(3)
+    after = before.joined_by(Member("new", "url"))
+    assert set(Counter(after.homes).values()) == {3}
+    assert all(now in (was, "new") for was, now in zip(before.homes, after.homes, strict=True))
+
+
+def test_a_name_that_moves_away_and_back_is_told_from_one_that_stayed():
+    before = roster_of(3)
+    assert before.joined_by(before.members[0]) == before
+    after = before.joined_by(Member("n0", "elsewhere")).joined_by(before.members[0])
+    assert (after.members, after.arrivals) == (before.members, ("n0", "n0"))
+
+
+def test_the_last_three_nodes_cannot_be_drained():
+    with pytest.raises(ValueError, match="add one first"):
+        roster_of(4).drained_of("n0").drained_of("n1")
