@@ -18,7 +18,7 @@ from tests.support.etcd import closing, patiently, until
 
 BUSY_WRITER = """
 import asyncio, sys
-from shoal.ledger.sqlite import SqliteLedger
+from shoal.ledger.sqlite.ledger import SqliteLedger
 
 async def main(ledger, revision=0):
     while True:

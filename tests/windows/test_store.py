@@ -71,7 +71,7 @@ async def test_what_was_confirmed_survives_a_kill(tmp_path, restart):
     program = """
         import asyncio, os, pathlib, signal, sys
         from shoal.windows.settings import Window
-        from shoal.windows.store import Store
+        from shoal.windows.store.disk import Store
 
         async def main():
             store = Store(pathlib.Path(sys.argv[1]))
@@ -138,9 +138,9 @@ async def test_writes_that_fail_part_way_lose_nothing_that_was_confirmed(tmp_pat
     """A limit on file sizes makes real writes fail, as a disk that fills between the check and the write does."""
     program = """
         import asyncio, pathlib, resource, sys
-        from shoal.windows.ports import Unavailable
+        from shoal.runtime.network import Unavailable
         from shoal.windows.settings import Window
-        from shoal.windows.store import Store
+        from shoal.windows.store.disk import Store
 
         async def main():
             store, confirmed = Store(pathlib.Path(sys.argv[1])), []
