@@ -9,7 +9,7 @@ from itertools import islice
 
 from shoal.records.files import chunks
 from shoal.records.parse import parse
-from shoal.records.record import MESSAGE_PREFIX
+from shoal.records.record import MESSAGE_PREFIXES
 from shoal.records.table import Table
 
 REQUEST_BYTES = 1 << 17
@@ -22,7 +22,7 @@ def main() -> None:
     parser.add_argument("file")
     bodies = [chunk.body for chunk in islice(chunks(parser.parse_args().file, REQUEST_BYTES), MOST_REQUESTS)]
     records = [record for body in bodies for record in parse(body).records]
-    messages = [record for record in records if record.startswith(MESSAGE_PREFIX)]
+    messages = [record for record in records if record.startswith(MESSAGE_PREFIXES)]
 
     start = time.process_time()
     for body in bodies:

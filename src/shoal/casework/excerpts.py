@@ -13,7 +13,7 @@ from shoal.collectives.team import Team
 from shoal.identity.copies import Earlier
 from shoal.identity.people import counted
 from shoal.records.question import Question
-from shoal.records.record import MESSAGE_PREFIX, Alias, encode, stable_hash
+from shoal.records.record import Alias, stable_hash
 from shoal.records.table import Table
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
@@ -22,7 +22,7 @@ from shoal.refresh.work.tables import Tables
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import first_answer, together
 from shoal.windows.keeper import Keeper
-from shoal.windows.seal.contents import starting_with, unpack
+from shoal.windows.seal.contents import messages_among, unpack
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
 
@@ -122,7 +122,7 @@ class Excerpts:
 
         def from_object(blob: bytes) -> list[bytes]:
             messages = unpack(blob).messages
-            return [record for name in names for record in starting_with(messages, MESSAGE_PREFIX + encode(name))]
+            return [record for name in names for record in messages_among(messages, name)]
 
         async with self._room:
             if loaded := self._tables.if_ready(seal):

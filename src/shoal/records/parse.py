@@ -14,7 +14,7 @@ from shoal.records.times import LATEST_S, epoch_seconds
 
 LONGEST_LINE_BYTES = 1 << 20
 LONGEST_TEXT = 1 << 17
-LONGEST_NAME = 1024  # also of an id, a room and a relay
+LONGEST_NAME = 1024  # also of an id, a room, a relay and a nick
 
 LINE_TOO_LONG = f"the line is longer than {LONGEST_LINE_BYTES:,} bytes"
 NOT_UTF8 = "the line is not valid UTF-8; save or send it as UTF-8"
@@ -49,6 +49,7 @@ class _Line(msgspec.Struct, gc=False):
     text: Annotated[str, msgspec.Meta(max_length=LONGEST_TEXT)] | None = None
     relay: _Label | int | None = None
     same_as: _Label | int | None = None
+    nick: _Label | int | None = None
 
 
 _decode_line = msgspec.json.Decoder(_Line).decode
@@ -61,6 +62,7 @@ _RULES = {
     "id": _NAME_RULE,
     "room": _LABEL_RULE,
     "relay": _LABEL_RULE,
+    "nick": _LABEL_RULE,
     "text": f"a string of at most {LONGEST_TEXT:,} characters",
     "ts": "epoch seconds, epoch milliseconds or an ISO 8601 string",
 }
@@ -90,10 +92,12 @@ def parse(body: bytes, first_line: int = 1) -> Parsed:
                 ts = epoch_seconds(ts)
             if type(relay) is not str and relay is not None:
                 relay = _string("relay", relay)
+            if type(nick := fields.nick) is not str:
+                nick = "" if nick is None else _string("nick", nick)
             if type(id_) is str and id_ and type(room) is str and text is not None and fields.same_as is None:
-                records.append(encode(Message(user, id_, ts, room, text)))
+                records.append(encode(Message(user, id_, ts, room, text, nick)))
             else:
-                records.append(encode(_record(fields, user, ts)))
+                records.append(encode(_record(fields, user, ts, nick)))
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             if line.removeprefix(codecs.BOM_UTF8).strip():
                 rejected.append(Rejected(number, _reason(error, line)))
@@ -105,7 +109,7 @@ def parse(body: bytes, first_line: int = 1) -> Parsed:
     return Parsed(records, np.array(times, np.float64), stable_hashes(names), relays, lines, rejected)
 
 
-def _record(fields: _Line, user: str, ts: float) -> Message | Alias:
+def _record(fields: _Line, user: str, ts: float, nick: str) -> Message | Alias:
     if fields.same_as not in (None, ""):
         if fields.text:
             raise ValueError('the line has both "same_as" and "text"; send the alias and the message as two records')
@@ -114,7 +118,8 @@ def _record(fields: _Line, user: str, ts: float) -> Message | Alias:
         raise ValueError(f'{_must("same_as")}; if this is a message, its "text" is missing')
     if fields.id == "":
         raise ValueError(_must("id"))
-    return Message(user, _string("id", fields.id), ts, _string("room", fields.room), _string("text", fields.text))
+    id_, room, text = _string("id", fields.id), _string("room", fields.room), _string("text", fields.text)
+    return Message(user, id_, ts, room, text, nick)
 
 
 def _string(field: str, value: str | int | None) -> str:

@@ -16,7 +16,7 @@ import numpy as np
 
 from shoal.records.files import Chunk, chunks
 from shoal.records.parse import Rejected, parse
-from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIX, Alias, Heard
+from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES, Alias, Heard
 from shoal.records.table import Table
 from shoal.records.workers import Parcel, Workers
 
@@ -95,6 +95,6 @@ def _tabulate(pile: Path) -> tuple[Parcel[Table], list[Alias]]:
         while length := file.read(_LENGTH_BYTES):
             distinct.update(dict.fromkeys(_decode_records(file.read(int.from_bytes(length)))))
     pile.unlink()
-    table = Table.of([record for record in distinct if record.startswith(MESSAGE_PREFIX)])
+    table = Table.of([record for record in distinct if record.startswith(MESSAGE_PREFIXES)])
     aliases = [_decode_alias(record) for record in distinct if record.startswith(ALIAS_PREFIX)]
     return Parcel.of(table, pile.with_suffix(".table")), aliases

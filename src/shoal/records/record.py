@@ -1,10 +1,9 @@
 """The three things that a window holds, and their one canonical encoding.
 
 Equal records encode to equal bytes, so a window is a set of byte strings and copies merge by equality.
-In byte order, all records of one kind are adjacent, and so are all messages of one name.
+In byte order, all records of one kind are adjacent, and so are all messages of one name and layout.
 """
 
-import unicodedata
 from collections.abc import Iterable
 
 import msgspec
@@ -12,15 +11,23 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from shoal.records.folding import fold as fold
 
-class Message(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=0):
-    """One message under one folded name. `ts` is always a float, in epoch seconds."""
+
+class Stub(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=0):
+    """The front of a message, which decodes without its text. `user` is folded, and `ts` is in epoch seconds."""
 
     user: str
     id: str
     ts: float
+
+
+class Message(Stub, frozen=True):
+    """`nick` is the name that the speaker showed, as it was spelt, or empty."""
+
     room: str
     text: str
+    nick: str = ""
 
 
 class Alias(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=1):
@@ -42,16 +49,13 @@ Record = Message | Alias | Heard
 
 encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Record).decode
+decode_message = msgspec.msgpack.Decoder(Message).decode
+decode_stub = msgspec.msgpack.Decoder(Stub).decode
 
-# An encoding starts with its array's length and its tag.
-MESSAGE_PREFIX = encode(Message("", "", 0.0, "", ""))[:2]
+# An encoding starts with its array's length and its tag. Release 0.1.0 stored messages without the `nick`.
+MESSAGE_PREFIXES = b"\x96\x00", encode(Message("", "", 0.0, "", ""))[:2]
 ALIAS_PREFIX = encode(Alias("", 0.0, ""))[:2]
 HEARD_PREFIX = encode(Heard("", 0.0))[:2]
-
-
-def fold(name: str) -> str:
-    """The form in which names compare."""
-    return unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", name).casefold())
 
 
 def stable_hash(text: str) -> int:

@@ -5,23 +5,11 @@ from collections.abc import Sequence
 from itertools import count
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.records.record import stable_hashes
+from shoal.records.record import decode_stub, stable_hashes
 from shoal.records.table import Table
-
-
-class _Stub(msgspec.Struct, array_like=True, gc=False, tag=0):
-    """A Message as far as its time. No text is decoded."""
-
-    user: str
-    id: str
-    ts: float
-
-
-_decode = msgspec.msgpack.Decoder(_Stub).decode
 
 
 class Stubs(NamedTuple):
@@ -35,7 +23,7 @@ class Stubs(NamedTuple):
     @classmethod
     def of(cls, records: Sequence[bytes]) -> "Stubs":
         """One row for each encoded Message, in order."""
-        stubs = list(map(_decode, records))
+        stubs = list(map(decode_stub, records))
         numbers: dict[str, int] = defaultdict(count().__next__)
         user = np.fromiter([numbers[stub.user] for stub in stubs], np.int32, len(stubs))
         ts = np.fromiter([stub.ts for stub in stubs], np.float64, len(stubs))

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
 
-from shoal.records.record import MESSAGE_PREFIX, Heard
+from shoal.records.record import MESSAGE_PREFIXES, Heard
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.work.reading import look_back, look_back_retained
@@ -39,7 +39,7 @@ class _HeadStart(NamedTuple):
 
 
 def _head_start(batches: list[bytes]) -> _HeadStart:
-    messages = {record for batch in batches for record in decode_batch(batch) if record.startswith(MESSAGE_PREFIX)}
+    messages = {record for batch in batches for record in decode_batch(batch) if record.startswith(MESSAGE_PREFIXES)}
     return _HeadStart(messages, Table.of(list(messages)))
 
 

@@ -9,7 +9,7 @@ from typing import Literal, NamedTuple
 import msgspec
 import zstandard
 
-from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIX, Alias, Heard, Record, decode
+from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIXES, Alias, Heard, Stub, decode, decode_stub
 from shoal.windows.settings import Settings, Window
 
 
@@ -19,17 +19,6 @@ class _Object(msgspec.Struct, array_like=True):
     format: Literal[1]
     window: Window
     records: list[bytes]
-
-
-class _Timed(msgspec.Struct, array_like=True, gc=False, tag=0):
-    """A Message as far as its time. No text is decoded."""
-
-    user: msgspec.Raw
-    id: msgspec.Raw
-    ts: float
-
-
-_decode_time = msgspec.msgpack.Decoder(_Timed).decode
 
 
 class Contents(NamedTuple):
@@ -60,13 +49,20 @@ def starting_with(records: list[bytes], prefix: bytes) -> list[bytes]:
     return records[first : bisect.bisect_right(records, prefix, first, key=lambda record: record[: len(prefix)])]
 
 
+def messages_among(records: list[bytes], name: str | None = None) -> list[bytes]:
+    """The messages among sorted records, or only those of one name."""
+    rest = b"" if name is None else msgspec.msgpack.encode(name)
+    return list(chain.from_iterable(starting_with(records, prefix + rest) for prefix in MESSAGE_PREFIXES))
+
+
 def pack(window: Window, records: Iterable[bytes], settings: Settings) -> Packed:
     """The same set of records always gives the same objects."""
     ordered = sorted(set(records))
-    messages, aliases, heard = (starting_with(ordered, kind) for kind in (MESSAGE_PREFIX, ALIAS_PREFIX, HEARD_PREFIX))
+    messages = messages_among(ordered)
+    aliases, heard = starting_with(ordered, ALIAS_PREFIX), starting_with(ordered, HEARD_PREFIX)
     start = window.slot * settings.window_s
 
-    def late_slots(some: Iterable[Record | _Timed]) -> list[int]:
+    def late_slots(some: Iterable[Stub | Alias | Heard]) -> list[int]:
         return sorted(set(map(settings.slot, {record.ts for record in some if record.ts < start})))
 
     def blob(some: list[bytes]) -> bytes:
@@ -77,7 +73,7 @@ def pack(window: Window, records: Iterable[bytes], settings: Settings) -> Packed
         main=blob(main),
         aliases=blob(aliases) if aliases else None,
         records=len(messages) + len(aliases),
-        late=tuple(late_slots(chain(map(decode, heard), map(_decode_time, messages)))),
+        late=tuple(late_slots(chain(map(decode, heard), map(decode_stub, messages)))),
         late_alias=min(late_slots(map(decode, aliases)), default=None),
     )
 
@@ -85,7 +81,7 @@ def pack(window: Window, records: Iterable[bytes], settings: Settings) -> Packed
 def unpack(blob: bytes) -> Contents:
     records = msgspec.msgpack.decode(zstandard.decompress(blob), type=_Object).records
     return Contents(
-        starting_with(records, MESSAGE_PREFIX),
+        messages_among(records),
         [msgspec.msgpack.decode(record, type=Alias) for record in starting_with(records, ALIAS_PREFIX)],
         [msgspec.msgpack.decode(record, type=Heard) for record in starting_with(records, HEARD_PREFIX)],
     )

@@ -1,0 +1,23 @@
+"""The form in which names compare, which is the same on every Python.
+
+Unicode promises never to change how a character normalises or folds once it is assigned. So Pythons differ only on
+characters that the older one does not know, and those are left as they are here.
+"""
+
+import re
+import unicodedata
+from importlib.resources import files
+
+# The code points assigned in Unicode 14.0, which is Python 3.11's. Names are stored folded, and choose their lane so:
+# a later version would part a name from its stored messages.
+_RANGES = [run.split("-") for run in files(__package__).joinpath("unicode-14.txt").read_text().split()]
+_ASSIGNED = re.compile("[" + "".join(rf"\U{first:0>8}-\U{last:0>8}" for first, last in _RANGES) + "]+")
+
+
+def fold(name: str) -> str:
+    """NFKC and case folding, as of Unicode 14.0."""
+    return name.lower() if name.isascii() else _ASSIGNED.sub(_folded, name)
+
+
+def _folded(run: re.Match[str]) -> str:
+    return unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", run[0]).casefold())
