@@ -1,10 +1,14 @@
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from shoal import __version__
 from shoal.node.gauges import MOST_REASONS, Gauges
-from shoal.node.status import NodeStatus, summary, troubles
+from shoal.node.health import Signs, silent_since, summary, troubles, unclosed_since
+from shoal.node.status import NodeStatus
 from shoal.records.parse import Rejected
+from shoal.windows.calendar import Page
 from shoal.windows.save.intake import Receipt
+from shoal.windows.settings import Settings
 from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import END, START, sighting
 
@@ -48,7 +52,25 @@ CREWS = [("n0", "n1", "n2"), ("n1", "n2", "n3")]
 )
 def test_the_summary_is_one_sentence(changes, missing, late_s, sentence):
     nodes = [NodeStatus(name=f"n{n}", url="", **{"state": "up"} | changes.get(n, {})) for n in range(4)]
-    assert summary(nodes, troubles(nodes, CREWS, missing, late_s)) == sentence
+    assert summary(nodes, troubles(nodes, CREWS, Signs(missing, late_s))) == sentence
+
+
+@pytest.mark.parametrize(
+    ("closed", "opened", "now", "sentence"),
+    [
+        (9, [9, 10], 1660, "The node is up, and nothing is missing."),
+        (9, [9, 10, 11], 1668, "The windows that ended at 1970-01-01T00:27:30Z are not closed."),
+        (9, [9], 1619, "The node is up, and nothing is missing."),
+        (9, [9], 1621, "No relay has been heard since 1970-01-01T00:25:00Z."),
+        (9, [9, 12], 1621, "No relay has been heard since 1970-01-01T00:25:00Z."),
+        (9, [], 1621, "The node is up, and nothing is missing."),
+    ],
+)
+def test_a_calendar_that_stands_still_is_unhealthy(closed, opened, now, sentence):
+    page = Page(settings=Settings(lanes=12), first=0, closed=-1, floor=0, clock=None).opening(opened)
+    page, nodes = page.closing_at((closed + 1) * 150 + 2), [NodeStatus(name="n0", url="", state="up")]
+    signs = Signs(unclosed_since=unclosed_since(page, now), silent_since=silent_since(page, now))
+    assert summary(nodes, troubles(nodes, [], signs)) == sentence
 
 
 def test_reasons_are_counted_by_kind_in_bounded_space():
@@ -71,6 +93,8 @@ def test_status_and_metrics_follow_what_happens():
         slots = [{"start": START, "open": False, "unsealed": []}, {"start": START + 150, "open": True, "unsealed": []}]
         wait_for(lambda: cluster.status()["slots"] == slots, "the first slot to be sealed")
         assert "2 saved, 1 of them late; 1 rejected" in shoal("status", "--cluster", cluster.directory).stdout
+        assert shoal("--version").stdout == f"shoal {__version__}\n"
+        assert [node["release"] for node in cluster.status()["nodes"]] == [__version__]
         assert "shoal_refresh_lag_seconds" not in figures()
 
         cluster.close_through(END)

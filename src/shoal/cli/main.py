@@ -6,6 +6,7 @@ import io
 import os
 import sys
 
+from shoal import __version__
 from shoal.runtime.errors import CommandError
 
 COMMANDS = {
@@ -39,6 +40,7 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # users write letters that the terminal's encoding lacks
     parser = argparse.ArgumentParser(prog="shoal", description="Finds coordinated user groups in chat.")
+    parser.add_argument("--version", action="version", version=f"shoal {__version__}")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary)

@@ -1,5 +1,6 @@
 """One etcd member's configuration file, and the command line that it becomes."""
 
+import re
 import shutil
 import subprocess
 from collections.abc import Mapping
@@ -16,6 +17,10 @@ from shoal.runtime.errors import CommandError
 
 CHECKOUT_TOOLS = Path(__file__).parents[3] / ".tools"  # where scripts/get-etcd puts it
 HISTORY = "5m"
+QUOTA_BYTES = 8 << 30
+"""The most that etcd recommends. Two days of seals from 1,000 lanes take about a twentieth of it."""
+OLDEST_ETCD = (3, 4, 23)
+"""Before it, the JSON gateway refuses an answer of over 4 MB."""
 
 
 class EtcdMember(msgspec.Struct, frozen=True):
@@ -33,6 +38,7 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     listen: str
     tls: Tls
     members: list[EtcdMember]
+    quota_bytes: int = QUOTA_BYTES
 
     def __post_init__(self) -> None:
         if [member.name for member in self.members].count(self.name) != 1:
@@ -54,9 +60,14 @@ def read_etcd_config(path: Path) -> EtcdConfig:
 
 
 def etcd_program() -> str:
-    if program := shutil.which("etcd") or shutil.which("etcd", path=CHECKOUT_TOOLS):
-        return program
-    raise CommandError("there is no etcd on PATH; install etcd 3.4 or later (on Debian: apt install etcd-server)")
+    advice = f"install etcd {'.'.join(map(str, OLDEST_ETCD))} or later (on Debian 12: apt install etcd-server)"
+    program = shutil.which("etcd") or shutil.which("etcd", path=CHECKOUT_TOOLS)
+    if program is None:
+        raise CommandError(f"there is no etcd on PATH; {advice}")
+    said = subprocess.run([program, "--version"], stdout=subprocess.PIPE, text=True).stdout
+    if (version := re.search(r"(\d+)\.(\d+)\.(\d+)", said)) and tuple(map(int, version.groups())) < OLDEST_ETCD:
+        raise CommandError(f"{program} is etcd {version[0]}, which fails on large answers; {advice}")
+    return program
 
 
 def _current_name(flag: str) -> str:
@@ -65,7 +76,9 @@ def _current_name(flag: str) -> str:
     return flag if f"--{flag}".encode() in usage else f"experimental-{flag}"
 
 
-def etcd_argv(config: EtcdConfig, state: Literal["new", "existing"], peer_urls: Mapping[str, str]) -> list[str]:
+def etcd_argv(
+    config: EtcdConfig, state: Literal["new", "existing"], peer_urls: Mapping[str, str], quota_bytes: int
+) -> list[str]:
     """etcd reads `state` and `peer_urls` only when its disk is empty."""
     flags = {
         "name": config.name,
@@ -78,6 +91,7 @@ def etcd_argv(config: EtcdConfig, state: Literal["new", "existing"], peer_urls: 
         "initial-cluster-state": state,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": HISTORY,
+        "quota-backend-bytes": quota_bytes,
         "snapshot-count": 10_000,
         "pre-vote": "true",  # a member that was cut off does not unseat the leader when it returns
         "strict-reconfig-check": "false",  # it refuses to take a member back while any other is down

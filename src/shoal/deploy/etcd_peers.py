@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator, Callable
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -15,6 +15,8 @@ from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
 from shoal.ledger.etcd.gateway import HEADERS
 from shoal.ledger.etcd.restart import Report, Waiting
 from shoal.node.tls import client_context, server_context
+
+T = TypeVar("T")
 
 REPORT_PATH = "/shoal/1/waiting"
 ANSWER_S = 2.0
@@ -69,19 +71,22 @@ class Peers:
     async def has_quorum(self, member: EtcdMember) -> bool:
         """By a linearizable read, which also brings that member's list of members up to date."""
         try:
-            await self._call(member, "kv/range", {"key": b"/"})
+            await self.call(member, "kv/range", {"key": b"/"}, Listing)
         except TROUBLE:
             return False
         return True
 
+    async def members(self, through: EtcdMember) -> list[Listed]:
+        return (await self.call(through, "cluster/member/list", {}, Listing)).members
+
     async def remove_me(self, through: EtcdMember) -> None:
-        for listed in (await self._call(through, "cluster/member/list", {})).members:
+        for listed in await self.members(through):
             if self._config.me.peer_url in listed.peer_urls:
-                await self._call(through, "cluster/member/remove", {"ID": listed.id})
+                await self.call(through, "cluster/member/remove", {"ID": listed.id}, Listing)
 
     async def add_me(self, through: EtcdMember) -> dict[str, str]:
         """Gives this member a new identity. Returns every member's peer URL, by name."""
-        listing = await self._call(through, "cluster/member/add", {"peerURLs": [self._config.me.peer_url]})
+        listing = await self.call(through, "cluster/member/add", {"peerURLs": [self._config.me.peer_url]}, Listing)
         names = {member.peer_url: member.name for member in self._config.members}
         return {names.get(url, each.name or each.id): url for each in listing.members for url in each.peer_urls}
 
@@ -94,7 +99,10 @@ class Peers:
         except TROUBLE:
             return "silent"
 
-    async def _call(self, member: EtcdMember, path: str, request: dict[str, Any]) -> Listing:
-        async with self.session.post(f"{member.client_url}/v3/{path}", data=msgspec.json.encode(request)) as response:
+    async def call(
+        self, member: EtcdMember, path: str, request: dict[str, Any], answer: type[T], within_s: float = ANSWER_S
+    ) -> T:
+        url, timeout = f"{member.client_url}/v3/{path}", aiohttp.ClientTimeout(total=within_s)
+        async with self.session.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
             response.raise_for_status()
-            return msgspec.json.decode(await response.read(), type=Listing)
+            return msgspec.json.decode(await response.read(), type=answer)

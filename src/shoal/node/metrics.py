@@ -9,7 +9,7 @@ from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from shoal.node.parts import Parts
-from shoal.node.status import missing_windows, own_status
+from shoal.node.survey import missing_windows, own_status
 from shoal.runtime.tasks import PASSING
 
 LEDGER_PATIENCE_S = 1.0

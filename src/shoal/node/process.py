@@ -12,7 +12,7 @@ from aiohttp import web
 from shoal.casework.service import Casework
 from shoal.ledger.interface import Ledger
 from shoal.ledger.opening import open_ledger
-from shoal.node import metrics, status
+from shoal.node import metrics, survey
 from shoal.node.config import NodeConfig
 from shoal.node.gauges import Gauges
 from shoal.node.http import casework as api_casework
@@ -83,7 +83,7 @@ async def _live(config: NodeConfig, me: Member, ledger: Ledger, store: Store, re
     keeper = Keeper(me, calendar, ledger, links, store, time.time)
     refresher = Refresher(keeper)
     parts = Parts(keeper, refresher, dispatcher, Gauges(), Casework(keeper, refresher, Path(config.dir), time.time))
-    dispatcher.open(keeper.handlers | refresher.handlers | parts.casework.handlers | status.handlers(parts))
+    dispatcher.open(keeper.handlers | refresher.handlers | parts.casework.handlers | survey.handlers(parts))
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
     own_duties = links.watch(), metrics.time_refreshes(parts), *parts.casework.duties()

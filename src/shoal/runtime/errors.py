@@ -7,3 +7,7 @@ class CommandError(Exception):
 
 class LedgerUnavailable(Exception):
     """No answer in time. After a write, the outcome is unknown: it may still land."""
+
+
+class LedgerFull(LedgerUnavailable):
+    """The ledger has no room, and refuses writes until it has made some."""

@@ -11,38 +11,11 @@ import msgspec
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster
+from shoal.node.status import NodeStatus, Status
 from shoal.runtime.terminal import harmless, moment, size, table
-from shoal.windows.settings import Settings
 
 PATIENCE_S = 8.0
 MOST_REASONS = 5
-
-
-class NodeStatus(msgspec.Struct):
-    """A node that is down has no figures."""
-
-    name: str
-    url: str
-    state: str
-    copies_short: int | None = None
-    backlog: int | None = None
-    saved: int = 0
-    late: int = 0
-    rejections: dict[str, int] = {}
-    bytes_received: dict[str, int] | None = None
-    cpu_s: float | None = None
-    memory_bytes: int | None = None
-
-
-class Status(msgspec.Struct):
-    healthy: bool
-    summary: str
-    now: float
-    closed_through: float
-    latest_version: int | None
-    next_refresh: float
-    settings: Settings
-    nodes: list[NodeStatus]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -69,7 +42,7 @@ async def _read(directory: Path) -> bytes:
 def describe(status: Status) -> str:
     settings = status.settings
     clock = "wall clock" if settings.clock is None else "replay clock"
-    header = ["NODE", "STATE", "URL", "BACKLOG", "COPIES SHORT", "CPU S", "MEMORY", "RECEIVED"]
+    header = ["NODE", "STATE", "RELEASE", "URL", "BACKLOG", "COPIES SHORT", "CPU S", "MEMORY", "RECEIVED"]
     return "\n".join(
         [
             harmless(f"{'Healthy' if status.healthy else 'NOT HEALTHY'}. {status.summary}"),
@@ -96,7 +69,17 @@ def _records(nodes: list[NodeStatus]) -> Iterator[str]:
 
 
 def _row(node: NodeStatus) -> list[str | int | float]:
-    memory = size(node.memory_bytes) if node.memory_bytes else None
-    received = size(sum(node.bytes_received.values())) if node.bytes_received else None
-    figures = [node.backlog, node.copies_short, node.cpu_s, memory, received]
-    return [node.name, node.state, node.url, *("-" if figure is None else figure for figure in figures)]
+    figures = (
+        node.backlog,
+        node.copies_short,
+        node.cpu_s,
+        size(node.memory_bytes),
+        size(sum(node.bytes_received.values())),
+    )
+    return [
+        node.name,
+        node.state,
+        node.release or "-",
+        node.url,
+        *("-" if node.state == "down" else each for each in figures),
+    ]

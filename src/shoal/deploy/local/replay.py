@@ -3,35 +3,55 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 import msgspec
 
 from shoal.client.cluster import Cluster
 from shoal.client.results import published, queried
 from shoal.deploy.local.cluster import LocalCluster
+from shoal.node.status import Cause, Status
 from shoal.refresh.result import Result
+from shoal.runtime.errors import CommandError
+from shoal.runtime.tasks import first_done
 from shoal.windows.settings import Settings
 
 T = TypeVar("T")
 
+STALLS: set[Cause] = {"disks_full", "ledger_full", "windows_not_closing", "refresh_failing"}
+CHECK_EVERY_S, STALLED_CHECKS = 5.0, 6
+
 
 def drive(local: LocalCluster, work: Callable[[Cluster], Awaitable[T]]) -> T:
-    """Runs `work` against the cluster, and gives up as soon as a node dies: nothing would start it again."""
+    """Runs `work` against the cluster, and gives up if a node dies or the cluster stalls: nobody would mend it."""
 
     async def run() -> T:
         async with Cluster.connect(local.urls, local.tokens["admin"]) as cluster:
             working = asyncio.ensure_future(work(cluster))
             try:
-                while not working.done():
-                    local.require_alive(*local.processes)
-                    await asyncio.wait([working], timeout=0.25)
+                await first_done(working, _until_dead(local), _until_stalled(cluster))
                 return working.result()
             finally:
-                working.cancel()
                 await asyncio.wait([working])
 
     return asyncio.run(run())
+
+
+async def _until_dead(local: LocalCluster) -> NoReturn:
+    while True:
+        local.require_alive(*local.processes)
+        await asyncio.sleep(0.25)
+
+
+async def _until_stalled(cluster: Cluster) -> NoReturn:
+    """A node that is busy may seem down for a while, so only lasting troubles of the other kinds count."""
+    stalled_checks = 0
+    while True:
+        await asyncio.sleep(CHECK_EVERY_S)
+        status = msgspec.json.decode(await cluster.request("GET", "/v1/status", patience_s=math.inf), type=Status)
+        stalled_checks = stalled_checks + 1 if any(trouble.cause in STALLS for trouble in status.troubles) else 0
+        if stalled_checks == STALLED_CHECKS:
+            raise CommandError(f"the cluster has stalled. {status.summary}")
 
 
 async def whole_result(cluster: Cluster, settings: Settings, start: int, end: int) -> Result:

@@ -15,7 +15,7 @@ import msgspec
 
 from shoal.ledger.calls import TIMEOUT_S
 from shoal.ledger.guard import Guard
-from shoal.runtime.errors import LedgerUnavailable
+from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 
 MOST_CALLS_A_MEMBER = 3
 ABANDON_AFTER_S = 15.0
@@ -158,6 +158,8 @@ class Gateway:
         try:
             async with self._session.post(f"{member}/v3/{path}", data=msgspec.json.encode(request)) as response:
                 body = await response.read()
+            if response.status != 200 and b"database space exceeded" in body:
+                raise LedgerFull("etcd is full")
             if response.status != 200:
                 raise LedgerUnavailable(f"{member} answered {response.status}: {body[:200].decode(errors='replace')}")
             answer = ANSWER.decode(body)

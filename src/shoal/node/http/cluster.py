@@ -11,7 +11,7 @@ from shoal.node.metrics import scrape
 from shoal.node.parts import parts_of
 from shoal.node.rpc import links
 from shoal.node.rpc.channel import MOST_FRAME_BYTES
-from shoal.node.status import cluster_status
+from shoal.node.survey import cluster_status
 from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import Roster

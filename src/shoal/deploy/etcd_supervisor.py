@@ -1,0 +1,137 @@
+"""Runs one etcd member: starts it only when that is safe, and again whenever it stops."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, etcd_argv, etcd_program
+from shoal.deploy.etcd_peers import TROUBLE, Peers, reporting
+from shoal.deploy.etcd_space import Space
+from shoal.ledger.etcd.restart import Report, Step, Waiting, all_blank, without_quorum
+from shoal.ledger.etcd.wal import log_position
+from shoal.node.locks import sole_use
+from shoal.runtime.children import Children, raise_open_file_limit
+from shoal.runtime.errors import CommandError
+from shoal.runtime.signals import STOP_SIGNALS
+
+POLL_S = 0.1
+RESTART_S = 1.0
+STOP_GRACE_S = 3.0
+
+log = logging.getLogger("shoal.etcd")
+
+
+def run_member(config: EtcdConfig, trust_disk: bool) -> None:
+    """Until a stop signal comes."""
+    etcd_program()
+    raise_open_file_limit()
+    for variable in [name for name in os.environ if name.startswith("ETCD_")]:  # etcd reads these as flags
+        del os.environ[variable]
+    Path(config.dir).mkdir(mode=0o700, parents=True, exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(sole_use(Path(config.dir), CommandError(f"the member in {config.dir} is already running")))
+        children = Children()
+        stack.callback(children.close, STOP_GRACE_S)
+        asyncio.run(_until_stopped(config, children, trust_disk))
+
+
+async def _until_stopped(config: EtcdConfig, children: Children, trust_disk: bool) -> None:
+    peers = Peers(config)
+    async with peers.session:
+        supervising = asyncio.create_task(Supervisor(config, peers, children, trust_disk).supervise())
+        for number in STOP_SIGNALS:
+            asyncio.get_running_loop().add_signal_handler(number, supervising.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await supervising
+
+
+class Supervisor:
+    """Carries out the rules in ledger/etcd/restart.py."""
+
+    def __init__(self, config: EtcdConfig, peers: Peers, children: Children, trust_disk: bool) -> None:
+        self._config = config
+        self._peers = peers
+        self._children = children
+        self._trust_disk = trust_disk
+        self._state = Waiting(None)
+        self._said = ""
+        self._space = Space(config, peers)
+
+    async def supervise(self) -> None:
+        failures = 0
+        while True:
+            self._state = Waiting(log_position(Path(self._config.dir)), failures)
+            async with reporting(self._config, lambda: self._state):
+                while not (argv := await self._prepare()):
+                    await asyncio.sleep(POLL_S)
+            self._trust_disk = False
+            process = self._children.start(argv, None)
+            served = await self._outlast(process)
+            failures = 0 if served else failures + (process.returncode >= 0)  # a signal says nothing of the disk
+            self._say(f"etcd stopped with status {process.returncode}")
+            await asyncio.sleep(RESTART_S)
+
+    async def _outlast(self, process: subprocess.Popen[bytes]) -> bool:
+        """Waits for etcd to end, and says whether it ever served."""
+        served = False
+        while process not in self._children.reap():
+            if not served and await self._peers.has_quorum(self._config.me):
+                served = True
+                self._say(f"serving at {self._config.me.client_url}")
+            if served and not await self._space.tend():
+                process.terminate()
+            await asyncio.sleep(POLL_S)
+        return served
+
+    async def _prepare(self) -> list[str] | None:
+        """Readies the disk and gives etcd's command line, or None if it may not start yet."""
+        reports = await self._peers.reports() | {self._config.name: self._state}
+        if not self._state.saw_all_blank and (through := await self._member_with_quorum(reports)):
+            return await self._join(through)
+        if all_blank(reports):
+            reports[self._config.name] = self._state = Waiting(self._state.position, saw_all_blank=True)
+        step, reason = without_quorum(self._config.name, reports)
+        if self._trust_disk and not self._state.blank and "silent" in reports.values():
+            step, reason = Step.RESUME, "the operator vouches for this disk"
+        self._say(f"{'waiting' if step is Step.WAIT else 'starting'}: {reason}")
+        if step is Step.WAIT:
+            return None
+        if step is Step.FOUND:
+            self._wipe()
+        peer_urls = {member.name: member.peer_url for member in self._config.members}
+        return etcd_argv(self._config, "new" if step is Step.FOUND else "existing", peer_urls, self._space.quota)
+
+    async def _member_with_quorum(self, reports: dict[str, Report]) -> EtcdMember | None:
+        """Two may be a quorum even of five, since a member that rejoins leaves first. One never is."""
+        running = [member for member in self._config.others if reports[member.name] == "running"]
+        if len(running) < 2:
+            return None
+        answers = await asyncio.gather(*map(self._peers.has_quorum, running))
+        return next((member for member, answer in zip(running, answers, strict=True) if answer), None)
+
+    async def _join(self, through: EtcdMember) -> list[str] | None:
+        self._say("starting: the others have a quorum, so this member joins them afresh, with an empty disk")
+        try:
+            await self._peers.remove_me(through)
+            self._wipe()
+            return etcd_argv(self._config, "existing", await self._peers.add_me(through), self._space.quota)
+        except TROUBLE as error:
+            self._say(f"could not join through {through.name}: {str(error) or 'no answer in time'}")
+            return None
+
+    def _wipe(self) -> None:
+        """The rename makes it all or nothing."""
+        self._state = Waiting(None, saw_all_blank=self._state.saw_all_blank)
+        member, discarded = Path(self._config.dir, "member"), Path(self._config.dir, "discarded")
+        shutil.rmtree(discarded, ignore_errors=True)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(member.rename(discarded))
+
+    def _say(self, sentence: str) -> None:
+        if sentence != self._said:
+            self._said = sentence
+            log.info("%s", sentence)

@@ -1,0 +1,102 @@
+"""What is wrong with the cluster, in words."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from shoal.node.status import NodeStatus, Trouble
+from shoal.refresh.overload import OVERDUE_AFTER_S
+from shoal.runtime.terminal import moment
+from shoal.windows.calendar import Page
+from shoal.windows.save.waves import MOST_RECORDS
+
+MOST_NAMED = 5
+CLOSING_PATIENCE_S = 15
+"""By then every stand-in has had its turn to close a slot."""
+SILENCE_S = 120
+"""A small network may be quiet for a minute."""
+
+
+class Signs(NamedTuple):
+    """What the ledger shows, as opposed to the nodes."""
+
+    missing_windows: int = 0
+    overdue_s: float = 0
+    ledger_full: bool = False
+    unclosed_since: int | None = None
+    silent_since: int | None = None
+
+
+def unclosed_since(page: Page, now: float) -> int | None:
+    """The end of the first slot that should have closed by now, and has not."""
+    end = (page.closed + 2) * page.settings.window_s
+    return end if now > end + page.settings.grace_s + CLOSING_PATIENCE_S else None
+
+
+def silent_since(page: Page, now: float) -> int | None:
+    """The end of the last slot that took a record, if that is long ago. A replay clock may jump, so it never is."""
+    slot = page.settings.slot(now)
+    last = max((min(span.last, slot) for span in page.opened if span.first <= slot), default=None)
+    if last is None or page.clock is not None:
+        return None
+    end = (last + 1) * page.settings.window_s
+    return end if now > end + SILENCE_S else None
+
+
+def troubles(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: Signs) -> list[Trouble]:
+    """Causes come before their effects."""
+    return [*_of_saving(nodes, crews, signs), *_of_results(nodes, signs)]
+
+
+def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: Signs) -> Iterator[Trouble]:
+    if down := [node.name for node in nodes if node.state == "down"]:
+        yield Trouble("nodes_down", f"{len(down)} of {len(nodes)} nodes {_is(len(down))} down ({_some(down)})")
+    if full := [node.name for node in nodes if node.disk_full]:
+        yield Trouble("disks_full", f"{_some(full)} {_is(len(full))} out of disk space")
+    if signs.ledger_full:
+        yield Trouble("ledger_full", "the ledger is full and refuses writes")
+    unable = {*down, *full}
+    if stuck := sum(len(unable.intersection(crew)) > 1 for crew in crews):
+        yield Trouble("lanes_stuck", f"{_count(stuck, 'lane', 'lanes')} short of the two nodes that saving needs")
+    if behind := [node.name for node in nodes if node.backlog > MOST_RECORDS // 2]:
+        yield Trouble("saving_behind", f"{_some(behind)} {_is(len(behind))} falling behind on saving")
+    if signs.unclosed_since is not None:
+        yield Trouble("windows_not_closing", f"the windows that ended at {moment(signs.unclosed_since)} are not closed")
+    if signs.silent_since is not None:
+        yield Trouble("relays_silent", f"no relay has been heard since {moment(signs.silent_since)}")
+
+
+def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
+    if failure := next((node.refresh_failure for node in nodes if node.refresh_failure), None):
+        yield Trouble("refresh_failing", f"the refresh is failing ({failure})")
+    if signs.overdue_s > OVERDUE_AFTER_S:
+        yield Trouble("refresh_overdue", f"the refresh is {signs.overdue_s:,.0f} s overdue")
+    if missing := signs.missing_windows:
+        yield Trouble("windows_missing", f"{_count(missing, 'window', 'windows')} missing from published results")
+    if short := sum(node.copies_short for node in nodes):
+        yield Trouble("copies_short", f"{_count(short, 'copy', 'copies')} waiting for repair")
+
+
+def summary(nodes: list[NodeStatus], troubles: list[Trouble]) -> str:
+    if wrong := [trouble.text for trouble in troubles]:
+        sentence = f"{', '.join(wrong[:-1])}, and {wrong[-1]}." if wrong[1:] else f"{wrong[0]}."
+        return sentence[0].upper() + sentence[1:] if sentence.startswith(("the ", "no ")) else sentence
+    doings = {
+        "draining": [node.name for node in nodes if node.state == "draining"],
+        "shedding work for want of CPU": [node.name for node in nodes if node.shedding],
+    }
+    aside = "".join(f" ({_some(names)} {_is(len(names))} {doing})" for doing, names in doings.items() if names)
+    up = f"All {len(nodes)} nodes are up" if nodes[1:] else "The node is up"
+    return f"{up}{aside}, and nothing is missing."
+
+
+def _is(count: int) -> str:
+    return "is" if count == 1 else "are"
+
+
+def _count(count: int, one: str, several: str) -> str:
+    return f"{count:,} {one if count == 1 else several} {_is(count)}"
+
+
+def _some(names: list[str]) -> str:
+    more = f" and {len(names) - MOST_NAMED} more" if len(names) > MOST_NAMED else ""
+    return ", ".join(names[:MOST_NAMED]) + more

@@ -1,0 +1,128 @@
+"""Gathers the cluster's status over the grid, from every node."""
+
+import asyncio
+import resource
+import sys
+import time
+
+import msgspec
+
+from shoal import __version__
+from shoal.ledger.interface import Ledger
+from shoal.node.health import Signs, silent_since, summary, troubles, unclosed_since
+from shoal.node.parts import Parts
+from shoal.node.status import NodeStatus, Slot, Status
+from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.refresh.lead import schedule
+from shoal.runtime.errors import LedgerFull, LedgerUnavailable
+from shoal.runtime.network import Call, Handlers
+from shoal.runtime.tasks import together
+from shoal.windows.settings import Window
+
+MOST_SLOTS = 24
+
+
+class _Answer(msgspec.Struct, array_like=True):
+    node: NodeStatus
+    sealed: list[Window]
+
+
+class AskStatus(Call[list[_Answer]]):
+    """The status of the route's nodes that answer, and which of their windows in these slots are sealed."""
+
+    route: Route
+    first_slot: int
+    stop_slot: int
+
+
+def own_status(parts: Parts) -> NodeStatus:
+    keeper, gauges = parts.keeper, parts.gauges
+    return NodeStatus(
+        name=keeper.name,
+        url=keeper.me.url,
+        state="draining" if keeper.name in keeper.calendar.placement().roster.draining else "up",
+        release=__version__,
+        disk_full=keeper.disk.is_full(),
+        shedding=keeper.is_shedding,
+        copies_short=keeper.repair.copies_short,
+        backlog=keeper.backlog,
+        saved=gauges.saved,
+        late=gauges.late,
+        rejected=gauges.rejections.total(),
+        rejections=dict(gauges.rejections),
+        bytes_received=dict(parts.dispatcher.received),
+        messages_received=dict(parts.dispatcher.messages_received),
+        cpu_s=time.process_time(),
+        memory_bytes=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024),
+    )
+
+
+def handlers(parts: Parts) -> Handlers:
+    async def answer(call: AskStatus) -> list[_Answer]:
+        keeper, slots = parts.keeper, (call.first_slot, call.stop_slot)
+        away = keeper.calendar.page.away
+        others = await ask_the_rest(keeper.network, call.route, lambda route: AskStatus(route, *slots), away)
+        sealed = [window for window in keeper.calendar.crewed_by(keeper.name, *slots) if window in keeper.seals.known]
+        return [_Answer(own_status(parts), sealed), *others]
+
+    return {AskStatus: answer}
+
+
+async def missing_windows(parts: Parts) -> int:
+    archive = parts.refresher.archive
+    if not (gapped := set(archive.head.gapped)):
+        return 0
+    newest = await archive.newest_versions(min(gapped), max(gapped))
+    pointers = await together(archive.pointer(version) for end, version in newest.items() if end in gapped)
+    return len({window for pointer in pointers if pointer for window in pointer.missing})
+
+
+async def _is_full(ledger: Ledger) -> bool:
+    """By a swap that cannot win, since its key never exists. A full ledger refuses it before it compares."""
+    try:
+        await ledger.swap("room", 1, b"")
+    except LedgerUnavailable as error:
+        return isinstance(error, LedgerFull)
+    return False
+
+
+async def cluster_status(parts: Parts) -> Status:
+    keeper = parts.keeper
+    page, head, ledger_full = await asyncio.gather(
+        keeper.calendar.refresh(), parts.refresher.archive.fresh_head(), _is_full(keeper.ledger)
+    )
+    settings, now = page.settings, keeper.liveness.now()
+    closed_through = (page.closed + 1) * settings.window_s
+    stop = max(settings.slot(now), page.closed + 1) + 1
+    slots = range(max(settings.slot(head.done), page.first, stop - MOST_SLOTS), stop)
+    answers = await keeper.network.call(keeper.name, AskStatus(Route.everywhere(keeper), slots.start, slots.stop))
+    heard, sealed = {each.node.name: each.node for each in answers}, {w for each in answers for w in each.sealed}
+    members = keeper.calendar.placement().roster.members
+    nodes = [heard.get(member.name) or NodeStatus(name=member.name, url=member.url, state="down") for member in members]
+
+    def described(slot: int) -> Slot:
+        lanes = range(settings.lanes if slot <= page.closed and page.span(slot) else 0)
+        return Slot(slot * settings.window_s, slot > page.closed, [n for n in lanes if (n, slot) not in sealed])
+
+    missing = await missing_windows(parts)
+    signs = Signs(
+        missing_windows=missing,
+        overdue_s=parts.refresher.overload.overdue_s,
+        ledger_full=ledger_full,
+        unclosed_since=unclosed_since(page, now),
+        silent_since=silent_since(page, now),
+    )
+    wrong = troubles(nodes, keeper.calendar.placement().crews, signs)
+    return Status(
+        healthy=not wrong,
+        summary=summary(nodes, wrong),
+        troubles=wrong,
+        now=now,
+        closed_through=closed_through,
+        latest_version=head.latest or None,
+        next_refresh=schedule.due(head.done, page) or (closed_through // settings.every_s + 1) * settings.every_s,
+        missing_windows=missing,
+        slots=list(map(described, slots)),
+        settings=settings,
+        nodes=nodes,
+    )
