@@ -70,6 +70,11 @@ def allow(*roles: str) -> Callable[[Handler], Handler]:
     return guard
 
 
+def caller(request: web.Request) -> str:
+    """The name of the token that a guarded call came with."""
+    return role_of(request) or ""
+
+
 def role_of(request: web.Request) -> str | None:
     scheme, _, given = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer" or not given or not given.isascii():
