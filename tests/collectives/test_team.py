@@ -162,3 +162,13 @@ def test_phases_count_seconds_and_bytes():
 def test_a_seat_that_leaves_early_does_not_hang_the_others():
     with pytest.raises(Abandoned):
         run_team(3, lambda team: team.seat == 1 or team.sum(np.ones(1)))
+
+
+@pytest.mark.parametrize(("size", "each_way"), [(1, 0), (16, 1), (17, 2), (50, 2), (400, 2)])
+def test_a_sum_takes_at_most_two_hops_each_way(size, each_way):
+    def work(team):
+        team.sum(np.ones(1))
+        team.collect(np.ones(1), sum)
+        return team.hops
+
+    assert run_team(size, work, root=size - 1)[-1] == 3 * each_way

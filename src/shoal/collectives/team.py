@@ -52,6 +52,11 @@ class Team:
         """Bytes received, by the kind of the phase."""
         return self._wire.received
 
+    @property
+    def hops(self) -> int:
+        """The longest chain of payloads, each waiting for the last, that has reached this seat."""
+        return self._wire.hops
+
     def seat_of(self, name_hash: int) -> int:
         return self.lanes[int(name_hash) % len(self.lanes)]
 

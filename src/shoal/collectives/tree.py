@@ -1,10 +1,8 @@
-"""The tree that sums climb. Each of its edges joins two seats of one row or one column of the grid."""
+"""The tree that sums climb. It is two hops deep at any size: one along a column of the grid, and one along a row."""
 
 from dataclasses import dataclass
 
 from shoal.runtime.grid import Grid
-
-FAN_IN = 4
 
 
 @dataclass(frozen=True)
@@ -23,17 +21,9 @@ class Branch:
         in_full_row = len(grid.row(root)) == grid.width
         line, trunk = (grid.column(seat), grid.row(root)) if in_full_row else (grid.row(seat), grid.column(root))
         head = next(member for member in line if member in trunk)
-        on_line = _within(line, head, seat)
         if seat != head:
-            return on_line
-        on_trunk = _within(trunk, root, seat)
-        return cls(on_trunk.parent, on_line.children + on_trunk.children)
-
-
-def _within(line: range, head: int, seat: int) -> Branch:
-    """The seat's place in a heap laid over the line, starting at `head` and wrapping round."""
-    start = line.index(head)
-    order = [*line[start:], *line[:start]]
-    place = order.index(seat)
-    parent = order[(place - 1) // FAN_IN] if place else None
-    return Branch(parent, tuple(order[place * FAN_IN + 1 : (place + 1) * FAN_IN + 1]))
+            return cls(head, ())
+        on_line = tuple(member for member in line if member != seat)
+        if seat != root:
+            return cls(root, on_line)
+        return cls(None, on_line + tuple(member for member in trunk if member != seat))

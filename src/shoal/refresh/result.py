@@ -57,13 +57,17 @@ class Coverage(msgspec.Struct):
 
 
 class Cost(msgspec.Struct):
-    """What making a result took: the lead's seconds in each phase, and bytes between nodes by kind."""
+    """What making a result took: the lead's seconds in each phase, and bytes between nodes by kind.
+
+    `hops` is the longest chain of payloads that waited for each other, or 0 in a result stored without it.
+    """
 
     lead: str
     attempts: int
     seconds: dict[str, float]
     bytes: dict[str, int]
     busiest_node_bytes: int
+    hops: int = 0
 
 
 class Track(msgspec.Struct):

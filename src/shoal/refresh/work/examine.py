@@ -122,4 +122,5 @@ def _cost(team: Team, received: list[dict[str, int]]) -> Cost:
         seconds=dict(team.seconds),
         bytes={kind: sum(seat.get(kind, 0) for seat in received) for kind in kinds},
         busiest_node_bytes=max(sum(seat.values()) for seat in received),
+        hops=team.hops,
     )
