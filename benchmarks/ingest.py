@@ -27,7 +27,7 @@ from shoal.client.cluster import Cluster
 from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, write_private
 from shoal.deploy.certificates import FILES, Authority, located
 from shoal.deploy.local import cluster as local
-from shoal.deploy.local.layout import Placement
+from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.local.ports import HOST, Ports
 from shoal.deploy.settings import settings_for
 from shoal.node.status import Status
@@ -50,7 +50,7 @@ def read_arguments():
     add("--feeders", type=int, default=4, help="processes that play the relays")
     add("--relays", type=int, default=400, help="each user is seen by 5%% of them")
     add("--tls", action="store_true", help="as between real machines")
-    parser.set_defaults(horizon=1)
+    parser.set_defaults(horizon=0, backfill=False)
     return parser.parse_args()
 
 
@@ -58,7 +58,7 @@ def read_arguments():
 def cluster_with_tls(nodes, **fields):
     """A local cluster speaks plain HTTP, so this rewrites its files and starts the nodes itself."""
     raise_open_file_limit()
-    layout = Placement(Path(tempfile.mkdtemp(prefix="shoal-")))
+    layout = LocalFolder(Path(tempfile.mkdtemp(prefix="shoal-")))
     with Ports() as ports, contextlib.ExitStack() as stack:
         children = Children(layout.directory)
         stack.callback(children.close, 0)

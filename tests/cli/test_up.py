@@ -12,7 +12,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.support.cluster import SHOAL, call, json_lines, shoal, shoal_json, wait_for
+from tests.support.cluster import SHOAL, call, json_lines, shoal, shoal_json, up, wait_for
 from tests.support.scripted import END, START, chatter
 
 
@@ -26,19 +26,6 @@ def is_gone(pid):
 def is_ready(url):
     with contextlib.suppress(OSError):
         return call(url, "GET", "/healthz").status == 200
-
-
-@contextlib.contextmanager
-def up(directory, *flags):
-    """Yields the command's process and its cluster.json."""
-    manifest = directory / "cluster.json"
-    argv = [*SHOAL, "up", "--dir", directory.name, *map(str, flags)]
-    with subprocess.Popen(argv, cwd=directory.parent) as process:
-        try:
-            wait_for(lambda: manifest.exists() or process.poll() is not None, "cluster.json")
-            yield process, json.loads(manifest.read_text())
-        finally:
-            process.terminate()
 
 
 @pytest.mark.parametrize("ledger", [[], ["--etcd"]], ids=["sqlite", "etcd"])

@@ -167,3 +167,16 @@ def rig(nodes, **settings):
             for name in cluster.configs:
                 print(f"--- {name}\n{cluster.layout.log(name).read_text(errors='replace')[-4000:]}")
             raise
+
+
+@contextlib.contextmanager
+def up(directory, *flags, **options):
+    """Yields the command's process and its cluster.json."""
+    manifest = directory / "cluster.json"
+    argv = [*SHOAL, "up", "--dir", directory.name, *map(str, flags)]
+    with subprocess.Popen(argv, cwd=directory.parent, **options) as process:
+        try:
+            wait_for(lambda: manifest.exists() or process.poll() is not None, "cluster.json")
+            yield process, json.loads(manifest.read_text())
+        finally:
+            process.terminate()

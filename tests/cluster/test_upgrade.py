@@ -1,0 +1,86 @@
+"""A cluster that the last release made opens whole. That release is taken from the repository's history."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from shoal.deploy.etcd_config import etcd_program
+from tests.support.cluster import call, json_lines, shoal, shoal_json, up, wait_for
+from tests.support.etcd import require_etcd
+from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
+
+RELEASE = "31b22f7"
+
+
+@pytest.fixture(scope="module")
+def released(tmp_path_factory):
+    """The environment in which `python -m shoal` is the release."""
+    require_etcd()
+    folder = tmp_path_factory.mktemp("released")
+    archive = subprocess.run(["git", "archive", RELEASE, "src"], cwd=Path(__file__).parents[2], capture_output=True)
+    if archive.returncode:
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(f"commit {RELEASE} is not in this checkout")
+    subprocess.run(["tar", "-x"], input=archive.stdout, cwd=folder, check=True)
+    environment = os.environ | {"PYTHONPATH": str(folder / "src")}
+    shoal("--version", env=environment, status=2)  # the release has no such flag
+    return environment | {"PATH": f"{Path(etcd_program()).parent}{os.pathsep}{os.environ['PATH']}"}
+
+
+def answer(manifest, method, path, body=None, token=None):
+    def look():
+        reply = call(manifest["nodes"][0]["url"], method, path, token=token or manifest["token"], body=body)
+        assert reply.status in (200, 404, 409, 503), reply.body
+        return reply.status == 200 and reply
+
+    return wait_for(look, path)
+
+
+def holds(new, old):
+    """Whether the new answer says all that the old one did. It may have more fields."""
+    if isinstance(old, dict):
+        return all(key in new and holds(new[key], value) for key, value in old.items())
+    if isinstance(old, list):
+        return len(new) == len(old) and all(map(holds, new, old))
+    return new == old
+
+
+@pytest.mark.parametrize("flags", [["--merge", "once"], ["--etcd"]], ids=["sqlite", "etcd"])
+def test_a_released_cluster_opens_whole(tmp_path, released, flags):
+    folder, later = tmp_path / "site", END + 900
+    rename = {"ts": START + 1, "user": "guest7", "same_as": "user7"}
+    sealed = [*chatter(200), *bots(2), sighting("renamed", START + 9, "guest7")]
+    unsealed = [*chatter(200, END, later), *bots(2, END), sighting("again", END + 9, "guest7")]
+    late = [sighting("late", START + 5)]
+
+    with up(folder, "--nodes", 3, "--clock", START, *flags, env=released) as (_, old):
+        tokens = json.loads((folder / "config" / "n0.json").read_text())["tokens"]
+        answer(old, "POST", "/v1/records", json_lines([rename, *sealed]).encode())
+        answer(old, "POST", "/v1/clock", {"now": END + 2})
+        first = answer(old, "GET", "/v1/results/1").json()
+        assert member_lists(first) == [bot_names(0), bot_names(1)]
+        group = next(group["id"] for group in first["groups"] if group["members"] == bot_names(0))
+        answer(old, "PUT", f"/v1/verdicts/{group}", {"verdict": "coordinated", "reason": "one script", "by": "night"})
+        answer(old, "PATCH", "/v1/allowlist", {"add": ["bot1x0"], "reason": "ours"})
+        answer(old, "POST", "/v1/records", json_lines(unsealed + late).encode())
+        paths = ["/v1/results/1", "/v1/verdicts", f"/v1/verdicts/{group}", "/v1/allowlist"]
+        before = {path: answer(old, "GET", path).json() for path in paths}
+
+    with up(folder) as (_, new):
+        for path, said in before.items():
+            assert holds(answer(new, "GET", path, token=tokens["analyst"]).json(), said), path
+        evidence = answer(new, "GET", f"/v1/evidence?version=1&group={group}", token=tokens["admin"]).json()
+        assert evidence["samples"]
+        answer(new, "POST", "/v1/records", json_lines([sighting("new", END + 20)]).encode(), token=tokens["relay"])
+        answer(new, "POST", "/v1/clock", {"now": later + 2})
+
+        second, reissued = (answer(new, "GET", f"/v1/results/{version}").json() for version in (2, 3))
+        assert (second["to"], second["messages"], second["users"]) == (later, len(unsealed) + 1, 231)
+        assert (reissued["to"], reissued["messages"]) == (END, len(sealed) + 1)
+        assert {each["id"] for each in second["groups"]} == {each["id"] for each in first["groups"]}
+        report = answer(new, "GET", "/v1/report").json()
+        assert report["verdicts"][group]["verdict"] == "coordinated"
+        assert member_lists(report) == [bot_names(0), bot_names(1)[1:]]
+        assert shoal_json("verify", "--cluster", folder)["ok"]

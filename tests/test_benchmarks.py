@@ -1,0 +1,47 @@
+"""Every benchmark runs to its end at a tiny size, and checks its own answers there."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import json_lines
+from tests.support.scripted import chatter
+
+ROOT = Path(__file__).parents[1]
+TINY = {
+    "accuracy": "floor --seeds 1 --users 100 --workers 1",
+    "collectives": "keyed --seats 2 --cores 1",
+    "commands": "--users 300",
+    "console": "--users 10000 --nodes 3 --repeats 1",
+    "copies": "",
+    "growth": "--seats 2 --cores 1 --repeats 1",
+    "ingest": "--nodes 3 --rate 200 --seconds 2 --warm-up 1 --feeders 1 --relays 20",
+    "ledger": "sqlite --nodes 4 --repeats 1",
+    "period_cost": "--nodes 3 --users 2000",
+    "reading": "chat.jsonl",
+    "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
+    "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
+    "stragglers": "--nodes 3 --users 700 --feeders 1",
+    # These need a peer that CI does not install, so they get only as far as their imports and flags.
+    "central_peer": "--help",
+    "tucker_peer": "--help",
+}
+
+
+def test_every_benchmark_is_listed():
+    assert {path.stem for path in ROOT.glob("benchmarks/*.py") if "__main__" in path.read_text()} == set(TINY)
+
+
+@pytest.mark.parametrize("name", TINY)
+def test_a_benchmark_runs(tmp_path, name):
+    (tmp_path / "chat.jsonl").write_text(json_lines(chatter(50)))
+    environment = os.environ | {"PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
+    if name == "tucker_peer":
+        (tmp_path / "pyttb.py").touch()
+    argv = [sys.executable, "-m", f"benchmarks.{name}", *TINY[name].split()]
+    done = subprocess.run(argv, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout[-2000:] + done.stderr[-4000:]
+    assert done.stdout
