@@ -32,7 +32,7 @@ def test_any_span_fits_a_few_windows_and_takes_every_record(first, length):
     assert start <= first <= first + length < end == start + settings.horizon_s
     assert start % settings.window_s == end % settings.every_s == 0
     assert len(settings.slots(start, end)) <= MOST_SLOTS
-    assert settings.clock == start < settings.oldest_s
+    assert settings.clock == start
     assert settings.retain_s > end - start
     assert settings.alias_life_s == 86_400
 

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from shoal.ledger.calls import writes_of
 from shoal.ledger.interface import Entry
 from shoal.runtime.errors import LedgerUnavailable
 from tests.simulation.loop import settle
@@ -54,6 +55,7 @@ class LedgerLink:
         return await self._call(lambda: self._book.scan(start, stop))
 
     async def swap(self, key, expected, value, also=None):
+        writes_of(key, value, also)
         return await self._call(lambda: self._book.swap(key, expected, value, also))
 
     async def delete(self, start, stop):

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from shoal.records.record import HEARD_PREFIX, decode
 from shoal.refresh.archive.entries import Head, Pointer
-from shoal.windows.calendar import Page
+from shoal.windows.calendar import decode_page
 from shoal.windows.placement import Roster
 from shoal.windows.save.crew import decode_batch
 from shoal.windows.save.owner import Save
@@ -104,7 +104,6 @@ class Promises:
 
     def ledger_changed(self, key, value):
         kinds = {
-            "calendar": (Page, self._page_written),
             "roster": (Roster, self._roster_written),
             "seal": (Seal, self._seal_written),
             "result": (Pointer, self._pointer_written),
@@ -116,6 +115,9 @@ class Promises:
             oldest_roster = min([page.roster, *(span.roster for span in page.opened)])
             floors = {"seal": page.alias_floor, "result": self.history.head.oldest, "roster": oldest_roster}
             self._check(kind == "range" or int(numbers[-1]) < floors[kind], WENT_BACK, key, "was deleted")
+        elif kind == "calendar":
+            self._world.tell(f"    {key} = {value.decode().partition('},')[2]}")
+            self._page_written(decode_page(value))
         elif kind in kinds:
             self._world.tell(f"    {key} = {value.decode().rpartition('},')[2]}")
             shape, written = kinds[kind]

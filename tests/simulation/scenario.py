@@ -28,7 +28,6 @@ def world_for(seed):
         grace_s=random.choice([0.0, 0.5, 2.0]),
         retain_s=random.choice([horizon_s, 3 * horizon_s, 3600, 3600]),
         alias_s=random.choice([None, 20]),
-        oldest_s=random.choice([15, 60]),
         clock=float(EPOCH) if random.random() < 0.3 else None,
     )
     nodes, analysis_s = random.choice([3, 3, 4, 4, 5, 6]), random.choice([0.05, 0.05, 2.0])

@@ -1,10 +1,22 @@
+from random import Random
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from shoal.ledger.calls import MOST_BYTES
 from shoal.runtime.network import Unavailable
-from shoal.windows.calendar import MOST_SPANS, Page
+from shoal.windows.calendar import (
+    MOST_OUTAGES,
+    MOST_ROSTER_BYTES,
+    MOST_SPANS,
+    Outage,
+    Page,
+    Span,
+    decode_page,
+    encode_page,
+)
 from shoal.windows.settings import Settings
 
 SETTINGS = Settings(lanes=1, window_s=10, every_s=10, horizon_s=10, grace_s=2, retain_s=50)
@@ -36,3 +48,36 @@ def test_consecutive_slots_take_no_more_room_but_scattered_ones_are_bounded():
     assert len(NEW.opening(range(3 * MOST_SPANS)).opened) == 1
     with pytest.raises(Unavailable, match="scattered"):
         NEW.opening(range(0, 3 * MOST_SPANS, 2))
+
+
+def test_the_calendar_of_1000_nodes_fits_in_the_ledger_however_they_come_and_go():
+    random, names = Random(0), [f"shoal-node-{number:04}.relays.example.net" for number in range(1000)]
+    aways = [tuple(sorted(random.sample(names, 400))) for _ in range(7)]
+    spans = tuple(Span(2 * slot, 2 * slot, 0, aways[slot % 7]) for slot in range(176_722_560, 176_724_560))
+    page = replace(NEW, opened=spans, away=tuple(names), outages=(Outage(2 * 10**9, 2 * 10**9),) * MOST_OUTAGES)
+    for step in range(100):
+        page = page.opening([page.opened[-1].last + 2])
+        assert bool(page.opened[-1].away) == (step < 48)
+    page = page.opening(range(10**9, 10**9 + 2 * (MOST_SPANS - len(page.opened)), 2))
+    assert len(encode_page(page)) + MOST_ROSTER_BYTES < MOST_BYTES
+    assert decode_page(encode_page(page)) == page
+
+
+def test_a_calendar_of_format_1_opens_and_takes_a_backlog_as_old_as_it_retains():
+    page = decode_page(
+        b'{"format":1,"settings":{"lanes":12,"retain_s":86400,"oldest_s":3600},"first":600,"closed":599,"floor":18,'
+        b'"clock":null,"epoch":0,"roster":0,"away":["b"],"opened":[[600,601,0,["a","b"]]]}'
+    )
+    assert page.opened == (Span(600, 601, 0, ("a", "b")),)
+    assert (page.settings.oldest_s, page.oldest_taken(90_010)) == (86_400, 3610)
+    assert replace(page, floor=19).oldest_taken(90_010) == 4500
+
+
+def test_slots_that_close_far_too_late_on_the_wall_clock_mark_an_outage():
+    page = replace(NEW, clock=None)
+    assert page.closing_at(21).outages == NEW.closing_at(500).outages == ()
+    assert page.closing_at(500).outages == (Outage(0, 500),)
+    assert page.opening([0]).closing_at(500).outages_in(0, 30) == [Outage(10, 30)]
+    for step in range(1, 2 * MOST_OUTAGES):
+        page = page.closing_at(100 * step).closing_at(100 * step + 10).closing_at(100 * step + 20)
+    assert (len(page.outages), page.outages[0].start) == (MOST_OUTAGES, 0)

@@ -67,7 +67,6 @@ def replay_plan(first_ts: float | None, last_ts: float | None) -> tuple[Settings
         horizon_s=end - start,
         retain_s=2 * (end - start) + USUAL.retain_s,
         alias_s=USUAL.retain_s,
-        oldest_s=end + window_s,
         clock=float(start),
     )
     return settings, start, end

@@ -56,7 +56,7 @@ class Queries:
             raise NotSealed(f"the range is not sealed: its last window closes at {closes_at:.0f}", max(wait_s, 1))
         if slots.start < kept_from:
             raise NotRetained(f"messages from before {kept_from * settings.window_s} are no longer retained")
-        read_through = min(page.closed + 1, slots.stop + settings.late_slots) * settings.window_s
+        read_through = (page.closed + 1) * settings.window_s
         return Scope(start, end, read_through, look_back_retained(start, page))
 
     async def confirm(self, scope: Scope, missing: int) -> None:

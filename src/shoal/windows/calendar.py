@@ -12,19 +12,27 @@ import asyncio
 import bisect
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Literal
+from itertools import compress
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
 from shoal.windows.placement import Placement, Roster
-from shoal.windows.settings import Member, Settings, Window
+from shoal.windows.settings import MOST_SKIPPED, RESULTS_OUTLIVE_MESSAGES, Member, Settings, Window
 
 KEY = "calendar"
+FORMAT = 2
+
+# With these, the calendar of 1,000 nodes and a roster fit in one write to the ledger.
 MOST_SPANS = 8192
+MOST_SPANS_WITH_AWAY = 2048
+MOST_OUTAGES = 256
+MOST_ROSTER_BYTES = 400_000
+
+DOWN_AFTER_S = 10.0  # a slot that closes this much too late had nobody to close it
 
 
 class Span(msgspec.Struct, array_like=True, frozen=True, order=True):
@@ -36,13 +44,19 @@ class Span(msgspec.Struct, array_like=True, frozen=True, order=True):
     away: tuple[str, ...]
 
 
+class Outage(msgspec.Struct, frozen=True):
+    """A stretch of time in which the whole cluster, or its ledger, was down."""
+
+    start: int = msgspec.field(name="from")
+    end: int = msgspec.field(name="to")
+
+
 class Page(msgspec.Struct, frozen=True, kw_only=True):
     """The calendar at one moment. Slots up to `closed` take no writes; slots below `floor` are forgotten.
 
     `epoch` rises when a restarted node catches up on open windows.
     """
 
-    format: Literal[1] = 1
     settings: Settings
     first: int
     closed: int
@@ -52,6 +66,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     roster: int = 0
     away: tuple[str, ...] = ()
     opened: tuple[Span, ...] = ()
+    outages: tuple[Outage, ...] = ()
 
     @property
     def range_floor(self) -> int:
@@ -68,6 +83,24 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         """It never falls, since a slot is opened with the newest."""
         return min((span.roster for span in self.opened), default=self.roster)
 
+    def oldest_taken(self, now: float) -> float:
+        """The oldest `ts` that can be saved now, and then counted in a range that has its whole look-back."""
+        settings = self.settings
+        oldest = max(now, (self.closed + 1) * settings.window_s) - settings.retain_s
+        end = settings.last_range_with(oldest)
+        if end is not None and settings.slot(end - settings.horizon_s) < self.range_floor:
+            return end - settings.horizon_s + settings.every_s  # an earlier release kept up to a period less
+        return oldest
+
+    def open_to_late_records(self) -> tuple[int, ...]:
+        """The open slots that may hold a record of a closed one."""
+        stop = sys.maxsize if self.clock is None else self.closed + MOST_SKIPPED + 2
+        return tuple(self.opened_in(self.closed + 1, stop))
+
+    def outages_in(self, start: int, end: int) -> list[Outage]:
+        overlapping = (each for each in self.outages if each.start < end and start < each.end)
+        return [Outage(max(each.start, start), min(each.end, end)) for each in overlapping]
+
     def span(self, slot: int) -> Span | None:
         index = bisect.bisect_left(self.opened, slot, key=lambda span: span.last)
         return self.opened[index] if index < len(self.opened) and self.opened[index].first <= slot else None
@@ -80,8 +113,11 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         return [slot for slot in slots if slot > self.closed and not self.span(slot)]
 
     def opening(self, slots: Iterable[int]) -> "Page":
-        spans: list[Span] = []
-        for span in sorted([*self.opened, *(Span(s, s, self.roster, self.away) for s in self.unopened(slots))]):
+        """Once too many spans list nodes as away, new crews skip nobody. That costs time, and no safety."""
+        spans, room = list[Span](), MOST_SPANS_WITH_AWAY - sum(bool(span.away) for span in self.opened)
+        new = set(self.unopened(slots))
+        away = self.away if sum(slot - 1 not in new for slot in new) <= room else ()
+        for span in sorted([*self.opened, *(Span(slot, slot, self.roster, away) for slot in new)]):
             if spans and (spans[-1].last + 1, spans[-1].roster, spans[-1].away) == (span.first, span.roster, span.away):
                 spans[-1] = replace(spans[-1], last=span.last)
             else:
@@ -92,13 +128,58 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
 
     def closing_at(self, now: float) -> "Page":
         closed = self.settings.slot(now - self.settings.grace_s) - 1
-        return replace(
-            self, closed=max(self.closed, closed), clock=None if self.clock is None else max(self.clock, now)
-        )
+        if self.clock is not None:
+            return replace(self, closed=max(self.closed, closed), clock=max(self.clock, now))
+        return replace(self, closed=max(self.closed, closed), outages=self._outages_at(now))
+
+    def _outages_at(self, now: float) -> tuple[Outage, ...]:
+        """An outage began in the first open slot. If that slot has no record, all of it counts as down."""
+        settings, first_open = self.settings, self.closed + 1
+        if now < (first_open + 1) * settings.window_s + settings.grace_s + DOWN_AFTER_S:
+            return self.outages
+        outages, start = list(self.outages), (first_open + bool(self.span(first_open))) * settings.window_s
+        if outages and outages[-1].end >= start:
+            start = outages.pop().start
+        if len(outages) == MOST_OUTAGES:
+            outages[:2] = [Outage(outages[0].start, outages[1].end)]
+        return (*outages, Outage(start, int(now)))
 
     def forgetting_below(self, floor: int) -> "Page":
         page = replace(self, floor=max(self.floor, floor))
-        return replace(page, opened=tuple(span for span in self.opened if span.last >= page.alias_floor))
+        listed_from = page.floor * self.settings.window_s - RESULTS_OUTLIVE_MESSAGES * self.settings.retain_s
+        return replace(
+            page,
+            opened=tuple(span for span in self.opened if span.last >= page.alias_floor),
+            outages=tuple(each for each in self.outages if each.end > listed_from),
+        )
+
+
+def encode_page(page: Page) -> bytes:
+    """Hundreds of nodes may be away in each of a thousand spans, so a span has one bit for each of `ever_away`."""
+    aways = {span.away for span in page.opened}
+    bits = {name: 1 << place for place, name in enumerate(sorted(set[str]().union(*aways)))}
+    masks = {away: f"{sum(map(bits.__getitem__, away)):x}" for away in aways}
+    opened = [(span.first, span.last, span.roster, masks[span.away]) for span in page.opened]
+    return msgspec.json.encode({"format": FORMAT, **asdict(page), "opened": opened, "ever_away": list(bits)})
+
+
+def decode_page(value: bytes) -> Page:
+    stored = msgspec.json.decode(value)
+    if stored["format"] == FORMAT:
+        masks = {mask for *_, mask in stored["opened"]}
+        aways = {mask: tuple(compress(stored["ever_away"], map(int, f"{int(mask, 16):b}"[::-1]))) for mask in masks}
+        stored["opened"] = [(*span, aways[mask]) for *span, mask in stored["opened"]]
+    elif stored["format"] != 1:
+        raise ValueError(f"the calendar has format {stored['format']}, which a later release wrote")
+    return msgspec.convert(stored, Page)
+
+
+def _encode_roster(roster: Roster, before: Roster | None = None) -> bytes:
+    """Only a node's arrival is ever refused, so that a full roster can still be drained."""
+    value = msgspec.json.encode(roster)
+    if len(value) > MOST_ROSTER_BYTES and (before is None or not set(roster.members) <= set(before.members)):
+        raise ValueError(f"the nodes' names, addresses and zones would take over {MOST_ROSTER_BYTES:,} bytes")
+    return value
 
 
 def _roster_key(number: int) -> str:
@@ -122,10 +203,11 @@ class Calendar:
         """Reads the calendar, first making it if the cluster is new."""
         if await self._ledger.get(KEY) is None:
             now = wall if settings.clock is None else settings.clock
-            first, floor = settings.slot(now), settings.floor_at(now)
+            first = settings.slot(now)
+            floor = settings.floor_at(first * settings.window_s)
             page = Page(settings=settings, first=first, closed=first - 1, floor=floor, clock=settings.clock)
-            roster = msgspec.json.encode(Roster.founded(founders, settings.lanes))
-            await self._ledger.swap(KEY, 0, msgspec.json.encode(page), {_roster_key(0): roster})
+            roster = _encode_roster(Roster.founded(founders, settings.lanes))
+            await self._ledger.swap(KEY, 0, encode_page(page), {_roster_key(0): roster})
         await self.refresh()
 
     @property
@@ -209,11 +291,12 @@ class Calendar:
                 return
             names = {member.name for member in roster.members}
             changed = replace(page, roster=page.roster + 1, away=tuple(name for name in page.away if name in names))
-            if await self._swap(changed, {_roster_key(changed.roster): msgspec.json.encode(roster)}):
+            value = _encode_roster(roster, self._rosters[page.roster])
+            if await self._swap(changed, {_roster_key(changed.roster): value}):
                 return
 
     async def _swap(self, page: Page, also: dict[str, bytes]) -> bool:
-        value = msgspec.json.encode(page)
+        value = encode_page(page)
         if revision := await self._ledger.swap(KEY, self._revision, value, also):
             await self._accept(Entry(value, revision))
         return revision is not None
@@ -221,7 +304,7 @@ class Calendar:
     async def _accept(self, entry: Entry) -> None:
         if entry.revision <= self._revision:
             return
-        page = msgspec.json.decode(entry.value, type=Page)
+        page = decode_page(entry.value)
         in_use = {(page.roster, page.away), *((span.roster, span.away) for span in page.opened)}
         for number in sorted({number for number, _ in in_use} - self._rosters.keys()):
             roster = await self._ledger.get(_roster_key(number))

@@ -9,6 +9,8 @@ from shoal.records.question import Merge
 CREW_SIZE = 3
 QUORUM = 2
 LEAST_LANES = 12
+RESULTS_OUTLIVE_MESSAGES = 7
+MOST_SKIPPED = 3  # slots that a record may move on, to find a crew that is up
 
 
 class Window(NamedTuple):
@@ -19,7 +21,10 @@ class Window(NamedTuple):
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
-    """`clock` is where a replay clock starts, or None for the wall clock. `alias_s` defaults to `retain_s`."""
+    """`clock` is where a replay clock starts, or None for the wall clock. `alias_s` defaults to `retain_s`.
+
+    `oldest_s` tells clients how old a record may be. It is always `retain_s`, whatever was stored or given.
+    """
 
     lanes: int
     window_s: int = 150
@@ -28,7 +33,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     grace_s: float = 2.0
     retain_s: int = 86_400
     alias_s: int | None = None
-    oldest_s: int = 3_600
+    oldest_s: int = 0
     clock: float | None = None
     merge: Merge = "rounds"
 
@@ -42,6 +47,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
             )
         if self.retain_s < self.horizon_s:
             raise ValueError(f"retain ({self.retain_s} s) must be at least the horizon ({self.horizon_s} s)")
+        msgspec.structs.force_setattr(self, "oldest_s", self.retain_s)
 
     def slot(self, ts: float) -> int:
         return int(ts // self.window_s)
@@ -51,18 +57,28 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
         return range(self.slot(start), -self.slot(-end))
 
     def floor_at(self, now: float) -> int:
-        """The first slot to keep. A range may start `retain_s` ago, and looks back a horizon from there."""
-        return self.slot(now - self.retain_s - self.horizon_s)
+        """The first slot to keep, so that a record `retain_s` old has a whole range, and that range its look-back."""
+        oldest = now - self.retain_s
+        end = self.last_range_with(oldest)
+        return self.slot((oldest if end is None else end - self.horizon_s) - self.horizon_s)
+
+    def last_range_with(self, ts: float) -> int | None:
+        """The end of the last range that holds this time. A horizon shorter than a period leaves times in none."""
+        end = int((ts + self.horizon_s) // self.every_s) * self.every_s
+        return end if end > ts else None
+
+    def period_of(self, slot: int) -> int:
+        """The start of the period that the slot is in."""
+        return slot * self.window_s // self.every_s * self.every_s
+
+    def oldest_in(self, slot: int) -> int:
+        """The oldest slot whose records may be saved in this one. The floor stays below it until they are counted."""
+        return self.slot(self.period_of(slot) - self.retain_s)
 
     @property
     def alias_life_s(self) -> int:
         """How long an alias lasts."""
         return self.retain_s if self.alias_s is None else self.alias_s
-
-    @property
-    def late_slots(self) -> int:
-        """A record is never saved more than this many slots after its own."""
-        return self.oldest_s // self.window_s + 3
 
 
 class Member(msgspec.Struct, frozen=True):

@@ -4,9 +4,7 @@ import msgspec
 
 from shoal.refresh.archive.tracking import Appearance, Known, bounded, recognise, reunited, track
 from shoal.refresh.result import CoveredRelays, Result
-from shoal.windows.settings import Settings
-
-RESULTS_OUTLIVE_MESSAGES = 7
+from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES, Settings
 
 
 class Memory(msgspec.Struct, frozen=True):

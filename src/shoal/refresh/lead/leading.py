@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
-from shoal.refresh.archive.memory import RESULTS_OUTLIVE_MESSAGES
 from shoal.refresh.archive.versions import Archive, Replaced
 from shoal.refresh.lead import schedule
 from shoal.refresh.lead.publishing import Publisher
@@ -23,6 +22,7 @@ from shoal.refresh.work.reading import doubt_gaps
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import PASSING, first_done, or_none, together
 from shoal.windows.keeper import Keeper
+from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES
 
 TURN_S = 0.5
 RECOVERY_POLL_S = 1.0

@@ -14,7 +14,7 @@ from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.routing import Router
 from shoal.windows.save.waves import Parcels
-from shoal.windows.settings import Window
+from shoal.windows.settings import MOST_SKIPPED, Window
 
 RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
@@ -63,10 +63,11 @@ class Intake:
         return Receipt(len(records), late_records, sorted(rejected, key=lambda rejection: rejection.line))
 
     def _untimely(self, parsed: Parsed) -> dict[int, str]:
-        settings, age = self._calendar.settings, self._now() - parsed.ts
+        settings, now = self._calendar.settings, self._now()
+        age, oldest = now - parsed.ts, self._calendar.page.oldest_taken(now)
         untimely = {
-            row: f"ts is {age[row]:.0f} s old, and the limit is {settings.oldest_s} s"
-            for row in np.flatnonzero(age > settings.oldest_s).tolist()
+            row: f"ts is {age[row]:.0f} s old, and the limit is {now - oldest:.0f} s"
+            for row in np.flatnonzero(parsed.ts < oldest).tolist()
         }
         if settings.clock is None:
             for row in np.flatnonzero(age < -settings.window_s).tolist():
@@ -98,7 +99,7 @@ class Intake:
                 target = moved.get(own, own)
                 if unsaved[target] == "closed":
                     moved[own] = self._later(own, max(target.slot + 1, settings.slot(aim_at)))
-                elif give_up_at and (slot := self._slot_with_new_crew(target)):
+                elif give_up_at and (slot := self._slot_with_new_crew(own, target)):
                     moved[own] = self._later(own, slot)
             if "unknown" in unsaved.values():
                 give_up_at = give_up_at or loop.time() + RETRY_FOR_S
@@ -109,7 +110,7 @@ class Intake:
             await asyncio.sleep((settings.slot(aim_at) - 1) * settings.window_s - self._now())
         return moved
 
-    def _slot_with_new_crew(self, window: Window) -> int | None:
+    def _slot_with_new_crew(self, own: Window, window: Window) -> int | None:
         """Once most of a window's crew is marked away, its lane's records move on to a slot with another crew."""
         calendar = self._calendar
 
@@ -118,10 +119,12 @@ class Intake:
 
         if not is_lost(window.slot):
             return None
-        return next((slot for slot in range(window.slot + 1, window.slot + 4) if not is_lost(slot)), None)
+        # A replay may have opened any number of slots, and a query looks for late records only in the first few.
+        start = window.slot if calendar.settings.clock is None else max(own.slot, calendar.page.closed + 1)
+        return next((slot for slot in range(window.slot + 1, start + MOST_SKIPPED + 1) if not is_lost(slot)), None)
 
     def _later(self, own: Window, slot: int) -> Window:
-        if slot - own.slot > self._calendar.settings.late_slots:
+        if own.slot < self._calendar.settings.oldest_in(slot):
             raise Unavailable("a record grew too old while it was being saved")
         return Window(own.lane, slot)
 
