@@ -4,11 +4,14 @@ import argparse
 import asyncio
 import math
 import os
+from functools import partial
 from pathlib import Path
 
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster
+from shoal.client.feeds.delivery import run_feed, usual_spool
+from shoal.client.feeds.follow import follow
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.records.files import chunks
 from shoal.runtime.errors import CommandError
@@ -19,6 +22,10 @@ FIRST_CONTACT_S = 30.0
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_files(parser)
     options.add_cluster(parser)
+    parser.add_argument("--follow", action="store_true", help="keep reading one log as it grows and is rotated")
+    parser.add_argument(
+        "--spool", type=Path, metavar="DIR", help="where --follow keeps its state (default: in D/feeds)"
+    )
     parser.add_argument(
         "--timeout",
         type=options.seconds,
@@ -31,10 +38,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    for path in arguments.files:
-        if path != "-" and (os.path.isdir(path) or not os.access(path, os.R_OK)):
-            raise CommandError(f"{path} is not a file that can be read; nothing was sent")
-    sent = asyncio.run(_send(arguments.cluster, arguments.files, arguments.timeout))
+    sent = asyncio.run(_follow(arguments) if arguments.follow else _send(arguments))
     if arguments.json:
         print_json(sent)
     else:
@@ -42,8 +46,19 @@ def run(arguments: argparse.Namespace) -> int:
     return int(sent.rejected > 0 and (arguments.strict or sent.saved == 0))
 
 
-async def _send(directory: Path, paths: list[str], patience_s: float) -> Sent:
-    async with Cluster.open(directory) as cluster:
-        await cluster.save(b"", patience_s=min(patience_s, FIRST_CONTACT_S))
-        every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES))
-        return await send_chunks(cluster, every_chunk, patience_s=patience_s)
+async def _send(arguments: argparse.Namespace) -> Sent:
+    for path in arguments.files:
+        if path != "-" and (os.path.isdir(path) or not os.access(path, os.R_OK)):
+            raise CommandError(f"{path} is not a file that can be read; nothing was sent")
+    async with Cluster.open(arguments.cluster) as cluster:
+        await cluster.save(b"", patience_s=min(arguments.timeout, FIRST_CONTACT_S))
+        every_chunk = (chunk for path in arguments.files for chunk in chunks(path, CHUNK_BYTES))
+        return await send_chunks(cluster, every_chunk, patience_s=arguments.timeout)
+
+
+async def _follow(arguments: argparse.Namespace) -> Sent:
+    if len(arguments.files) > 1 or arguments.files == ["-"] or arguments.timeout < math.inf:
+        raise CommandError("--follow takes one file, and no --timeout")
+    path = Path(os.path.abspath(arguments.files[0]))
+    folder = arguments.spool or usual_spool(arguments.cluster, path.name, str(path))
+    return await run_feed(partial(follow, path, lambda chunk: [chunk]), folder, arguments.cluster)

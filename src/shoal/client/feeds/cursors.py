@@ -1,0 +1,93 @@
+"""How far a log has been read. A log is known by its bytes, since rotation changes its name, its inode or both."""
+
+import bz2
+import gzip
+import lzma
+import os
+import zlib
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import IO, Any
+
+import msgspec
+import xxhash
+import zstandard
+
+MARK_BYTES = 4096  # holds many ids and times, so no two logs share it
+UNFINISHED = (EOFError, zlib.error, lzma.LZMAError, zstandard.ZstdError, gzip.BadGzipFile)
+
+_UNPACKERS: dict[str, Callable[..., Any]] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
+_UNPACKERS[".zst"] = lambda file: zstandard.open(file, closefd=False)
+PACKED_SUFFIXES = tuple(_UNPACKERS)
+
+
+class Mark(msgspec.Struct, frozen=True, array_like=True):
+    """Stands for some bytes, and keeps users' text out of the checkpoint."""
+
+    length: int
+    digest: int
+
+    @classmethod
+    def of(cls, data: bytes) -> "Mark":
+        return cls(len(data), xxhash.xxh3_64_intdigest(data))
+
+    def starts(self, data: bytes) -> bool:
+        return Mark.of(data[: self.length]) == self
+
+
+class Cursor(msgspec.Struct, eq=False):
+    """`head` marks the log's first bytes, and `tail` those before `offset`. An `old` log is not to be sent."""
+
+    offset: int = 0
+    line: int = 1
+    head: Mark = Mark.of(b"")
+    tail: Mark = Mark.of(b"")
+    old: bool = False
+
+
+class LogFile:
+    """An open file, plain or compressed. It can still be read after it is moved away or deleted."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.cursor: Cursor | None = None
+        self.read_at: tuple[int, int] | None = None  # its size and time when it last had nothing more
+        self._file = path.open("rb", buffering=0)
+        self._unpack = _UNPACKERS.get(path.suffix)
+        self._unpacked: IO[bytes] | None = None
+        self._held, self._held_from = b"", 0
+
+    def close(self) -> None:
+        self._file.close()
+
+    def stat(self) -> os.stat_result:
+        return os.fstat(self._file.fileno())
+
+    def read(self, offset: int, count: int) -> bytes:
+        """Raises one of UNFINISHED if the file is still being compressed."""
+        if self._unpack is None:
+            return os.pread(self._file.fileno(), count, offset)
+        stream, self._unpacked = self._unpacked, None  # one that has failed is not used again
+        if stream is None or offset < self._held_from:
+            self._file.seek(0)
+            stream, self._held, self._held_from = self._unpack(self._file), b"", 0
+        if offset > self._held_from + len(self._held):
+            stream.seek(offset)
+        held = self._held[offset - self._held_from :]
+        self._held, self._held_from = held + stream.read(max(count - len(held), 0)), offset
+        self._unpacked = stream
+        return self._held[:count]
+
+    def head(self) -> bytes:
+        """A writer that does not append leaves zeros where a truncated log began, and they are passed over."""
+        offset = 0
+        while (block := self.read(offset, 1 << 20 if offset else MARK_BYTES)) and not block.strip(b"\0"):
+            offset += len(block)
+        return self.read(offset + len(block) - len(block.lstrip(b"\0")), MARK_BYTES)
+
+    def begins_as(self, cursors: Iterable[Cursor]) -> list[Cursor]:
+        head = self.head()
+        return [cursor for cursor in cursors if cursor.head.length and cursor.head.starts(head)]
+
+    def continues(self, cursor: Cursor) -> bool:
+        return cursor.tail.starts(self.read(cursor.offset - cursor.tail.length, cursor.tail.length))

@@ -1,0 +1,211 @@
+"""Follows a log of JSON Lines into a spool, through rotation by renaming, copying, truncation and compression."""
+
+import asyncio
+import contextlib
+import os
+import re
+import time
+from collections.abc import Callable, Iterable
+from operator import attrgetter
+from pathlib import Path
+
+import msgspec
+
+from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, Cursor, LogFile, Mark
+from shoal.client.feeds.spool import Spool
+from shoal.client.sender import CHUNK_BYTES
+from shoal.records.chunk import Chunk
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import note
+
+POLL_S = 0.02  # a log that is truncated with no copy loses what was written since the last look
+SCAN_S = 1.0
+SETTLED_S = 10.0  # a writer has left a rotated file that is unchanged for this long
+MOST_SPOOLED_BYTES = 1 << 30  # beyond this, lines wait in the log itself
+SPARE_CURSORS = 16  # of logs that have gone, and may come back compressed
+
+Convert = Callable[[Chunk], Iterable[Chunk]]
+
+
+def rotated_names(path: Path) -> re.Pattern[str]:
+    """chat.log.1, chat.log-20260131, chat.log.old, chat.1.log, chat-2026-01-31.log. But chat-2.log is another log."""
+    name, stem, suffix = map(re.escape, (path.name, path.stem, path.suffix))
+    stamp, packed = r"[0-9][0-9._:TZ-]*", "|".join(map(re.escape, PACKED_SUFFIXES))
+    numbered = rf"{stem}(\.[0-9]+|[._-][0-9]{{4}}-?[0-9]{{2}}-?{stamp}){suffix}"
+    return re.compile(rf"({name}([._-]{stamp}|\.old|\.bak)?|{numbered})({packed})?")
+
+
+async def follow(path: Path, convert: Convert, spool: Spool) -> None:
+    with contextlib.closing(Follower(path, spool, convert)) as follower:
+        while True:
+            more = spool.waiting_bytes < MOST_SPOOLED_BYTES and follower.step()
+            await asyncio.sleep(0 if more else POLL_S)
+
+
+class Follower:
+    """Reads the log and its rotated files, each from the furthest cursor that its bytes match.
+
+    In doubt it reads a file from the start, since a line that is sent twice counts once.
+    """
+
+    def __init__(self, path: Path, spool: Spool, convert: Convert = lambda chunk: [chunk]) -> None:
+        if path.exists() and not path.is_file():
+            raise CommandError(f"{path} is not a plain file; send a pipe without --follow")
+        self._path, self._spool, self._convert = path, spool, convert
+        self._rotated = rotated_names(path)
+        self._files: dict[int, LogFile] = {}  # by inode
+        self._live: LogFile | None = None
+        self._scanned_at = 0.0
+        self._fragment = b""
+        if checkpoint := spool.checkpoint:
+            self._cursors = msgspec.json.decode(checkpoint, type=list[Cursor])
+        else:
+            self._cursors = []
+            self._pass_over_old_files()
+        self._scan(any_name=True)
+        if self._live is None:
+            note(f"waiting for {path} to appear")
+        if checkpoint and self._cursors and not self._cursors[-1].old:
+            self._warn_if_gone(self._cursors[-1])
+
+    def close(self) -> None:
+        for file in self._files.values():
+            file.close()
+
+    def step(self) -> bool:
+        """Spools the next lines, oldest file first. Says whether to come back at once."""
+        replaced = self._files.get(_inode(self._path)) is not self._live
+        if replaced or time.monotonic() - self._scanned_at > SCAN_S:
+            self._scan(any_name=replaced)
+        for file in sorted(self._files.values(), key=lambda file: (file is self._live, file.stat().st_mtime_ns)):
+            status = file.stat()
+            settled = time.time() - status.st_mtime > SETTLED_S
+            if file is self._live or file.read_at != (status.st_size, status.st_mtime_ns):
+                with contextlib.suppress(*UNFINISHED):
+                    if self._read(file, ended=settled and file is not self._live):
+                        return True
+                if settled and file is not self._live:
+                    file.read_at = status.st_size, status.st_mtime_ns
+        return False
+
+    def _pass_over_old_files(self) -> None:
+        self._scan(any_name=False)
+        for file in self._files.values():
+            with contextlib.suppress(*UNFINISHED):
+                if file is not self._live:
+                    self._cursors.append(Cursor(head=Mark.of(file.head()), old=True))
+        self._spool.add([], msgspec.json.encode(self._cursors))
+
+    def _scan(self, any_name: bool) -> None:
+        """With `any_name`, also takes any file in the folder that holds what was read."""
+        self._scanned_at, self._live, present = time.monotonic(), None, set[int]()
+        for path in [self._path, *self._path.parent.iterdir()]:
+            named = bool(self._rotated.fullmatch(path.name))
+            if (named or any_name) and (file := self._opened(path, named)):
+                present.add(file.stat().st_ino)
+                if path == self._path:
+                    self._live = file
+        for inode, file in list(self._files.items()):
+            if inode not in present and file.read_at and _inode(file.path) != inode:
+                self._files.pop(inode).close()
+        held = [file.cursor for file in self._files.values()]
+        if all(file.read_at or file is self._live for file in self._files.values()):
+            spare = self._cursors[-SPARE_CURSORS:]
+            self._cursors = [cursor for cursor in self._cursors if cursor in held or cursor in spare]
+
+    def _opened(self, path: Path, named: bool) -> LogFile | None:
+        if file := self._files.get(_inode(path)):
+            file.path = path
+            return file
+        try:
+            if not path.is_file():
+                return None
+            file = LogFile(path)
+        except OSError as error:
+            if named and not isinstance(error, FileNotFoundError):
+                raise CommandError(f"cannot read {path}: {error.strerror}") from None
+            return None
+        with contextlib.suppress(OSError, *UNFINISHED):
+            if (named or self._cursor_in(file)) and file.stat().st_ino not in self._files:
+                return self._files.setdefault(file.stat().st_ino, file)
+        file.close()
+        return None
+
+    def _cursor_in(self, file: LogFile) -> Cursor | None:
+        matching = [each for each in file.begins_as(self._cursors) if not each.old and file.continues(each)]
+        return max(matching, key=attrgetter("offset"), default=None)
+
+    def _find_cursor(self, file: LogFile) -> Cursor | None:
+        """None for a file with nothing new: an old one, or a copy of less than was read."""
+        if cursor := self._cursor_in(file):
+            return cursor
+        for cursor in [] if file is self._live else file.begins_as(self._cursors):
+            if cursor.old:
+                return cursor
+            if cursor.head.length == MARK_BYTES and not file.read(cursor.offset - 1, 1):
+                return None
+        return Cursor()
+
+    def _read(self, file: LogFile, ended: bool) -> bool:
+        if not (file.cursor and file.cursor.offset):
+            file.cursor = self._find_cursor(file)
+        if (cursor := file.cursor) is None or cursor.old:
+            return False
+        # One read gives the marked bytes and the new ones, so no truncation can fall between check and use.
+        seen = cursor.tail.length
+        block = file.read(cursor.offset - seen, seen + CHUNK_BYTES)
+        if not cursor.tail.starts(block):
+            file.cursor = None
+            if file is self._live:
+                self._scan(any_name=True)
+                self._warn_if_gone(cursor)
+            return True
+        end = block.rfind(b"\n") + 1
+        if end <= seen and (ended or len(block) == seen + CHUNK_BYTES):
+            end = len(block)
+        if end <= seen:
+            if file is not self._live and block[seen:]:
+                self._fragment = block[seen:]
+            return False
+        self._take(file, cursor, block[:end])
+        return True
+
+    def _take(self, file: LogFile, cursor: Cursor, block: bytes) -> None:
+        """`block` starts with the cursor's tail."""
+        read, tail = block[cursor.tail.length :], Mark.of(block[-MARK_BYTES:])
+        body = read.lstrip(b"\0")
+        if not cursor.head.length:
+            body = self._mended(body)
+        elif not body.endswith(b"\n"):
+            self._fragment = body
+        if cursor.head.length < MARK_BYTES and body:
+            cursor.head = Mark.of(block.lstrip(b"\0")[:MARK_BYTES])
+        lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
+        cursor.offset, cursor.line, cursor.tail = cursor.offset + len(read), cursor.line + body.count(b"\n"), tail
+        self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
+        chunks = list(self._convert(Chunk(str(file.path), body, lines))) if body else []
+        self._spool.add(chunks, msgspec.json.encode(self._cursors))
+
+    def _mended(self, body: bytes) -> bytes:
+        """Rotation can cut a line in two, if the writer flushes by size."""
+        with contextlib.suppress(msgspec.DecodeError, RecursionError):
+            msgspec.json.decode(self._fragment + body.partition(b"\n")[0], type=msgspec.Raw)
+            return self._fragment + body
+        return body
+
+    def _warn_if_gone(self, cursor: Cursor) -> None:
+        for file in self._files.values():
+            with contextlib.suppress(*UNFINISHED):
+                if file.begins_as([cursor]):
+                    return
+        note(
+            f"warning: {self._path} was emptied or replaced, and no file beside it holds its old lines; "
+            f"any after line {cursor.line - 1:,} are lost"
+        )
+
+
+def _inode(path: Path) -> int:
+    try:
+        return os.stat(path).st_ino
+    except OSError:
+        return 0

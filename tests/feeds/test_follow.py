@@ -1,0 +1,198 @@
+import bz2
+import contextlib
+import gzip
+import itertools
+import json
+import lzma
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+import zstandard
+
+from shoal.client.feeds import follow
+from shoal.client.feeds.follow import Follower
+from shoal.client.feeds.spool import Spool
+from shoal.runtime.errors import CommandError
+from tests.support.cluster import SHOAL, rig, wait_for
+
+START = 1_767_225_600
+PACKERS = {".gz": gzip.compress, ".bz2": bz2.compress, ".xz": lzma.compress, ".zst": zstandard.compress}
+
+
+class Log:
+    def __init__(self, folder):
+        folder.mkdir()
+        self.path, self.written, self._rotations = folder / "chat.jsonl", [], itertools.count(1)
+
+    def lines(self, count):
+        new = [f"m{len(self.written) + each}" for each in range(count)]
+        self.written += new
+        rows = ({"id": id, "ts": START + 1, "room": "#a", "user": f"u{id}", "text": "hello"} for id in new)
+        return "".join(json.dumps(row) + "\n" for row in rows).encode()
+
+    def write(self, count, path=None):
+        with (path or self.path).open("ab") as file:
+            file.write(self.lines(count))
+
+    def rename(self):
+        return self.path.rename(f"{self.path}.{next(self._rotations)}")
+
+    def copy_and_truncate(self):
+        shutil.copy(self.path, copy := self.path.with_name(f"chat.jsonl-2026010{next(self._rotations)}"))
+        os.truncate(self.path, 0)
+        return copy
+
+
+class Reader:
+    """A follower that can be ended between any two steps, as a kill would."""
+
+    def __init__(self, log, folder):
+        self._log, self._folder, self._stack, self.lines = log, folder, contextlib.ExitStack(), []
+        self.restart()
+
+    def stop(self):
+        self._stack.close()
+
+    def restart(self):
+        self.stop()
+        self.spool = self._stack.enter_context(Spool.open(self._folder))
+        self.follower = self._stack.enter_context(contextlib.closing(Follower(self._log.path, self.spool)))
+
+    def ids(self):
+        while self.follower.step():
+            pass
+        self.spool.remove(chunks := self.spool.oldest(1 << 30))
+        self.lines += [line for chunk in chunks.values() for line in chunk.body.splitlines()]
+        return [json.loads(line)["id"] for line in self.lines]
+
+
+@pytest.fixture
+def log(tmp_path):
+    return Log(tmp_path / "logs")
+
+
+@pytest.fixture
+def reader(log, tmp_path, monkeypatch):
+    monkeypatch.setattr(follow, "SCAN_S", 0)
+    with contextlib.ExitStack() as stack:
+        stack.callback((reader := Reader(log, tmp_path / "spool")).stop)
+        yield reader
+
+
+def pack(path, suffix):
+    path.with_name(path.name + suffix).write_bytes(PACKERS[suffix](path.read_bytes()))
+    path.unlink()
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_each_line_is_read_once_through_any_rotations_and_restarts(log, reader, seed, monkeypatch):
+    monkeypatch.setattr(follow, "CHUNK_BYTES", 10_000)
+    monkeypatch.setattr(follow, "SETTLED_S", -1 if seed % 2 else 1000)
+    chance = random.Random(seed)
+    for _ in range(40):
+        log.write(chance.choice([0, 1, 3, 200]))
+        if chance.random() < 0.4:
+            rotated = chance.choice([log.rename, log.copy_and_truncate])()
+            if chance.random() < 0.5:
+                pack(rotated, chance.choice(list(PACKERS)))
+        chance.choice([reader.restart, reader.ids, reader.follower.step, lambda: None])()
+    assert sorted(reader.ids()) == sorted(log.written)
+
+
+def test_a_writer_may_go_on_in_the_renamed_file_wherever_that_is(log, reader, tmp_path):
+    log.write(5)
+    reader.ids()
+    moved = log.path.rename(tmp_path / "elsewhere")
+    log.write(5)
+    reader.ids()
+    log.write(5, moved)
+    assert reader.ids() == log.written
+
+
+def test_a_rotated_file_of_any_name_is_found_and_other_logs_are_left(log, reader):
+    log.write(5)
+    reader.ids()
+    reader.stop()
+    log.write(5)
+    log.path.rename(log.path.with_name("yesterday"))
+    log.write(5)
+    for other in ("chat-2.jsonl", "chat.jsonl.err"):
+        log.path.with_name(other).write_text('{"id": "other"}\n')
+    reader.restart()
+    assert reader.ids() == log.written
+
+
+def test_files_rotated_before_the_first_start_are_not_sent(log, tmp_path):
+    log.write(100)
+    old = log.rename()
+    log.write(3)
+    reader = Reader(log, tmp_path / "spool")
+    pack(old, ".gz")
+    reader.restart()
+    assert reader.ids() == log.written[100:]
+    reader.stop()
+
+
+def test_truncation_with_no_copy_is_seen_even_if_the_log_is_longer_again(log, reader, capsys):
+    log.write(5)
+    reader.ids()
+    log.path.write_bytes(log.lines(50))
+    assert reader.ids() == log.written
+    assert "any after line 5 are lost" in capsys.readouterr().err
+
+
+def test_a_writer_that_does_not_append_and_flushes_inside_a_line(log, reader):
+    with log.path.open("wb", buffering=0) as writer:
+        text = log.lines(30_000)
+        for start in range(0, len(text), 700_001):
+            writer.write(text[start : start + 700_001])
+            reader.ids()
+            log.copy_and_truncate()
+    assert reader.ids() == log.written
+
+
+def test_two_processes_cannot_share_a_spool(reader, tmp_path):
+    with pytest.raises(CommandError, match="another process"), Spool.open(tmp_path / "spool"):
+        pass
+
+
+def test_the_command_loses_nothing_through_kills_rotations_and_an_outage(log, tmp_path):
+    with rig(3, clock=float(START)) as cluster, contextlib.ExitStack() as stack:
+        spool = tmp_path / "spool"
+
+        def start():
+            argv = [*SHOAL, "send", "--follow", log.path, "--cluster", cluster.directory, "--spool", spool]
+            stack.callback((process := subprocess.Popen(argv, stdout=subprocess.DEVNULL)).kill)
+            return process
+
+        def catch_up():
+            """Lines go in order, so a bad one shows how far the cluster has got."""
+            with log.path.open("a") as file:
+                file.write(bad := json.dumps({"id": f"bad{len(log.written)}", "ts": "never"}) + "\n")
+            kept = spool / "rejected.jsonl"
+            wait_for(lambda: kept.exists() and bad in kept.read_text(), "the rejected line to be kept")
+
+        log.write(300)
+        process = start()
+        catch_up()
+        for rotate in (log.rename, log.copy_and_truncate):
+            for name in cluster.names:
+                cluster.pause(name)
+            log.write(300)
+            rotate()
+            log.write(300)
+            process.kill()
+            process.wait()
+            rotate()
+            log.write(300)
+            process = start()
+            for name in cluster.names:
+                cluster.resume(name)
+            catch_up()
+        process.terminate()
+        assert process.wait() == 0
+        cluster.close_through(START + 900)
+        assert sorted(each["id"] for each in cluster.messages(START, START + 900)) == sorted(log.written)
