@@ -10,7 +10,7 @@ import pytest
 from tests.support.cluster import rig, shoal, shoal_json
 from tests.support.etcd import require_etcd
 from tests.support.scripted import END, START, bot_names, sighting
-from tests.support.shift import CREW, JOINER, LEAVER, alias, group_of, period, read, run_two_periods
+from tests.support.shift import CREW, JOINER, LEAVER, alias, group_of, period, read, recount, run_two_periods
 
 BOT = bot_names(1)[5]
 
@@ -42,7 +42,7 @@ def test_groups_keep_their_ids_in_results_and_queries(shift):
     [
         ({"user": BOT.upper()}, [2, 1], BOT),
         ({"user": LEAVER}, [1], LEAVER),
-        ({"user": "MASK"}, [2], BOT),
+        ({"user": "MASK"}, [2, 1], BOT),
         ({"keyword": "Pitch1a, pitch1b!"}, [2, 1], None),
         ({"keyword": "pitch1a pitch0a"}, [], None),
         ({"user": "user7"}, [], None),
@@ -201,3 +201,48 @@ def test_ids_and_decisions_survive_the_loss_of_the_lead_and_a_restart_of_the_res
         report = json.loads(cluster.request("GET", "/v1/report"))
         assert (report["tracking"][id]["status"], report["verdicts"][id]["reason"]) == ("returning", "odd")
         assert [hidden["members"] for hidden in report["hidden"]] == [[BOT]]
+
+
+def test_a_case_file_has_every_message_and_what_led_to_it(shift, tmp_path):
+    at, id = ("--cluster", shift.directory), group_of(shift.latest(), CREW[0])["id"]
+    shoal("verdict", id, "watch", "--reason", "odd", "--by", "night shift", *at)
+    shoal("allow", CREW[0], "--reason", "ours", *at)
+    shoal("export", "--group", id, "--case", "--verdict", "none", "--out", tmp_path / "case.json", *at)
+    shoal("allow", CREW[0], "--remove", *at)
+    shoal("verdict", id, "--undo", *at)
+    case, people = json.loads((tmp_path / "case.json").read_text()), recount(period(END), END, END + 900)
+    said = sorted((m["ts"], name, m["id"], m["room"], m["text"]) for name in CREW[1:] for m in people[name])
+    assert [(m["ts"], m["user"], m["id"], m["room"], m["text"]) for m in case["messages"]] == said
+    assert (case["origin"]["version"], case["origin"]["filter"]) == (2, {"verdict": "none"})
+    assert [(r["verdict"], r["by"], r["signed"]) for r in case["verdicts"]["rulings"]] == [
+        ("watch", "admin", "night shift")
+    ]
+    assert [(each["users"], each["reason"]) for each in case["allowlisted"]] == [([CREW[0]], "ours")]
+    assert case["report"]["coverage"] == shift.latest()["coverage"] and case["evidence"]["messages"] == len(said)
+
+    rooms, counted = [f"#room{number}" for number in range(18)], shift.messages(END, END + 900)
+    query = {"from": END, "to": END + 900, "room": rooms}
+    group = group_of(read(shift, "/v1/report", **query), BOT)
+    case = read(shift, "/v1/case", group=group["id"], **query)
+    assert case["origin"]["rooms"] == rooms and {m["room"] for m in case["messages"]} <= set(rooms)
+    assert case["report"]["rooms"] == {room: sum(m["room"] == room for m in counted) for room in rooms}
+
+
+def test_a_filter_by_room_is_exact_and_searches_beyond_the_busiest_rooms(shift):
+    bots, at = group_of(shift.latest(), BOT), ("--cluster", shift.directory)
+    quiet = min({each["room"] for each in period(END) if "pitch1a" in each["text"]} - set(bots["rooms"]))
+    assert shoal_json("groups", "--in-room", quiet, *at)["groups"] == [bots]
+    for room in ("#room", quiet[1:], quiet.upper()):
+        assert read(shift, "/v1/report", in_room=room)["groups"] == []
+    (row,) = csv.DictReader(io.StringIO(shoal("export", "--format", "csv", "--status", "new", *at).stdout))
+    assert json.loads(row["filter"])["by"] == {"status": "new"}
+    answer = shoal("query", "--from", START, "--to", END, "--rooms", "room1", "#room1", *at).stdout
+    assert "No such room in this range: room1. " in answer
+
+
+def test_a_name_that_hides_nobody_is_told_so(shift):
+    names, at = ("Mask", "a, b", "stranger", BOT), ("--cluster", shift.directory)
+    notes = shoal("allow", *names, "--reason", "ours", *at).stderr.splitlines()
+    assert len(notes) == 3 and "one name" in notes[0] and notes[1].endswith(f"results show: {BOT}.")
+    removed = shoal_json("allow", "--remove", *names, "other", *at)
+    assert removed["notes"] == {"other": "was not on the allowlist"} and BOT in removed["removed"][-1]["users"]

@@ -1,11 +1,12 @@
 """Verdicts on a group that has had several ids."""
 
 import asyncio
+import json
 from types import SimpleNamespace
 
 import pytest
 
-from shoal.casework.decisions import MOST_RULINGS, Decisions, NewVerdict
+from shoal.casework.decisions import MOST_RULINGS, AllowlistChange, BadDecision, Conflict, Decisions, NewVerdict
 from shoal.ledger.opening import open_ledger
 from shoal.refresh.archive.restored import RestoredIds, SameGroups
 from tests.support.etcd import closing, patiently
@@ -24,7 +25,7 @@ async def casework(tmp_path):
 
 async def rule(casework, group, reason):
     casework.now += 1
-    return await casework.decisions.rule(group, reason and NewVerdict("watch", reason))
+    return await casework.decisions.rule(group, reason and NewVerdict("watch", reason), "ann")
 
 
 async def standing(casework):
@@ -94,3 +95,45 @@ async def test_a_stop_gap_id_that_is_matched_twice_does_not_join_two_groups(case
 def test_ids_that_lead_to_one_another_name_one_group():
     same = SameGroups({"a": "b", "b": "c", "d": "c", "w": "y", "x": "y", "y": "x"})
     assert [same.ids_of(id) for id in "adcwyq"] == [tuple("abcd")] * 3 + [tuple("wxy")] * 2 + [("q",)]
+    assert [same.current(id) for id in "adcq"] == list("cccq")
+
+
+async def test_a_ruling_on_what_somebody_has_since_changed_is_refused_but_a_repeat_is_not(casework):
+    decide, mine = casework.decisions.rule, NewVerdict("benign", "ours")
+    hers = await decide(OWN, mine, "ann", seen=0)
+    assert await decide(OWN, mine, "ann", seen=0) == hers
+    with pytest.raises(Conflict, match="ann ruled it benign, at 1970-01-01T00:01:40Z"):
+        await decide(OWN, NewVerdict("watch", "odd"), "ben", seen=0)
+    his = await decide(OWN, NewVerdict("watch", "odd"), "ben", seen=hers.revision)
+    with pytest.raises(Conflict, match="ben ruled it watch"):
+        await decide(OWN, None, "ann", seen=hers.revision)
+    assert await casework.decisions.verdicts_on(OWN) == his
+    for _ in range(2):
+        undone = await decide(OWN, None, "ben", seen=his.revision)
+    assert [(each.verdict, each.by) for each in undone.rulings] == [("benign", "ann"), ("watch", "ben"), (None, "ben")]
+
+
+async def test_the_longest_pasts_under_many_ids_still_fit_in_the_ledger(casework):
+    ids = [f"g-{number:x}" for number in range(100)]
+    for id in ids:
+        await rule(casework, id, id)
+    await casework.restored.note(3, dict.fromkeys(ids[1:], ids[0]))
+    reasons = [f"{number:02}" + "\0" * 998 for number in range(MOST_RULINGS + 1)]
+    for reason in reasons:
+        last = await rule(casework, ids[-1], reason)
+    assert [each.reason for each in last.rulings] == reasons[1:] and last.current_id == ids[0]
+    assert max(len(entry.value) for entry in (await casework.ledger.scan("verdict/", "verdict/~")).values()) < 160_000
+
+
+async def test_a_full_allowlist_of_the_first_release_opens_whole_and_can_be_emptied(casework):
+    entries = [{"users": [f"bot{n}"], "reason": "ours", "by": "", "at": 5} for n in range(19_000)]
+    stored = json.dumps({"entries": entries, "format": 1}, separators=(",", ":")).encode()
+    assert 1_000_000 < len(stored) < 1 << 20
+    await casework.ledger.swap("allowlist", 0, stored)
+    change = casework.decisions.change_allowlist
+    assert len((await change(AllowlistChange(remove=["bot0"]), "ann")).users) == len(entries) - 1
+    with pytest.raises(BadDecision, match="take some names off"):
+        await change(AllowlistChange(add=[f"more{n}" for n in range(9000)], reason="too many"), "ann")
+    emptied = await change(AllowlistChange(remove=[f"bot{n}" for n in range(19_000)]), "ben")
+    assert not emptied.entries and emptied.removed[-1].by == "ben"
+    assert 60_000 < len((await casework.ledger.get("allowlist")).value) < 66_000

@@ -7,34 +7,12 @@ import re
 import networkx
 from playwright.sync_api import expect
 
-from tests.support.browser import browser_page
+from tests.support.browser import browser_page, cells, go, look_up, part
 from tests.support.cluster import rig
 from tests.support.scripted import END, START, bot_names, chatter, sighting
 from tests.support.shift import CREW, JOINER, LEAVER, group_of, read, recount, run_two_periods
 
 BOT = bot_names(1)[5]
-
-
-def part(page, heading):
-    return page.locator("section", has=page.get_by_role("heading", name=heading, exact=True))
-
-
-def cells(rows):
-    expect(rows.first).to_be_visible()
-    return [row.locator("td").all_inner_texts() for row in rows.all()]
-
-
-def go(page, link, heading):
-    page.get_by_role("link", name=re.compile(f"^(● )?{re.escape(link)}$")).first.click()
-    expect(page.locator("h1")).to_have_text(heading)
-    expect(page.locator(".loading")).to_have_count(0)
-
-
-def look_up(page, kind, text):
-    page.get_by_label("What to look up").select_option(kind)
-    page.get_by_label("Name, keyword or id").fill(text)
-    page.get_by_role("button", name="Look up").click()
-    expect(page.locator("h1")).to_have_text(f"{kind.capitalize()} {text}")
 
 
 def test_a_shift():
@@ -85,9 +63,10 @@ def triage(page, bots, crew):
         bots: ("15", "continuing 1 joined, 1 left"),
         crew: ("15", "continuing"),
     }
-    page.get_by_placeholder("Filter").fill("Pitch1a")
-    expect(page.locator("tbody tr")).to_have_count(1)
-    page.get_by_placeholder("Filter").fill("")
+    for text, count in (("Pitch1a", 1), ("", 2)):
+        page.get_by_label("Keyword", exact=True).fill(text)
+        page.keyboard.press("Enter")
+        expect(page.locator("tbody tr")).to_have_count(count)
 
 
 def check_one_group(page, crew, people):
@@ -120,7 +99,7 @@ def look_back(page, bots):
     expect(page.locator("main")).to_contain_text("Version 1 · 2026-01-01 00:00:00 to 00:15:00 UTC")
     go(page, "Versions", "Versions")
     go(page, "Version 1", "Version 1: 2 groups")
-    expect(page.locator("main")).to_contain_text("The latest result is version 2.")
+    expect(page.locator("aside")).to_contain_text("The latest result is version 2.")
 
     go(page, "Query", "Query")
     page.get_by_label("To (UTC)").fill("2026-01-01T01:00")
@@ -140,7 +119,7 @@ def decide(page, bots, crew):
     expect(page.locator("main")).to_contain_text(f"1 joined: {JOINER}. 1 left: {LEAVER}.")
     verdict = page.locator(".verdict")
     for finding in ("benign", "coordinated"):
-        verdict.get_by_label("Verdict").select_option(finding)
+        verdict.get_by_role("combobox").select_option(finding)
         verdict.get_by_label("Reason").fill("<i>same</i> text")
         verdict.get_by_role("button", name="Save the verdict").click()
         expect(page.locator(".standing")).to_contain_text(f"{finding} <i>same</i> text")
@@ -160,6 +139,7 @@ def decide(page, bots, crew):
     go(page, "Decisions", "Decisions")
     page.get_by_role("button", name="Remove all 15").first.click()
     expect(part(page, "Allowlist").locator("tbody tr")).to_have_count(0)
+    expect(part(page, "Taken off").locator("tbody tr")).to_have_count(15)
 
 
 def hand_over(page, result):

@@ -36,6 +36,7 @@ def examples(cluster):
         "changeAllowlist": ("", {"add": group["members"][:1], "reason": "ours"}),
         "runQuery": ("", {"from": START, "to": END, "rooms": ["#room1"]}),
         "readEvidence": (f"?group={group['id']}", None),
+        "readCase": (f"?group={group['id']}", None),
         "lookUp": (f"?group={group['id']}", None),
         "listMessages": (span, None),
         "listSeals": (span, None),

@@ -1,20 +1,23 @@
 """Analysts' verdicts and allowlist. They live in the ledger, and making the same change twice changes nothing."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec.structs import replace
 
-from shoal.ledger.interface import Ledger
+from shoal.ledger.calls import MOST_KEYS
+from shoal.ledger.interface import Entry, Ledger
 from shoal.records.parse import LONGEST_NAME
 from shoal.records.record import fold
-from shoal.refresh.archive.restored import RestoredIds
+from shoal.refresh.archive.restored import RestoredIds, SameGroups
+from shoal.runtime.terminal import moment
 
 ALLOWLIST = "allowlist"
 VERDICTS = "verdict/"
-MOST_ALLOWLIST_BYTES = 1 << 20
-MOST_RULINGS = 20
+MOST_ALLOWLIST_BYTES = 1 << 20  # with the names taken off, this fits in one write to the ledger
+MOST_REMOVED_BYTES = 64 << 10
+MOST_RULINGS = 20  # each is under 8 kB, so a group's entry is under 160 kB
 
 Finding = Literal["coordinated", "benign", "watch"]
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=LONGEST_NAME)]
@@ -26,8 +29,12 @@ class BadDecision(ValueError):
     pass
 
 
+class Conflict(Exception):
+    """Somebody else has ruled since the verdicts were read."""
+
+
 class NewVerdict(msgspec.Struct, forbid_unknown_fields=True):
-    """`by` is whatever the analyst signs with: a token names only a role."""
+    """`by` is free text, for those who share a token. It is kept as the ruling's `signed`."""
 
     verdict: Finding
     reason: Reason
@@ -39,27 +46,36 @@ class NewVerdict(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Ruling(msgspec.Struct):
-    """A verdict, or with none, the undoing of one. `at` is in epoch seconds."""
+    """A verdict, or with none, the undoing of one. `by` is the token's name, and `at` in epoch seconds."""
 
     verdict: Finding | None
     reason: str
     by: str
     at: int
+    signed: str = ""
 
 
 class Verdicts(msgspec.Struct):
-    """A group's last 20 rulings, oldest first. The last one stands."""
+    """A group's last 20 rulings, oldest first. The last one stands.
+
+    `revision` changes with every ruling. `current_id` differs from `group` if that was a stop-gap id.
+    """
 
     group: str
     rulings: list[Ruling]
     format: Literal[1] = 1
+    revision: int = 0
+    current_id: str = ""
 
     @property
     def standing(self) -> Ruling | None:
         return self.rulings[-1] if self.rulings and self.rulings[-1].verdict else None
 
 
-_decode_verdicts = msgspec.json.Decoder(Verdicts).decode
+class _Stored(msgspec.Struct):
+    group: str
+    rulings: list[Ruling]
+    format: Literal[1] = 1
 
 
 class AllowlistChange(msgspec.Struct, forbid_unknown_fields=True):
@@ -75,35 +91,77 @@ class AllowlistChange(msgspec.Struct, forbid_unknown_fields=True):
             raise ValueError("adding to the allowlist needs a reason")
 
 
-class Allowance(msgspec.Struct):
-    """Folded names that were added together."""
+class Allowance(msgspec.Struct, omit_defaults=True):
+    """Folded names that were added, or taken off, together."""
 
     users: list[str]
     reason: str
     by: str
     at: int
+    signed: str = ""
 
 
 class Allowlist(msgspec.Struct):
-    """People whom reports leave out. Only the name that results show counts, so no alias can hide anybody."""
+    """People whom reports leave out. Only the name that results show counts, so no alias can hide anybody.
+
+    `removed` has the names most recently taken off, oldest first, with who did so and when.
+    """
 
     entries: list[Allowance] = []
     format: Literal[1] = 1
+    removed: list[Allowance] = []
 
     @property
     def users(self) -> set[str]:
         return {user for entry in self.entries for user in entry.users}
 
 
-def _merged(group: str, stored: Iterable[Verdicts]) -> Verdicts:
+class ChangedAllowlist(Allowlist):
+    """`notes` says, for each name of the change that may not do what was meant, why not."""
+
+    notes: dict[str, str] = {}
+
+
+def author(decision: Ruling | Allowance) -> str:
+    return f"{decision.by} ({decision.signed})" if decision.signed else decision.by
+
+
+def _merged(group: str, same: SameGroups, entries: Mapping[str, Entry]) -> Verdicts:
     """One past from those of a group's ids, with the newest standing verdict last.
 
     An undoing under one id does not withdraw a verdict under another, which its author never saw.
     """
+    own = [entries[VERDICTS + id] for id in same.ids_of(group) if VERDICTS + id in entries]
+    pasts = [msgspec.json.decode(entry.value, type=_Stored).rulings for entry in own]
     rulings: list[Ruling] = []
-    for each in sorted(stored, key=lambda each: (bool(each.standing), each.rulings[-1].at)):
-        rulings = [ruling for ruling in rulings if ruling not in each.rulings] + each.rulings
-    return Verdicts(group, rulings[-MOST_RULINGS:])
+    for past in sorted(pasts, key=lambda past: (bool(past[-1].verdict), past[-1].at, len(past))):
+        rulings = [ruling for ruling in rulings if ruling not in past] + past
+    revision = sum(entry.revision for entry in own)
+    return Verdicts(group, rulings[-MOST_RULINGS:], revision=revision, current_id=same.current(group))
+
+
+def _conflict(verdicts: Verdicts) -> Conflict:
+    if not verdicts.rulings:
+        return Conflict("nothing was changed: the group has no rulings, so its revision is 0")
+    last = verdicts.rulings[-1]
+    deed = f"ruled it {last.verdict}" if last.verdict else "withdrew its verdict"
+    return Conflict(
+        f"nothing was changed: since you read it, {author(last) or 'somebody'} {deed}, at {moment(last.at)}"
+    )
+
+
+def _without(entries: Iterable[Allowance], names: set[str]) -> list[Allowance]:
+    return [replace(each, users=users) for each in entries if (users := [u for u in each.users if u not in names])]
+
+
+def _newest(removed: list[Allowance]) -> list[Allowance]:
+    """As many as fit, counting from the end."""
+    kept, room = list[Allowance](), MOST_REMOVED_BYTES
+    for entry in reversed(removed):
+        room -= len(msgspec.json.encode(replace(entry, users=[]))) + 1
+        if users := [user for user in entry.users if (room := room - len(msgspec.json.encode(user)) - 1) >= 0]:
+            kept.append(replace(entry, users=users))
+    return kept[::-1]
 
 
 class Decisions:
@@ -114,52 +172,55 @@ class Decisions:
 
     async def verdicts(self) -> list[Verdicts]:
         entries, same = await self._ledger.scan(VERDICTS, VERDICTS + "~"), await self._restored.read()
-        stored = {key.removeprefix(VERDICTS): _decode_verdicts(entry.value) for key, entry in entries.items()}
-        groups = sorted({id for group in stored for id in same.ids_of(group)})
-        return [_merged(group, (stored[id] for id in same.ids_of(group) if id in stored)) for group in groups]
+        groups = sorted({id for key in entries for id in same.ids_of(key.removeprefix(VERDICTS))})
+        return [_merged(group, same, entries) for group in groups]
 
     async def verdicts_on(self, group: str) -> Verdicts:
-        return _merged(group, (verdicts for verdicts, _ in await self._stored(group)))
+        return _merged(group, *await self._stored(group))
 
-    async def rule(self, group: str, new: NewVerdict | None) -> Verdicts:
-        """None undoes the standing verdict. One write gives the whole past to each of the group's ids that has any."""
+    async def rule(self, group: str, new: NewVerdict | None, by: str, seen: int | None = None) -> Verdicts:
+        """None undoes the standing verdict. Raises Conflict unless the revision is `seen`.
+
+        One write gives the whole past to the first of the group's ids that has any, and the new ruling to the rest.
+        """
         now = int(self._wall())
-        undoing = Ruling(None, "", "", now)
-        ruling = Ruling(new.verdict, new.reason, new.by, now) if new else undoing
+        ruling = Ruling(new.verdict, new.reason, by, now, new.by) if new else Ruling(None, "", by, now)
         while True:
-            stored = await self._stored(group)
-            old = _merged(group, (verdicts for verdicts, _ in stored))
-            if replace(old.rulings[-1] if old.rulings else undoing, at=now) == ruling:
+            same, entries = await self._stored(group)
+            old = _merged(group, same, entries)
+            if (old.standing and replace(old.standing, at=now)) == (new and ruling):
                 return old
-            rulings = [*old.rulings, ruling][-MOST_RULINGS:]
-            revisions = {verdicts.group: revision for verdicts, revision in stored} or {group: 0}
-            values = {VERDICTS + id: msgspec.json.encode(Verdicts(id, rulings)) for id in revisions}
-            first = min(revisions)
-            if await self._ledger.swap(VERDICTS + first, revisions[first], values.pop(VERDICTS + first), values):
-                return Verdicts(group, rulings)
+            if seen not in (None, old.revision):
+                raise _conflict(old)
+            first, *rest = sorted(entries) or [VERDICTS + group]
+            if len(rest) >= MOST_KEYS:
+                raise BadDecision(f"the group has verdicts under more than {MOST_KEYS} ids, too many to change")
+            pasts = {first: [*old.rulings, ruling][-MOST_RULINGS:]} | {key: [ruling] for key in rest}
+            values = {key: msgspec.json.encode(_Stored(key.removeprefix(VERDICTS), pasts[key])) for key in pasts}
+            expected = entries[first].revision if entries else 0
+            if revision := await self._ledger.swap(first, expected, values[first], values):
+                return _merged(group, same, {key: Entry(value, revision) for key, value in values.items()})
 
-    async def _stored(self, group: str) -> list[tuple[Verdicts, int]]:
-        """What each of the group's ids holds at one moment, and its revision."""
-        keys = [VERDICTS + id for id in (await self._restored.read()).ids_of(group)]
+    async def _stored(self, group: str) -> tuple[SameGroups, dict[str, Entry]]:
+        """What each of the group's ids holds at one moment."""
+        same = await self._restored.read()
+        keys = [VERDICTS + id for id in same.ids_of(group)]
         entries = await self._ledger.scan(keys[0], keys[-1] + " ")
-        return [(_decode_verdicts(entries[key].value), entries[key].revision) for key in keys if key in entries]
+        return same, {key: entries[key] for key in keys if key in entries}
 
     async def allowlist(self) -> Allowlist:
         return (await self._allowlist())[0]
 
-    async def change_allowlist(self, asked: AllowlistChange) -> Allowlist:
-        removed = set(map(fold, asked.remove))
+    async def change_allowlist(self, asked: AllowlistChange, by: str) -> Allowlist:
+        adding, removing = set(map(fold, asked.add)), set(map(fold, asked.remove))
 
         def change(old: Allowlist) -> Allowlist:
-            added = Allowance(sorted(set(map(fold, asked.add)) - old.users), asked.reason, asked.by, int(self._wall()))
-            entries = [
-                replace(entry, users=users)
-                for entry in (*old.entries, added)
-                if (users := [user for user in entry.users if user not in removed])
-            ]
+            added = Allowance(sorted(adding - old.users), asked.reason, by, int(self._wall()), asked.by)
+            entries = _without([*old.entries, added], removing)
             if len(msgspec.json.encode(entries)) > MOST_ALLOWLIST_BYTES:
                 raise BadDecision(f"the allowlist would be over {MOST_ALLOWLIST_BYTES >> 20} MiB; take some names off")
-            return Allowlist(entries)
+            removed = [*_without(old.removed, adding - removing), replace(added, users=sorted(removing & old.users))]
+            return Allowlist(entries, removed=_newest([each for each in removed if each.users]))
 
         while True:
             old, revision = await self._allowlist()

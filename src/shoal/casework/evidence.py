@@ -1,5 +1,6 @@
 """What a group's own messages show: who spoke when, with which keywords, and a few of the messages themselves."""
 
+import re
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from shoal.casework.excerpts import is_of
 from shoal.detector.findings import Group
+from shoal.records.keywords import keywords
 from shoal.records.record import mixed, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result
@@ -45,11 +47,8 @@ class KeywordEvidence(msgspec.Struct):
     members: int
 
 
-class Sample(msgspec.Struct):
-    """A saved message. `user` is the person, and `name` the one that they spoke under.
-
-    `relays` sent that name at that instant. It lacks those that sent it only to a node that is now down.
-    """
+class Said(msgspec.Struct):
+    """A saved message. `user` is the person, and `name` the one that they spoke under."""
 
     user: str
     name: str
@@ -57,7 +56,21 @@ class Sample(msgspec.Struct):
     ts: float
     room: str
     text: str
+
+    @staticmethod
+    def of(table: Table, row: int) -> "Said":
+        message = table.message(row)
+        return Said(table.names[table.user[row]], message.user, message.id, message.ts, message.room, message.text)
+
+
+class Sample(Said):
+    """`relays` sent that name at that instant. It lacks those that sent it only to a node that is now down.
+
+    `marks` are the stretches of the text that hold the group's keywords: from and to, in code points.
+    """
+
     relays: list[str]
+    marks: list[tuple[int, int]]
 
 
 class MissingWindow(msgspec.Struct):
@@ -99,6 +112,24 @@ class Evidence(msgspec.Struct, kw_only=True):
     silent: list[SilentRelay]
 
 
+def marks_in(text: str, group: Group) -> list[tuple[int, int]]:
+    """The stretches between spaces that hold any of the group's keywords."""
+    wanted = set(group.keywords)
+    return [piece.span() for piece in re.finditer(r"\S+", text) if not wanted.isdisjoint(keywords(piece[0]))]
+
+
+def is_active(table: Table, group: Group) -> bool:
+    """Whether the table has a member's message with any of the group's keywords, or at all if it has none."""
+    theirs = is_of(table, set(group.members))
+    if group.keywords:
+        theirs = np.isin(table.words[theirs[_row_of_word(table)]], stable_hashes(group.keywords))
+    return bool(theirs.any())
+
+
+def _row_of_word(table: Table) -> Rows:
+    return np.repeat(np.arange(len(table)), np.diff(table.word_starts))
+
+
 @dataclass(frozen=True)
 class Tally:
     """`holds` is messages x the group's keywords, and `spoke` is the table's names x bins."""
@@ -114,7 +145,7 @@ class Tally:
     def of(cls, table: Table, group: Group, start: int, end: int) -> "Tally":
         bin_s = -((start - end) // MOST_BINS)
         bins = (table.ts.astype(np.intp) - start) // bin_s
-        row_of_word = np.repeat(np.arange(len(table)), np.diff(table.word_starts))
+        row_of_word = _row_of_word(table)
         holds = np.zeros((len(table), len(group.keywords)), np.bool_)
         for column, word in enumerate(stable_hashes(group.keywords)):
             holds[row_of_word[table.words == word], column] = True

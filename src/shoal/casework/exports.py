@@ -101,6 +101,8 @@ def _of_report(report: Report) -> Facts:
         "windows_missing": missing,
         "relays_silent": len({relay for slot in report.coverage.relays for relay in slot.silent}),
         "users_hidden": len({name for hidden in report.hidden or () for name in hidden.members}),
+        "query_rooms": " ".join(report.rooms or ()),
+        "filter": msgspec.json.encode(report.filter).decode() if report.filter else "",
     }
 
 

@@ -4,9 +4,11 @@ from collections.abc import Sequence
 
 import msgspec
 
+from shoal.casework.names import Names
 from shoal.casework.search import Search, Term
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
+from shoal.runtime.tasks import or_none
 
 PAGE_VERSIONS = 2000
 FIRST_PAGE_VERSIONS = 20
@@ -30,7 +32,10 @@ class Versions(msgspec.Struct):
 
 
 class Match(msgspec.Struct):
-    """A group as one stored version has it. `member` is the person behind the name that was looked up."""
+    """A group as one stored version has it. `member` is the person behind the name that was looked up.
+
+    `current_id` differs from `group` if that was a stop-gap id.
+    """
 
     result: Version
     group: str
@@ -39,20 +44,25 @@ class Match(msgspec.Struct):
     status: str
     keywords: Sequence[str]
     member: str | None
+    current_id: str
 
 
 class Matches(msgspec.Struct):
-    """Newest first. `unreadable` lists the versions of this page that could not be searched just now."""
+    """Newest first. `unreadable` lists the versions of this page that could not be searched just now.
+
+    `people` have held a user's name as an alias, and were searched for too. It is null if aliases cannot be read.
+    """
 
     matches: list[Match]
     searched: int
     unreadable: list[int]
     next: int | None
+    people: list[str] | None
 
 
 class History:
-    def __init__(self, archive: Archive, search: Search) -> None:
-        self._archive, self._search = archive, search
+    def __init__(self, archive: Archive, search: Search, names: Names) -> None:
+        self._archive, self._search, self._names = archive, search, names
 
     async def versions(self, before: int | None, limit: int) -> Versions:
         page, following = await self._page(before, limit)
@@ -60,15 +70,18 @@ class History:
 
     async def look_up(self, term: Term, before: int | None = None, limit: int = PAGE_VERSIONS) -> Matches:
         page, following = await self._page(before, limit)
-        if term.kind == "group":
-            term = Term(term.kind, term.text, (await self._archive.restored.read()).ids_of(term.text))
+        same = await self._archive.restored.read()
+        aliased = await or_none(self._names.people_behind({term.name})) if term.kind == "user" else {}
+        people = None if aliased is None else aliased.get(term.name, [])
+        term = Term(term.kind, term.text, same.ids_of(term.text) if term.kind == "group" else tuple(people or ()))
         found = await self._search.hits(term, [pointer for pointer, _ in page])
-        matches, unreadable = list[Match](), list[int]()
-        for (_, version), hits in zip(page, found, strict=True):
-            if hits is None:
-                unreadable.append(version.version)
-            matches += [Match(version, r.id, r.score, r.size, r.status, r.keywords, who) for r, who in hits or ()]
-        return Matches(matches, len(page) - len(unreadable), unreadable, following)
+        matches = [
+            Match(version, row.id, row.score, row.size, row.status, row.keywords, who, same.current(row.id))
+            for (_, version), hits in zip(page, found, strict=True)
+            for row, who in hits or ()
+        ]
+        unreadable = [version.version for (_, version), hits in zip(page, found, strict=True) if hits is None]
+        return Matches(matches, len(page) - len(unreadable), unreadable, following, people)
 
     async def may_have(self, group: str) -> bool:
         """False only if every retained version was searched in vain."""

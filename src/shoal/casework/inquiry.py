@@ -2,11 +2,13 @@
 
 import asyncio
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
+from operator import attrgetter
 
 import numpy as np
+from msgspec.structs import asdict
 
-from shoal.casework.evidence import Evidence, MissingWindow, Sample, SilentRelay, Tally
+from shoal.casework.evidence import Evidence, MissingWindow, Said, Sample, SilentRelay, Tally, is_active, marks_in
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.sightings import Sightings
 from shoal.detector.findings import Group
@@ -18,6 +20,7 @@ from shoal.runtime.tasks import Once
 MOST_AT_ONCE = 2
 MOST_CACHED = 4
 MOST_TRACED = 500
+_IN_ORDER = attrgetter("ts", "user", "id")
 
 
 class Inquiry:
@@ -34,10 +37,23 @@ class Inquiry:
         async with self._room:
             return await self._evidence(result, group, rooms, member)
 
+    async def groups_in(self, result: Result, room: str) -> set[str]:
+        """The ids of the groups that are active in the room."""
+        people = sorted({name for group in result.groups for name in group.members})
+        async with self._room:
+            table = await self._messages(result, people, (room,))
+            return await asyncio.to_thread(lambda: {group.id for group in result.groups if is_active(table, group)})
+
+    async def messages(self, result: Result, group: Group, rooms: tuple[str, ...] | None) -> list[Said]:
+        """Every counted message of the members, oldest first."""
+        async with self._room:
+            table = await self._messages(result, group.members, rooms)
+            return await asyncio.to_thread(sorted, (Said.of(table, row) for row in range(len(table))), key=_IN_ORDER)
+
     async def _evidence(
         self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
     ) -> Evidence:
-        table = await self._messages(result, group, rooms)
+        table = await self._messages(result, group.members, rooms)
         tally = await asyncio.to_thread(Tally.of, table, group, result.start, result.end)
         members, (samples, carriers) = await asyncio.gather(
             asyncio.to_thread(tally.members, result), self._samples(tally, result, member)
@@ -59,7 +75,7 @@ class Inquiry:
             silent=_silent(result, carriers),
         )
 
-    async def _messages(self, result: Result, group: Group, rooms: tuple[str, ...] | None) -> Table:
+    async def _messages(self, result: Result, members: Iterable[str], rooms: tuple[str, ...] | None) -> Table:
         async def fetch() -> Table:
             self._cache[key] = table = await self._excerpts.messages_of(people, result, rooms)
             if len(self._cache) > MOST_CACHED:
@@ -67,7 +83,7 @@ class Inquiry:
             return table
 
         await self._excerpts.require_retained(result)
-        people = tuple(group.members)
+        people = tuple(members)
         key = result.signature, result.start, result.end, result.read_through, rooms, people
         return self._cache[key] if key in self._cache else await self._fetching.run(key, fetch)
 
@@ -75,13 +91,13 @@ class Inquiry:
         """Also the relays that carry members, which are traced further only when some relay was silent."""
         table, rows = tally.table, tally.sampled(member).tolist()
         traced = tally.one_each()[:MOST_TRACED].tolist() if any(slot.silent for slot in result.coverage.relays) else []
-        messages = [table.message(row) for row in rows + traced]
-        relays = await self._sightings.relays_of(stable_hashes(m.user for m in messages), table.ts[rows + traced])
+        messages = [Said.of(table, row) for row in rows + traced]
+        relays = await self._sightings.relays_of(stable_hashes(m.name for m in messages), table.ts[rows + traced])
         samples = [
-            Sample(table.names[table.user[row]], message.user, message.id, message.ts, message.room, message.text, sent)
-            for row, message, sent in zip(rows, messages, relays, strict=False)
+            Sample(**asdict(message), relays=sent, marks=marks_in(message.text, tally.group))
+            for message, sent in zip(messages[: len(rows)], relays, strict=False)
         ]
-        return sorted(samples, key=lambda s: (s.ts, s.user, s.id)), {relay for sent in relays for relay in sent}
+        return sorted(samples, key=_IN_ORDER), {relay for sent in relays for relay in sent}
 
     def _missing(self, result: Result, group: Group) -> list[MissingWindow]:
         missing = result.coverage.unread

@@ -7,6 +7,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict, replace
 
 from shoal.casework.decisions import Ruling, Verdicts
+from shoal.casework.filters import Filtered
 from shoal.detector.findings import Group
 from shoal.refresh.result import Result
 
@@ -23,13 +24,14 @@ class Hidden(msgspec.Struct):
 
 
 class Report(Result, kw_only=True):
-    """A result, less what `hidden` lists, with each group's standing verdict. Both are absent when empty.
+    """A result, less what `hidden` lists, with each group's standing verdict. These and `filter` may be absent.
 
     A group's score, rates and timeline are as the detector found them, with any hidden members.
     """
 
     hidden: list[Hidden] | UnsetType = UNSET
     verdicts: dict[str, Ruling] | UnsetType = UNSET
+    filter: Filtered | UnsetType = UNSET
 
 
 def report_of(result: Result, allowed: Set[str], verdicts: Iterable[Verdicts], only: str | None = None) -> Report:

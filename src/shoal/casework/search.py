@@ -33,12 +33,12 @@ _GROUP_BYTES, _NAME_BYTES = 400, 200
 class Term(msgspec.Struct, array_like=True, dict=True):
     """A user matches under any name that they spoke under. A keyword is read as a message's text would be.
 
-    A group matches under any of its `ids`.
+    `also` has a group's every id, or the people who have held a user's name at any time.
     """
 
     kind: Literal["user", "keyword", "group"]
     text: str
-    ids: tuple[str, ...] = ()
+    also: tuple[str, ...] = ()
 
     @cached_property
     def name(self) -> str:
@@ -47,6 +47,9 @@ class Term(msgspec.Struct, array_like=True, dict=True):
     @cached_property
     def words(self) -> set[str]:
         return set(keywords(self.text)) or {self.text}
+
+    def is_among(self, of_group: Sequence[str]) -> bool:
+        return self.text in of_group or self.words.issubset(of_group)
 
 
 class Row(msgspec.Struct, array_like=True, gc=False):
@@ -117,10 +120,11 @@ class _Index:
 
     def hits(self, term: Term) -> Hits:
         if term.kind == "group":
-            return [(row, None) for row in self.rows if row.id in term.ids]
+            return [(row, None) for row in self.rows if row.id in term.also]
         if term.kind == "keyword":
-            return [(row, None) for row in self.rows if term.text in row.keywords or term.words.issubset(row.keywords)]
-        return [(row, who) for who in (term.name, *self.people.get(term.name, ())) for row in self._rows_of(who)]
+            return [(row, None) for row in self.rows if term.is_among(row.keywords)]
+        people = dict.fromkeys((term.name, *self.people.get(term.name, ()), *term.also))
+        return [(row, who) for who in people for row in self._rows_of(who)]
 
     def _rows_of(self, person: str) -> list[Row]:
         places = np.flatnonzero(self.members == np.uint64(stable_hash(person)))

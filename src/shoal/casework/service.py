@@ -5,16 +5,25 @@ from collections.abc import Callable, Coroutine, Hashable
 from pathlib import Path
 from typing import Any
 
-from shoal.casework.decisions import Decisions
+import msgspec
+from msgspec.structs import asdict, replace
+
+from shoal.casework.case import Case, Origin
+from shoal.casework.decisions import AllowlistChange, ChangedAllowlist, Decisions
 from shoal.casework.excerpts import Excerpts
+from shoal.casework.filters import Filter, Filtered
 from shoal.casework.history import History
 from shoal.casework.inquiry import Inquiry
+from shoal.casework.names import Names
 from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search
 from shoal.casework.sightings import Sightings
+from shoal.records.record import fold
+from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers
+from shoal.runtime.tasks import or_none
 from shoal.windows.keeper import Keeper
 
 MOST_QUERIES_KEPT = 4
@@ -26,10 +35,11 @@ class Casework:
         self._search = Search(keeper, refresher.archive)
         self.sightings = Sightings(keeper, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar.settings.lanes)
-        self.history = History(refresher.archive, self._search)
+        self._names = Names(keeper.calendar, keeper.network)
+        self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
         self.handlers: Handlers = excerpts.handlers | self._search.handlers | self.sightings.handlers
-        self._refresher = refresher
+        self._refresher, self._wall = refresher, wall
         self._answers = OrderedDict[Hashable, Result]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
@@ -45,6 +55,62 @@ class Casework:
         allowed = (await self.decisions.allowlist()).users
         verdicts = [await self.decisions.verdicts_on(only)] if only else await self.decisions.verdicts()
         return report_of(result, allowed, verdicts, only)
+
+    async def filtered(self, report: Report, by: Filter) -> Report:
+        if by == Filter():
+            return report
+        in_room, has_expired = {group.id for group in report.groups if by.in_room in group.rooms}, False
+        if by.in_room and (not report.rooms or by.in_room in report.rooms):
+            try:
+                in_room |= await self.inquiry.groups_in(report, by.in_room)
+            except NotRetained:
+                has_expired = True
+        groups = by.passed(report, {id: ruling.verdict for id, ruling in (report.verdicts or {}).items()}, in_room)
+        return replace(report, groups=groups, filter=Filtered(by, len(report.groups) - len(groups), has_expired))
+
+    async def case(self, report: Report, origin: Origin) -> Case:
+        """Of a report's one group."""
+        (group,), rooms = report.groups, origin.rooms or None
+        try:
+            evidence = await self.inquiry.evidence(report, group, rooms, None)
+            messages = await self.inquiry.messages(report, group, rooms)
+        except NotRetained:
+            evidence, messages = None, None
+        hidden = {name for each in report.hidden or () for name in each.members}
+        entries = (await self.decisions.allowlist()).entries
+        return Case(
+            group=group.id,
+            made_at=int(self._wall()),
+            origin=origin,
+            verdicts=await self.decisions.verdicts_on(group.id),
+            allowlisted=[replace(e, users=users) for e in entries if (users := sorted(hidden.intersection(e.users)))],
+            report=report,
+            evidence=evidence,
+            messages=messages,
+        )
+
+    async def change_allowlist(self, asked: AllowlistChange, by: str) -> ChangedAllowlist:
+        """A name may be listed before it is ever in a group, so one that hides nobody is noted, and not refused."""
+        unlisted = set(map(fold, asked.remove)) - (await self.decisions.allowlist()).users
+        allowlist = await self.decisions.change_allowlist(asked, by)
+        notes = dict.fromkeys(unlisted, "was not on the allowlist")
+        notes |= await self._hiding_nobody(set(map(fold, asked.add))) if asked.add else {}
+        return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))
+
+    async def _hiding_nobody(self, names: set[str]) -> dict[str, str]:
+        if latest := await or_none(self._refresher.archive.latest()):
+            groups = msgspec.json.decode(latest.result, type=Result).groups
+            names -= {name for group in groups for name in group.members}
+        people = await or_none(self._names.people_behind(names)) or {}
+
+        def why(name: str) -> str:
+            if name in people:
+                return f"is an alias, which hides nobody; add the name that results show: {' or '.join(people[name])}"
+            if "," in name or " " in name:
+                return "was taken as one name, which is in no group of the latest result; give each name apart"
+            return "is in no group of the latest result, so it hides nobody there"
+
+        return {name: why(name) for name in names if latest or name in people}
 
     async def query(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         """An analyst comes back to a query for each of its groups, so its answer is kept while it cannot change."""

@@ -31,6 +31,13 @@ def about(group: str, result: Result) -> Iterator[str]:
 
 
 def hidden_lines(result: Result) -> Iterator[str]:
+    """What the result leaves out."""
+    if empty := [room for room, messages in (result.rooms or {}).items() if not messages]:
+        yield harmless(f"No such room in this range: {some(empty, 10)}. Names are exact, with their case and any #.")
+    if isinstance(result, Report) and result.filter:
+        yield f"The filter left out {counted(result.filter.left_out, 'group')}."
+        if result.filter.busiest_rooms_only:
+            yield "The messages have expired, so only each group's busiest rooms were searched."
     for hidden in (result.hidden or ()) if isinstance(result, Report) else ():
         what = "all" if hidden.whole else counted(len(hidden.members), "member")
         yield harmless(f"The allowlist hid {what} of {hidden.group}: {some(hidden.members, 10)}")

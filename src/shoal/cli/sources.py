@@ -3,7 +3,9 @@
 import argparse
 import asyncio
 from pathlib import Path
+from typing import get_args
 
+from shoal.casework.filters import Filter, Order, Standing, Status
 from shoal.cli import options
 from shoal.client.cluster import Cluster, Params
 
@@ -16,6 +18,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--to", dest="end", type=options.epoch, metavar="TIME", help="epoch seconds or ISO 8601")
     add("--rooms", nargs="+", action="extend", metavar="ROOM", help="the query is inside these rooms only")
     add("--allow-missing", action="store_true", help="answer the query even if some windows are missing")
+
+
+def add_filter(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("which groups (every match is exact)").add_argument
+    add("--in-room", metavar="ROOM", help="those whose members wrote their keywords in this room")
+    add("--keyword", metavar="TEXT", help="those with all these keywords")
+    add("--user", metavar="NAME", help="those with this member")
+    add("--status", choices=get_args(Status), help="those with this history")
+    add("--verdict", choices=get_args(Standing), help="those with this verdict")
+    add("--min-size", type=int, metavar="N", help="those with at least this many members")
+    add("--min-growth", type=int, metavar="N", help="those that gained at least this many; a new group gained all")
+    add("--sort", choices=get_args(Order), help="the largest first (default: score)")
+
+
+def filter_of(arguments: argparse.Namespace) -> dict[str, str]:
+    return {name: str(value) for name in Filter.__struct_fields__ if (value := getattr(arguments, name)) is not None}
 
 
 def parameters(arguments: argparse.Namespace, **more: str | None) -> Params:

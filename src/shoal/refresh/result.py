@@ -3,6 +3,7 @@
 from typing import Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from shoal.detector.findings import Group
 from shoal.windows.settings import Settings, Window
@@ -87,7 +88,8 @@ class Result(msgspec.Struct, kw_only=True):
     """`other_names` maps a group member to the other names that they spoke under, and `tracking` a published
     group's id to its past.
 
-    `signature` is a hash of the counted messages, the relays heard and the windows missed.
+    `signature` is a hash of the counted messages, the relays heard and the windows missed. Only a query
+    inside some rooms has `rooms`: the messages in each that was asked for.
     """
 
     version: int | None
@@ -96,6 +98,7 @@ class Result(msgspec.Struct, kw_only=True):
     read_through: int
     messages: int
     users: int
+    rooms: dict[str, int] | UnsetType = UNSET
     fit: float
     groups: list[Group]
     other_names: dict[str, list[str]] = {}

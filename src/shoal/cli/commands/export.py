@@ -8,6 +8,7 @@ import msgspec
 
 from shoal.cli import sources
 from shoal.cli.render import print_json
+from shoal.runtime.errors import CommandError
 
 FORMATS = ("json", "csv", "graphml")
 
@@ -15,6 +16,8 @@ FORMATS = ("json", "csv", "graphml")
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     sources.add_arguments(parser)
     parser.add_argument("--group", metavar="ID", help="only this group")
+    parser.add_argument("--case", action="store_true", help="the group's case file, as JSON, with all its messages")
+    sources.add_filter(parser)
     parser.add_argument("--format", choices=FORMATS, help="default: the ending of --out, or else json")
     parser.add_argument("--out", type=Path, metavar="FILE", help="default: standard output")
 
@@ -22,8 +25,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     ending = arguments.out.suffix[1:].lower() if arguments.out else ""
     kind = arguments.format or (ending if ending in FORMATS else "json")
-    asked = sources.parameters(arguments, group=arguments.group, format=kind)
-    body = sources.ask(arguments.cluster, "GET", "/v1/report", asked)
+    if arguments.case and (not arguments.group or kind != "json"):
+        raise CommandError("a case file is of one --group, and is JSON")
+    path, form = ("/v1/case", None) if arguments.case else ("/v1/report", kind)
+    asked = sources.parameters(arguments, group=arguments.group, format=form, **sources.filter_of(arguments))
+    body = sources.ask(arguments.cluster, "GET", path, asked)
     if arguments.out:
         arguments.out.write_bytes(body)
     elif kind == "json":

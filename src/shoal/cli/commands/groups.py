@@ -2,11 +2,13 @@
 
 import argparse
 import asyncio
-from pathlib import Path
 
-from shoal.cli import options, render
+import msgspec
+
+from shoal.cli import options, render, sources
 from shoal.client.cluster import Cluster
 from shoal.client.results import published, reported
+from shoal.refresh.result import Result
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,14 +17,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--wait", type=options.seconds, default=0, metavar="S", help="wait this long for it to be published"
     )
+    sources.add_filter(parser)
     render.add_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    render.print_result(asyncio.run(_read(arguments.cluster, arguments.version, arguments.wait)), arguments)
+    render.print_result(asyncio.run(_read(arguments)), arguments)
     return 0
 
 
-async def _read(directory: Path, version: int | None, wait_s: float) -> bytes:
-    async with Cluster.open(directory) as cluster:
-        return await reported(cluster, await published(cluster, version, wait_s))
+async def _read(arguments: argparse.Namespace) -> bytes:
+    async with Cluster.open(arguments.cluster) as cluster:
+        encoded = await published(cluster, arguments.version, arguments.wait)
+        if not (asked := sources.filter_of(arguments)):
+            return await reported(cluster, encoded)
+        version = str(msgspec.json.decode(encoded, type=Result).version)
+        return await cluster.request("GET", "/v1/report", params={"version": version, **asked})

@@ -10,7 +10,7 @@ from shoal.cli.commands.versions import remarks
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster, Params
 from shoal.runtime.errors import CommandError
-from shoal.runtime.terminal import counted, moment, some, table
+from shoal.runtime.terminal import counted, harmless, moment, some, table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,13 +28,17 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.json:
         print_json(found)
     else:
-        groups = len({match.group for match in found.matches})
+        groups = len({match.current_id for match in found.matches})
         print(f"{counted(groups, 'group')} in the {counted(found.searched, 'retained version')} searched.")
+        if found.people:
+            print(harmless(f"The name is or was an alias of {some(found.people, 10)}."))
         if found.matches:
             header = ["VERSION", "TO", "GROUP", "HISTORY", "SCORE", "SIZE", "KEYWORDS", "REMARKS"]
             print(f"\n{table(header, list(map(_row, found.matches)))}")
     if found.unreadable:
         raise CommandError(f"these versions could not be searched: {some(list(map(str, found.unreadable)), 20)}")
+    if found.people is None:
+        raise CommandError("aliases cannot be read just now, so the user's history under other names is unknown")
     return 0
 
 
@@ -44,7 +48,9 @@ async def _search(directory: Path, asked: Params) -> Matches:
         while found.next:
             page = await cluster.get("/v1/lookup", Matches, {**asked, "before": found.next})
             matches, unreadable = found.matches + page.matches, found.unreadable + page.unreadable
-            found = Matches(matches, found.searched + page.searched, unreadable, page.next)
+            found = Matches(
+                matches, found.searched + page.searched, unreadable, page.next, page.people and found.people
+            )
         return found
 
 

@@ -16,19 +16,21 @@ export class Refusal extends Error {
   }
 }
 
-async function call(method, path, body) {
+function silent() {
+  throw new Refusal(0, "this node does not answer");
+}
+
+async function call(method, path, body, signal) {
   const headers = { Authorization: `Bearer ${token.get().replace(/[^ -~]/g, "?")}` };
-  const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body) }).catch(() => {
-    throw new Refusal(0, "this node does not answer");
-  });
+  const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body), signal }).catch(silent);
   if (response.ok) return response;
   const answer = await response.json().catch(() => ({}));
   throw new Refusal(response.status, answer.error || `the node answered with status ${response.status}`);
 }
 
-export const send = async (method, path, body) => (await call(method, path, body)).json();
+export const send = async (...request) => (await call(...request)).json().catch(silent);
 
-export const get = (path, parameters = {}) => send("GET", path + search(parameters));
+export const get = (path, parameters = {}, signal) => send("GET", path + search(parameters), undefined, signal);
 
 /** Every page of a look-up, as one answer. */
 export async function lookUp(parameters) {
@@ -38,6 +40,7 @@ export async function lookUp(parameters) {
     whole.matches = whole.matches.concat(page.matches);
     whole.unreadable.push(...page.unreadable);
     whole.searched += page.searched;
+    whole.people &&= page.people;
   }
   return whole;
 }

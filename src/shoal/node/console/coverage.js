@@ -8,8 +8,8 @@ import { live } from "./status.js";
 const cell = (state, title) => el(`i.cell.${state}`, { title: `${spelled(title)}: ${state}` });
 const legend = (...states) => el("p.legend", states.map((state) => el("span", el(`i.cell.${state}`), state)));
 
-export async function coveragePage(parameters) {
-  const report = await readReport(parameters);
+export async function coveragePage(parameters, view) {
+  const report = await readReport(parameters, view);
   const back = report && link("groups", report.source, "Groups");
   return [
     report ? [heading(report, `${titleOf(report)}: coverage`), wholeness(report, back)] : el("h1", "No result yet"),

@@ -40,6 +40,12 @@ export function search(parameters) {
 
 export const address = (page, parameters = {}) => `#/${page}${search(parameters)}`;
 
+/** The page and the parameters that the address names now. */
+export function place() {
+  const [, page, query] = location.hash.match(/^#?(?:\/([a-z]*)\??)?(.*)$/s);
+  return [page || "groups", new URLSearchParams(query)];
+}
+
 export const link = (page, parameters, ...children) => el("a", { href: address(page, parameters) }, children);
 
 export const badge = (kind) => el(`span.badge.${kind}`, kind);
@@ -47,6 +53,12 @@ export const badge = (kind) => el(`span.badge.${kind}`, kind);
 export const section = (title, ...children) => el("section", el("h2", title), children);
 
 export const field = (label, control) => el("label", el("span", label), control);
+
+/** The first option, if there is a `blank` to name it, has no value. */
+export function choice(name, options, value, blank) {
+  const select = el("select", { name }, blank && el("option", { value: "" }, blank), options.map((o) => el("option", o)));
+  return Object.assign(select, { value: value ?? (blank ? "" : options[0]) });
+}
 
 export const joined = (nodes, separator = " ") => present(nodes).flatMap((node, i) => (i ? [separator, node] : [node]));
 
@@ -94,6 +106,13 @@ export function later(promise) {
   promise.then((made) => fill(holder, made), (error) => fill(holder, problem(error)));
   return holder;
 }
+
+// The first click of two may have put another button under the pointer.
+addEventListener("click", (event) => {
+  if (event.detail < 2 || !event.target.closest("button:not(.more)")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, true);
 
 /** A handler that disables its control while it works, and shows any failure beside it. */
 function guarded(work) {

@@ -1,7 +1,7 @@
 // The parts of a group's page that come from its members' saved messages.
 
 import { get } from "./api.js";
-import { action, el, fill, filtered, said, section, some, table } from "./dom.js";
+import { action, el, fill, filtered, said, section, some, spelled, table } from "./dom.js";
 import { count, counted, moment, percent } from "./format.js";
 import { bar } from "./plots.js";
 import { keywordLink, userLink } from "./report.js";
@@ -74,7 +74,13 @@ function samples(messages) {
     ["User", (each) => [userLink(each.user), each.name !== each.user && el("small", "as ", said(each.name))]],
     ["Room", (each) => said(each.room)],
     ["Relays", (each) => (each.relays.length ? some(each.relays, 3) : el("span.note", unknown, "not known"))],
-    ["Text", (each) => el("div.text", said(each.text)), "wide"],
+    ["Text", (each) => el("div.text", marked(each)), "wide"],
   ];
   return table(columns, messages, 10);
+}
+
+function marked({ text, marks }) {
+  const [characters, cuts] = [[...text], [0, ...marks.flat()]];
+  const pieces = cuts.map((from, n) => spelled(characters.slice(from, cuts[n + 1]).join("")));
+  return el("bdi", pieces.map((piece, n) => (n % 2 ? el("mark", piece) : piece)));
 }

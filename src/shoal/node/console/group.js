@@ -8,13 +8,16 @@ import { count, counted, moment, span } from "./format.js";
 import { hiddenByAllowlist } from "./groups.js";
 import { matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
-import { exports, readReport, titleOf, userLink } from "./report.js";
+import { exports, filterOf, readReport, titleOf, userLink } from "./report.js";
+import { PATTERNS, terms } from "./terms.js";
 
-export async function groupPage(parameters, reload) {
+export async function groupPage(parameters, view) {
   const id = parameters.get("group") || "none";
-  const report = await readReport(parameters, { group: id });
+  const report = await readReport(parameters, view, { group: id });
   const [group] = report.groups;
-  const back = el("p.note", link("groups", report.source, titleOf(report)), ` · ${span(report)} UTC`);
+  const list = link("groups", { ...report.source, ...filterOf(parameters) }, titleOf(report));
+  const rooms = report.rooms && [" · only in ", some(report.source.room, 5)];
+  const back = el("p.note", list, ` · ${span(report)} UTC`, rooms);
   if (!group) return [back, el("h1", id), hiddenByAllowlist(report)];
 
   const source = { ...report.source, group: id };
@@ -22,22 +25,31 @@ export async function groupPage(parameters, reload) {
   const whenRead = (draw, without = () => null) => later(evidence.then(draw, without));
   const track = report.tracking[id];
   const facts = [counted(group.members.length, "member"), `score ${count(group.score)}`, group.pattern];
-  const allow = el("details", el("summary", "Allowlist every member"), allowForm(reload, group.members));
+  const allow = el("details", el("summary", "Allowlist every member"), allowForm(view.reload, group.members));
   return [
     back,
     el("div.title", el("h1", id), track && badge(track.status), exports(source)),
     el("p", joined([...facts, el("span", "busiest in ", some(group.rooms, 6))], " · ")),
+    el(group.pattern === "conversation" ? "p.callout" : "p", PATTERNS[group.pattern]),
     changes(track),
+    terms(),
     later(evidence.then(overview)),
     el(
       "div.columns",
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
-      section("Decide", verdictPanel(id), allow),
+      section("Decide", report.version ? verdictPanel(id) : later(past.then(whereToRule)), allow),
     ),
     whenRead((found) => membersAndSamples(found, source), () => plainMembers(group, report)),
     hiddenByAllowlist(report),
     section("In retained versions", later(past.then((found) => matchesTable(found, 10)))),
   ];
+}
+
+/** A query's group may be any part of a published one, so a verdict is given only where those members are shown. */
+function whereToRule({ matches: [match] }) {
+  const there = match && link("group", { version: match.result.version, group: match.group }, "the published group");
+  const instead = match ? ["You can rule on ", there, ` of ${counted(match.size, "member")}.`] : "Export its case file.";
+  return el("p.note", "A group that a query found takes no verdict. ", instead);
 }
 
 const overview = (found) => [touches(found), section("Members against time", totals(found), membersPlot(found))];

@@ -1,18 +1,20 @@
 // Triage: one result's groups, strongest first.
 
-import { badge, el, filtered, link, said, section, some, table } from "./dom.js";
+import { address, badge, choice, el, field, fill, link, place, problem, said, section, some, table } from "./dom.js";
 import { count, counted } from "./format.js";
 import { sparkline } from "./plots.js";
-import { heading, keywordLink, missingWindows, nextRefresh, readReport, titleOf, wholeness } from "./report.js";
+import { filterOf, heading, keywordLink, missingWindows, nextRefresh, readReport, titleOf, wholeness } from "./report.js";
 import { live } from "./status.js";
+import { PATTERNS, terms } from "./terms.js";
 
-export async function groupsPage(parameters, reload) {
-  const report = await readReport(parameters);
-  if (!report) return noResult(reload);
+export async function groupsPage(parameters, view) {
+  const report = await readReport(parameters, view, filterOf(parameters));
+  if (!report) return noResult(view.reload);
+  const groups = report.groups.length + (report.filter?.left_out ?? 0);
   return [
-    heading(report, `${titleOf(report)}: ${report.messages ? counted(report.groups.length, "group") : "no data"}`),
+    heading(report, `${titleOf(report)}: ${report.messages ? counted(groups, "group") : "no data"}`),
     wholeness(report, link("coverage", report.source, "Coverage")),
-    report.groups.length ? ranking(report) : nothingFound(report),
+    groups ? [terms(), filterable(report, filterOf(parameters))] : nothingFound(report),
     hiddenByAllowlist(report),
   ];
 }
@@ -28,32 +30,82 @@ function noResult(reload) {
 function nothingFound(report) {
   if (!report.messages) {
     const reason = missingWindows(report).length ? "could be read for" : "was saved for";
-    return el("div.empty.warn", el("h2", "No data"), el("p", `No message ${reason} this range, so nothing is known.`));
+    const what = report.rooms ? "these rooms in this range" : "this range";
+    return el("div.empty.warn", el("h2", "No data"), el("p", `No message ${reason} ${what}, so nothing is known.`));
   }
   const title = report.hidden.length ? "No groups beyond the allowlist" : "No groups";
   return el("div.empty", el("h2", title), el("p", `Shoal examined ${counted(report.messages, "message")}.`));
 }
 
-function ranking(report) {
-  const columns = [
-    ["Group", (group) => [link("group", { ...report.source, group: group.id }, group.id), kindOf(group)], "id"],
-    ["Score", (group) => count(group.score), "number"],
-    ["Members", (group) => count(group.members.length), "number"],
-    report.version && ["History", (group) => history(report.tracking[group.id]), "tight"],
-    ["Timeline", (group) => sparkline(group.timeline, report), "tight"],
-    ["Keywords", (group) => some(group.keywords, 4, keywordLink, " "), "wide"],
-    ["Busiest rooms", (group) => some(group.rooms, 2), "half"],
-    ["Verdict", (group) => group.id in report.verdicts && badge(report.verdicts[group.id].verdict), "tight"],
-  ];
-  const words = ({ id, pattern, keywords, rooms, members }) =>
-    [id, pattern, report.tracking[id]?.status, report.verdicts[id]?.verdict].concat(keywords, rooms, members);
-  const label = "Filter by keyword, room, member, history or verdict";
-  return el("section", filtered(label, report.groups, words, (groups) => table(columns, groups, 100)));
+/** The address holds the filter and the version, so that going back finds the same list. */
+function filterable(first, filter) {
+  const holder = el("div.ranking", { onkeydown: stepThroughRows }, ranking(first, filter));
+  const pin = () => history.replaceState(null, "", address("groups", { ...first.source, ...filter }));
+  async function apply(event) {
+    event.preventDefault();
+    const typed = [...new FormData(controls)].map(([name, value]) => [name, value.trim()]);
+    const mine = (filter = Object.fromEntries(typed));
+    pin();
+    holder.ariaBusy = "true";
+    const drawn = await readReport(place()[1], {}, mine).then((report) => ranking(report, mine), problem);
+    if (mine === filter) fill(holder, drawn).ariaBusy = "false";
+  }
+  const input = (name, type = "search") => el("input", { name, type, value: filter[name] });
+  const pick = (name, blank, ...options) => choice(name, options, filter[name], blank);
+  const controls = el(
+    "form.filters",
+    { onchange: apply, onsubmit: apply },
+    field("Room", input("in_room")),
+    field("Keyword", input("keyword")),
+    field("Member", input("user")),
+    first.version && field("History", pick("status", "any", "new", "continuing", "returning")),
+    field("Verdict", pick("verdict", "any", "none", "coordinated", "watch", "benign")),
+    field("Least size", input("min_size", "number")),
+    first.version && field("Least growth", input("min_growth", "number")),
+    field("Sort by", pick("sort", "score", "size", ...(first.version ? ["growth"] : []))),
+    el("button", { hidden: true }),
+  );
+  holder.onclick = pin;
+  return [controls, holder];
 }
 
-const kindOf = (group) => el("small", group.pattern);
+function stepThroughRows(event) {
+  const row = event.target.closest("tr");
+  const next = { ArrowDown: row?.nextElementSibling, ArrowUp: row?.previousElementSibling }[event.key];
+  if (!next) return;
+  event.preventDefault();
+  next.querySelector("a").focus();
+}
 
-function history(track) {
+/** A row is one stop for the Tab key. Its keywords and rooms are on the group's page too. */
+function ranking(report, filter) {
+  const open = ({ id }) => link("group", { ...report.source, ...filter, group: id }, id);
+  const first = (items, most, show) => [
+    items.slice(0, most).map((item) => [Object.assign(show(item), { tabIndex: -1 }), " "]),
+    items.length > most && el("span.note", `+${items.length - most}`),
+  ];
+  const columns = [
+    ["Group", (group) => [open(group), kindOf(group)], "id"],
+    ["Score", (group) => count(group.score), "number"],
+    ["Members", (group) => count(group.members.length), "number"],
+    report.version && ["History", (group) => pastOf(report.tracking[group.id]), "tight"],
+    ["Timeline", (group) => sparkline(group.timeline, report), "tight"],
+    ["Keywords", (group) => first(group.keywords, 4, keywordLink), "wide"],
+    ["Busiest rooms", (group) => first(group.rooms, 2, said), "half"],
+    ["Verdict", (group) => group.id in report.verdicts && badge(report.verdicts[group.id].verdict), "tight"],
+  ];
+  const { left_out: leftOut, busiest_rooms_only: isPartial } = report.filter ?? {};
+  return [
+    isPartial && el("p.callout.warn", "The messages have expired, so only each group's busiest rooms were searched."),
+    leftOut > 0 && el("p.note", `The filter leaves out ${counted(leftOut, "group")}. Every match is exact.`),
+    report.groups.length ? table(columns, report.groups, 100) : el("div.empty", el("p", "Nothing matches.")),
+  ];
+}
+
+const kindOf = ({ pattern }) =>
+  el("small", { title: PATTERNS[pattern] ?? "" }, pattern, pattern === "conversation" && ": no accusation");
+
+function pastOf(track) {
   if (!track) return null;
   const [joined, left] = [track.joined.length, track.left.length];
   const change = [joined && `${count(joined)} joined`, left && `${count(left)} left`].filter(Boolean).join(", ");

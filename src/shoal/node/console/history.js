@@ -1,14 +1,15 @@
 // Retained versions, and look-ups across them.
 
 import { get, lookUp } from "./api.js";
-import { address, badge, el, form, link, said, some, table } from "./dom.js";
+import { signed } from "./decisions.js";
+import { address, badge, choice, el, form, link, said, some, table } from "./dom.js";
 import { count, counted, span } from "./format.js";
-import { keywordLink } from "./report.js";
+import { keywordLink, userLink } from "./report.js";
 
 const KINDS = ["user", "keyword", "group"];
 
 export function searchForm() {
-  const kind = el("select", { name: "kind", ariaLabel: "What to look up" }, KINDS.map((each) => el("option", each)));
+  const kind = Object.assign(choice("kind", KINDS), { ariaLabel: "What to look up" });
   const text = el("input", { name: "text", type: "search", required: true, ariaLabel: "Name, keyword or id" });
   return form("Look up", [kind, text], (values) => {
     location.hash = address("lookup", { [values.kind]: values.text.trim() });
@@ -19,13 +20,17 @@ export async function lookUpPage(parameters) {
   const kind = KINDS.find((each) => parameters.has(each)) ?? "user";
   const text = parameters.get(kind) ?? "";
   const [found, allowlist] = await Promise.all([lookUp({ [kind]: text }), get("allowlist")]);
-  const people = new Set(found.matches.map((match) => match.member));
-  const allowed = allowlist.entries.filter((entry) => entry.users.some((user) => people.has(user)));
-  const groups = new Set(found.matches.map((match) => match.group)).size;
+  const people = new Set([kind === "user" && text.toLowerCase(), ...found.matches.map((match) => match.member)]);
+  const listing = (words, entries) =>
+    entries.filter((entry) => entry.users.some((user) => people.has(user)))
+      .map((entry) => el("p.callout", words, said(entry.reason), signed(entry)));
+  const groups = new Set(found.matches.map((match) => match.current_id)).size;
   return [
     el("h1", `${kind[0].toUpperCase()}${kind.slice(1)} `, said(text)),
     el("p.note", `${counted(groups, "group")} in the ${counted(found.searched, "retained version")} searched.`),
-    allowed.map((entry) => el("p.callout", "On the allowlist: ", said(entry.reason))),
+    found.people?.length > 0 && el("p", "This name is or was an alias of ", some(found.people, 5, userLink), "."),
+    listing("On the allowlist: ", allowlist.entries),
+    listing("Taken off the allowlist. ", allowlist.removed),
     el("section", matchesTable(found)),
   ];
 }
@@ -37,11 +42,12 @@ function remarks({ superseded_by: version, missing }) {
   ];
 }
 
-export function matchesTable({ matches, unreadable }, page) {
+export function matchesTable({ matches, unreadable, people }, page) {
+  const nothing = unreadable.length || !people ? "Unknown: not everything could be searched." : "In no group.";
   const columns = [
     ["Version", ({ result: { version } }) => link("groups", { version }, String(version)), "number"],
     ["Range (UTC)", ({ result }) => [span(result), el("small", remarks(result))], "tight"],
-    ["Group", ({ result: { version }, group }) => link("group", { version, group }, group), "id"],
+    ["Group", ({ result: { version }, group, current_id: id }) => link("group", { version, group }, id), "id"],
     matches[0]?.member && ["As member", (match) => said(match.member)],
     ["History", (match) => match.status && badge(match.status)],
     ["Score", (match) => count(match.score), "number"],
@@ -50,7 +56,8 @@ export function matchesTable({ matches, unreadable }, page) {
   ];
   return [
     unreadable.length > 0 && el("p.callout.bad", "Could not search versions ", some(unreadable.map(String), 10), "."),
-    matches.length ? table(columns, matches, page) : el("div.empty", el("p", "In no group.")),
+    !people && el("p.callout.bad", "Could not read the aliases, so this user may be in groups under other names."),
+    matches.length ? table(columns, matches, page) : el("div.empty", el("p", nothing)),
   ];
 }
 

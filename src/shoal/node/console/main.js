@@ -1,14 +1,16 @@
 // Shows the page that the address names: #/PAGE?PARAMETERS. `#token=` signs in, and is then taken out.
+// A page is given the parameters and a `view`, with which it can `reload`, and on which it notes its `version`.
 
 import { token } from "./api.js";
 import { coveragePage } from "./coverage.js";
 import { decisionsPage } from "./decisions.js";
-import { action, address, el, field, fill, form, joined, link, problem } from "./dom.js";
+import { action, address, el, field, fill, form, link, place, problem } from "./dom.js";
 import { groupPage } from "./group.js";
 import { groupsPage } from "./groups.js";
 import { lookUpPage, searchForm, versionsPage } from "./history.js";
+import { elsewhere, notices, nowViewing } from "./notices.js";
 import { queryPage } from "./query.js";
-import { live, poll, redrawLive, status } from "./status.js";
+import { live, poll, redrawLive } from "./status.js";
 
 const PAGES = new Map([
   ["groups", groupsPage],
@@ -21,16 +23,16 @@ const PAGES = new Map([
 ]);
 const TABS = ["Groups", "Coverage", "Versions", "Query", "Decisions"];
 
-const [main, nav] = [document.querySelector("main"), document.querySelector("nav")];
+const [main, nav, aside, skip] = ["main", "nav", "aside", ".skip"].map((tag) => document.querySelector(tag));
+const left = new Map(); // for each address, how far it was scrolled and which link had the focus
 let turn = 0;
 
 function route() {
-  const [, page, query] = location.hash.match(/^#?(?:\/([a-z]*)\??)?(.*)$/s);
-  const parameters = new URLSearchParams(query);
+  const [page, parameters] = place();
   if (parameters.has("token")) {
     token.set(parameters.get("token"));
     parameters.delete("token");
-    history.replaceState(null, "", `#/${page || "groups"}${parameters.size ? `?${parameters}` : ""}`);
+    history.replaceState(null, "", `#/${page}${parameters.size ? `?${parameters}` : ""}`);
   }
   return [PAGES.has(page) ? page : "groups", parameters];
 }
@@ -41,13 +43,23 @@ async function show() {
   main.ariaBusy = "true";
   drawNav(page);
   poll();
-  const content = await PAGES.get(page)(parameters, show).catch((error) => error);
+  const view = { reload: show };
+  const content = await PAGES.get(page)(parameters, view).catch((error) => error);
   if (mine !== turn) return;
   if ([401, 403].includes(content.status)) return signIn("That is not an analyst's or an admin's token.");
-  fill(main, content instanceof Error ? failed(content, page, parameters) : content);
+  fill(main, content instanceof Error ? failed(content) : content);
+  nowViewing(view.version);
   main.ariaBusy = "false";
   document.title = `${main.querySelector("h1").textContent} · Shoal`;
   redrawLive();
+  return true;
+}
+
+function goBackTo({ top = 0, href } = {}) {
+  const find = () => href && main.querySelector(`a[href="${CSS.escape(href)}"]`);
+  for (let more; href && !find() && (more = main.querySelector(".more:not([hidden])")); ) more.click();
+  (find() || main).focus({ preventScroll: true });
+  scrollTo(0, top);
 }
 
 function drawNav(page) {
@@ -59,38 +71,39 @@ function drawNav(page) {
     const [kind, label] = failure ? ["bad", "No status"] : healthy ? ["good", "Healthy"] : ["bad", "Not healthy"];
     return el(`a.${kind}`, { href: address("coverage"), title: failure?.message ?? summary }, label);
   });
+  fill(aside, notices());
   fill(nav, tabs, searchForm(), health, action("Sign out", () => signIn(), "button.plain")).hidden = false;
 }
 
 function signIn(reason) {
   token.forget();
   turn += 1;
+  fill(aside);
   const input = el("input", { name: "token", type: "password", required: true, autocomplete: "current-password" });
   const entry = form("Sign in", field("Token", input), (values) => {
     token.set(values.token.trim());
     return show();
   });
-  const hint = el("p.note", "Use the analyst's token, which is in the cluster's cluster.json.");
+  const hint = el("p.note", "Use your own token. An admin makes one with: shoal token add NAME --role analyst");
   fill(main, el("div.sign-in", el("h1", "Sign in"), hint, entry, reason && problem({ message: reason })));
   [nav.hidden, main.ariaBusy, document.title] = [true, "false", "Shoal"];
   input.focus();
 }
 
-/** Any other node can show the same page. */
-function failed(error, page, parameters) {
-  const others = (status?.nodes ?? []).filter((node) => node.state === "up" && node.url !== location.origin);
-  const there = new URLSearchParams([...parameters, ["token", token.get()]]);
-  const links = others.slice(0, 5).map((node) => el("a", { href: `${node.url}/#/${page}?${there}` }, node.name));
+function failed(error) {
   return [
     el("h1", "This page cannot be shown"),
     problem(error),
     el("p", action("Try again", show), " ", link("groups", {}, "Latest groups")),
-    [0, 503].includes(error.status) && links.length > 0 && el("p", "Or open it on ", joined(links, ", "), "."),
+    [0, 503].includes(error.status) && el("p", elsewhere()),
   ];
 }
 
-addEventListener("hashchange", () => {
-  scrollTo(0, 0);
-  show();
+history.scrollRestoration = "manual";
+skip.onclick = () => main.focus();
+addEventListener("hashchange", async ({ oldURL }) => {
+  const href = main.contains(document.activeElement) && document.activeElement.getAttribute("href");
+  left.set(new URL(oldURL).hash, { top: scrollY, href });
+  if (await show()) goBackTo(left.get(location.hash));
 });
 show();

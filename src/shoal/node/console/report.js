@@ -1,18 +1,23 @@
 // What the pages of one result share: where it comes from, how fresh and whole it is, and its exports.
 
 import { download, get } from "./api.js";
-import { action, address, el, joined, link, said, some } from "./dom.js";
+import { action, address, el, joined, link, place, said, some } from "./dom.js";
 import { clock, count, counted, duration, span } from "./format.js";
 import { live } from "./status.js";
 
+const FILTERS = ["in_room", "keyword", "user", "status", "verdict", "min_size", "min_growth", "sort"];
+
+export const filterOf = (parameters) => Object.fromEntries(FILTERS.map((name) => [name, parameters.get(name)]));
+
 /** The report that the address names, with the `source` that names it for good. Null before the first result. */
-export async function readReport(parameters, more = {}) {
+export async function readReport(parameters, view, more = {}) {
   const names = ["version", "from", "to", "room", "allow_missing"];
   const asked = Object.fromEntries(names.map((name) => [name, parameters.getAll(name)]));
   const isLatest = !parameters.has("version") && !parameters.has("from");
   try {
     const report = await get("report", { ...asked, ...more });
     const source = report.version ? { version: report.version } : asked;
+    view.version = report.version;
     return { hidden: [], verdicts: {}, ...report, source };
   } catch (error) {
     if (error.status === 404 && isLatest && !more.group) return null;
@@ -32,22 +37,34 @@ export function nextRefresh({ now, next_refresh: next }) {
 
 export function heading(report, title) {
   const rooms = report.source.room?.length > 0 && ["in ", some(report.source.room, 5)];
-  const age = live("span", (status) => ` · ended ${duration(status.now - report.to)} ago · ${nextRefresh(status)}`);
+  const age = live("span", (status, failure) =>
+    failure ? " · age unknown" : ` · ended ${duration(status.now - report.to)} ago · ${nextRefresh(status)}`);
   const totals = `${counted(report.messages, "message")} from ${counted(report.users, "user")}`;
-  const latest = live("div", ({ latest_version: version }) => {
-    const notice = [`The latest result is version ${version}. `, link("groups", { version }, "Show it")];
-    return report.version && version && version !== report.version && el("p.callout", notice);
-  });
   return [
     el("div.title", el("h1", title), exports(report.source)),
     el("p.note", joined([`${span(report)} UTC`, rooms && el("span", rooms), totals], " · "), age),
-    latest,
+    emptyRooms(report),
   ];
 }
 
+/** A room's name is exact, so a slip in one is offered the usual spelling. */
+function emptyRooms({ rooms = {}, source }) {
+  const empty = Object.keys(rooms).filter((room) => !rooms[room]);
+  if (!empty.length) return null;
+  const usual = (room) => (empty.includes(room) ? `#${room.replace(/^#/, "").toLowerCase()}` : room);
+  const others = empty.map(usual).filter((room) => !(room in rooms));
+  const retry = others.length > 0 && link("groups", { ...source, room: source.room.map(usual) }, "Try ", some(others, 9));
+  const hint = ". Names are exact, with their case and any #. ";
+  return el("p.callout.warn", el("strong", "No such room in this range: "), some(empty, 9), hint, retry);
+}
+
+/** A list is exported as it is filtered, and a case file records the filter that led to it. */
 export function exports(source) {
-  const button = (name) => action(name, () => download("report", { ...source, format: name.toLowerCase() }));
-  return el("div.exports", el("span.note", "Export"), ["JSON", "CSV", "GraphML"].map(button));
+  const filter = () => filterOf(place()[1]);
+  const asked = (name) => ({ ...source, ...(!source.group && filter()), format: name.toLowerCase() });
+  const buttons = ["JSON", "CSV", "GraphML"].map((name) => action(name, () => download("report", asked(name))));
+  const whole = source.group && action("Case file", () => download("case", { ...source, ...filter() }));
+  return el("div.exports", el("span.note", "Export"), whole, buttons);
 }
 
 /** One line on whether the picture is whole. */

@@ -3,16 +3,20 @@
 import { get, token } from "./api.js";
 import { el, fill } from "./dom.js";
 
-const POLL_MS = 10_000;
+const POLL_MS = 5000;
+const PATIENCE_MS = 8000; // a node itself waits up to 3 s for the ledger, and 2 s for a hung peer
 
-export let status = null;
-let failure = null;
-let asking = null;
+let [status, failure, asking] = [null, null, null];
 
-/** Drawn again whenever the status is read, and empty until it has been. `failure` is why the last read failed. */
-export function live(spec, draw) {
-  const redraw = () => fill(holder, status && draw(status, failure));
+/** Drawn again whenever the status is read. `failure` is why the last read failed, which leaves the status stale. */
+export function live(spec, draw, drawsWithoutStatus = false) {
   const holder = el(`${spec}.live`, { redraw });
+  function redraw() {
+    const fresh = el(`${spec}.live`, [(status || drawsWithoutStatus) && draw(status, failure)]);
+    const isSame = fresh.innerHTML === holder.drawn; // then the focus, and whatever was unfolded, can stay
+    holder.drawn = fresh.innerHTML;
+    return isSame ? holder : fill(holder, [...fresh.childNodes]);
+  }
   return redraw();
 }
 
@@ -20,12 +24,25 @@ export function redrawLive() {
   document.querySelectorAll(".live").forEach((holder) => holder.redraw());
 }
 
+/** They are kept, for a page that is opened just as its node stops answering. */
+export const otherNodes = () => JSON.parse(localStorage.getItem("nodes")) ?? [];
+
+async function read() {
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const [answer, { versions }] = await Promise.all([get("status", {}, signal), get("results", { limit: 1 }, signal)]);
+  const others = answer.nodes.filter((node) => node.state === "up" && node.url !== location.origin);
+  localStorage.setItem("nodes", JSON.stringify(others.slice(0, 5).map(({ name, url }) => ({ name, url }))));
+  return { ...answer, newest: versions[0] };
+}
+
 export function poll() {
-  asking ??= get("status")
+  asking ??= read()
     .then((answer) => ([status, failure] = [answer, null]), (error) => (failure = error))
     .then(redrawLive)
     .finally(() => (asking = null));
   return asking;
 }
 
-setInterval(() => document.hidden || !token.get() || poll(), POLL_MS);
+const pollIfWatched = () => document.hidden || !token.get() || poll();
+setInterval(pollIfWatched, POLL_MS);
+document.addEventListener("visibilitychange", pollIfWatched);

@@ -5,11 +5,12 @@ from typing import Any
 
 import msgspec
 
-from shoal.casework.decisions import Allowlist, AllowlistChange, NewVerdict, Verdicts
+from shoal.casework.case import Case
+from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, NewVerdict, Verdicts
 from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.report import Report
-from shoal.node.http.casework import EvidenceAsked, LookUp, Page, ReportAsked
+from shoal.node.http.casework import CaseAsked, EvidenceAsked, LookUp, Page, ReportAsked, Revision
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
 from shoal.node.status import Status
@@ -79,6 +80,8 @@ OPERATIONS = [
               also_answers=("text/csv", "application/graphml+xml")),
     Operation("readEvidence", "GET /v1/evidence", "Recount one group's messages, with samples",
               READERS, Evidence, query=EvidenceAsked, errors=(404, 409, 410)),
+    Operation("readCase", "GET /v1/case", "Export one group's case file, with all its messages",
+              READERS, Case, query=CaseAsked, errors=(404, 409, 410)),
     Operation("lookUp", "GET /v1/lookup", "Find one of a user, a keyword or a group in the retained versions",
               READERS, Matches, query=LookUp),
     Operation("listVerdicts", "GET /v1/verdicts", "List every group's verdicts",
@@ -86,13 +89,13 @@ OPERATIONS = [
     Operation("readVerdicts", "GET /v1/verdicts/{group}", "Read a group's verdicts",
               READERS, Verdicts, errors=(404,)),
     Operation("giveVerdict", "PUT /v1/verdicts/{group}", "Give a group a verdict",
-              READERS, Verdicts, body=NewVerdict, errors=(404,)),
+              READERS, Verdicts, query=Revision, body=NewVerdict, errors=(404, 409)),
     Operation("undoVerdict", "DELETE /v1/verdicts/{group}", "Undo a group's verdict",
-              READERS, Verdicts, errors=(404,)),
+              READERS, Verdicts, query=Revision, errors=(404, 409)),
     Operation("readAllowlist", "GET /v1/allowlist", "Read the allowlist",
               READERS, Allowlist),
     Operation("changeAllowlist", "PATCH /v1/allowlist", "Add names to the allowlist, or take them off",
-              READERS, Allowlist, body=AllowlistChange),
+              READERS, ChangedAllowlist, body=AllowlistChange),
     Operation("readStatus", "GET /v1/status", "Read the cluster's health",
               READERS, Status),
     Operation("readMetrics", "GET /metrics", "Read this node's Prometheus metrics",

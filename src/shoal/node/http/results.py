@@ -11,6 +11,7 @@ from shoal.node.parts import parts_of
 from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
 from shoal.runtime.tasks import PASSING, together
+from shoal.runtime.terminal import moment
 
 routes = web.RouteTableDef()
 
@@ -23,7 +24,8 @@ class Range(msgspec.Struct, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         if self.start >= self.end:
-            raise ValueError("`from` must be before `to`")
+            asked = f"from {moment(self.start)} to {moment(self.end)}"
+            raise Refusal(400, f"the range {asked} is empty or backward; give an end that is after its start")
 
     @property
     def seconds(self) -> tuple[int, int]:

@@ -26,7 +26,8 @@ class Memory(msgspec.Struct, frozen=True):
 
     def apply_to(self, result: Result) -> None:
         """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
-        recognise(self.groups, result.groups, result.end)
+        # Some rooms may hold only part of a group. That part gets an id of its own, so no verdict passes between them.
+        recognise(self.groups, result.groups, result.end, least_likeness=1 if result.rooms else 0)
         result.coverage.relays = [
             CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *self.relays}.difference(slot.heard)))
             for slot in result.coverage.relays

@@ -29,6 +29,11 @@ class SameGroups:
                 path.append(onward)
             by_end[min(path[path.index(onward) :])].append(id)
         self._ids = {id: ids for ids in map(tuple, by_end.values()) for id in ids}
+        self._current = {id: end for end, ids in by_end.items() for id in ids}
+
+    def current(self, group: str) -> str:
+        """The id that the group's stop-gap ids gave way to."""
+        return self._current.get(group, group)
 
     def ids_of(self, group: str) -> tuple[str, ...]:
         """Every id that this group has had, in the same order whichever of them is given."""

@@ -69,11 +69,14 @@ class Known(msgspec.Struct, frozen=True, array_like=True):
         )
 
 
-def recognise(known: Sequence[Known], groups: Sequence[Group], end: int) -> None:
-    """Gives each group the id of the known one that it is, or else an id that no other has. Best matches go first."""
+def recognise(known: Sequence[Known], groups: Sequence[Group], end: int, least_likeness: float = 0) -> None:
+    """Gives each group the id of the known one that it is, or else an id that no other has. Best matches go first.
+
+    With a `least_likeness` of 1, it must have just the same members.
+    """
     ids: dict[int, str] = {}
-    for *_, known_id, place in sorted(_matches(known, groups, end), reverse=True):
-        if -place not in ids and known_id not in ids.values():
+    for likeness, *_, known_id, place in sorted(_matches(known, groups, end), reverse=True):
+        if likeness >= least_likeness and -place not in ids and known_id not in ids.values():
             ids[-place] = known_id
     taken = {each.id for each in known}
     for place, group in enumerate(groups):

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from itertools import chain
 
 import msgspec
+import numpy as np
 import xxhash
 
 from shoal.collectives.team import Team
@@ -12,7 +13,7 @@ from shoal.detector.detect import detect
 from shoal.identity.copies import Earlier
 from shoal.identity.people import Counted, counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, Heard
+from shoal.records.record import Alias, Heard, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import AliasGap, Cost, Coverage, CoveredRelays, CoveredWindow, Result
 from shoal.windows.settings import Settings
@@ -46,6 +47,7 @@ def examine(
     with team.phase("coverage", "counts"):
         coverage = _coverage(holdings, people, question, settings, team)
         signature = _signature(people, coverage) if coverage else ""
+        rooms = msgspec.UNSET if question.rooms is None else _messages_in(question.rooms, people.table, team)
         if unless is not None and team.broadcast(signature == unless):
             return None
     findings = detect(people.table, question, team)
@@ -64,6 +66,7 @@ def examine(
         read_through=question.end,
         messages=people.messages,
         users=people.users,
+        rooms=rooms,
         fit=findings.fit,
         groups=findings.groups,
         other_names=dict(sorted(pair for pairs, _ in endings for pair in pairs)),
@@ -97,6 +100,12 @@ def _coverage(
         holdings.earlier.since,
         people.counted_earlier,
     )
+
+
+def _messages_in(rooms: Sequence[str], table: Table, team: Team) -> dict[str, int]:
+    said_in, wanted = np.sort(table.room), stable_hashes(rooms)
+    counts = team.sum(np.searchsorted(said_in, wanted, "right") - np.searchsorted(said_in, wanted))
+    return dict(zip(rooms, counts.tolist(), strict=True))
 
 
 def _merged_reports(encoded: list[bytes]) -> bytes:

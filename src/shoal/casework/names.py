@@ -1,0 +1,47 @@
+"""Who is behind a name, by the aliases that are saved. A result knows only the names used in its own range."""
+
+from collections import defaultdict
+from collections.abc import Set
+from functools import partial
+
+from shoal.casework.excerpts import HOLDER_PATIENCE_S, Excerpt, ReadNames
+from shoal.collectives.team import Team
+from shoal.identity.aliases import Aliases
+from shoal.records.record import Alias, stable_hash
+from shoal.refresh.work.reading import Scope
+from shoal.runtime.network import Network
+from shoal.runtime.tasks import first_answer, together
+from shoal.windows.calendar import Calendar
+
+
+class Names:
+    def __init__(self, calendar: Calendar, network: Network) -> None:
+        self._calendar, self._network = calendar, network
+
+    async def people_behind(self, names: Set[str]) -> dict[str, list[str]]:
+        """For each folded name that is or was an alias in a closed window, the other people who have held it."""
+        page = await self._calendar.refresh()
+        end, life_s = (page.closed + 1) * page.settings.window_s, page.settings.alias_life_s
+        scope = Scope(end, end, end, since=min(end, page.floor * page.settings.window_s))
+        aliases, asked, further = list[Alias](), set[str](), set(names)
+        while further:
+            asked |= further
+            aliases += await self._aliases_of(further, scope)
+            further = {alias.same_as for alias in aliases} - asked
+        person_of = Aliases(aliases, life_s).people([each for each in aliases if each.user in names], Team.solo()) or {}
+        people = defaultdict[str, set[str]](set)
+        for alias, person in person_of.items():
+            if alias.user in names and person != alias.user:
+                people[alias.user].add(person)
+        return {name: sorted(some) for name, some in people.items()}
+
+    async def _aliases_of(self, names: set[str], scope: Scope) -> list[Alias]:
+        by_lane = defaultdict[int, list[str]](list)
+        for name in names:
+            by_lane[stable_hash(name) % self._calendar.settings.lanes].append(name)
+        calls = (ReadNames(lane, scope, [], some, with_messages=False) for lane, some in by_lane.items())
+        return [alias for excerpt in await together(map(self._ask_crew, calls)) for alias in excerpt.aliases]
+
+    async def _ask_crew(self, call: ReadNames) -> Excerpt:
+        crew = sorted(self._calendar.placement().crews[call.lane], key=self._network.is_down)
+        return await first_answer((partial(self._network.call, name, call) for name in crew), HOLDER_PATIENCE_S)

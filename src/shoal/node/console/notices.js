@@ -1,0 +1,60 @@
+// What every page must say at once: that its node is not answering, or that there is a newer result.
+
+import { get, token } from "./api.js";
+import { action, address, el, joined, link, place, spelled } from "./dom.js";
+import { moment, span } from "./format.js";
+import { filterOf } from "./report.js";
+import { live, otherNodes, redrawLive } from "./status.js";
+
+let viewed = {}; // the page's version, what has superseded it, and the newest version when that was asked
+let announced = null; // the newest version that the analyst knows of
+
+export function nowViewing(version) {
+  viewed = { version };
+}
+
+export const notices = () =>
+  live("div", (status, failure) => (failure ? lostTouch(status, failure) : status && news(status)), true);
+
+/** Any other node can show the same page. */
+export function elsewhere() {
+  const [page, parameters] = place();
+  const there = new URLSearchParams([...parameters, ["token", token.get()]]);
+  const links = otherNodes().map(({ name, url }) => el("a", { href: `${url}/#/${page}?${there}` }, name));
+  return links.length > 0 && ["Open this page on ", joined(links, ", "), "."];
+}
+
+function lostTouch(status, failure) {
+  const stale = `This page may be out of date${status ? `: the last answer was at ${moment(status.now)} UTC` : ""}. `;
+  const remedy = [401, 403].includes(failure.status) ? "Sign out, and sign in with another token." : elsewhere();
+  return el("p.callout.bad", el("strong", spelled(failure.message)), " ", stale, remedy);
+}
+
+function news({ newest, latest_version: latest }) {
+  announced = Math.max(announced ?? newest?.version ?? 0, viewed.version ?? 0);
+  if (!newest) return null;
+  if (viewed.version && viewed.askedAt !== newest.version) askIfReissued(viewed, newest.version);
+  const [[page, parameters], { version, reissue }] = [place(), viewed];
+  const show = (version) => link("groups", { version, ...filterOf(parameters) }, "Show it");
+  const again = address(page, { ...Object.fromEntries(parameters), version: reissue });
+  const later = version && latest !== version && latest !== reissue && latest;
+  const dismiss = action("Dismiss", () => ((announced = newest.version), redrawLive()), "button.plain");
+  const lines = [
+    reissue && [`Version ${version} was reissued as version ${reissue}. `, el("a", { href: again }, "Show it")],
+    later && [`The latest result is version ${latest}. `, show(latest)],
+    newest.version > announced &&
+      ![reissue, later].includes(newest.version) &&
+      [`Version ${newest.version} has been published, for ${span(newest)} UTC. `, show(newest.version), " · ", dismiss],
+  ];
+  return lines.map((line) => line && el("p.callout", line));
+}
+
+async function askIfReissued(mine, newest) {
+  mine.askedAt = newest;
+  try {
+    mine.reissue = (await get("results", { before: mine.version + 1, limit: 1 })).versions[0]?.superseded_by;
+    redrawLive();
+  } catch {
+    mine.askedAt = null;
+  }
+}

@@ -1,0 +1,241 @@
+"""The console when things go wrong: slips of the hand, a colleague's ruling, news, and a node that hangs."""
+
+import json
+import re
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.support.browser import browser_page, cells, go, look_up, part
+from tests.support.cluster import rig
+from tests.support.scripted import END, START, bot_names, bots, chatter, sighting
+from tests.support.shift import alias, group_of, read
+
+SMALL_GROUPS = 22
+HORDE = [f"horde{number:02}" for number in range(40)]
+IN_THE_DEN, BOT = HORDE[:11], bot_names(1)[0]
+LINK = "example.org/" + "a-very-long-path-" * 4 + "end"
+
+
+def traffic():
+    """Small groups, and a horde of which 11 post in #den. The horde posts once in #new, which is no busy room."""
+    records = chatter(600) + bots(SMALL_GROUPS)
+    for beat in range(6):
+        for place, name in enumerate(HORDE):
+            room = "#den" if name in IN_THE_DEN else "#new" if (beat, place) == (0, 39) else f"#hall{place % 14}"
+            text = f"grab shiny tokens https://{LINK} word{beat * 40 + place}"
+            records.append(sighting(f"h{beat}{name}", START + 20 + 140 * beat + place / 10, name, text, room))
+    return records
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with rig(4, clock=float(START)) as cluster:
+        cluster.save(traffic())
+        cluster.close_through(END)
+        result = cluster.latest()
+        cluster.horde, cluster.bots = (group_of(result, name)["id"] for name in (HORDE[0], BOT))
+        yield cluster
+
+
+@pytest.fixture
+def page(cluster):
+    with browser_page(width=1024) as page:
+        page.goto(f"{cluster.url('n0')}/#/groups?version=1&token={cluster.local.tokens['analyst']}")
+        expect(page.locator("h1")).to_have_text(f"Version 1: {SMALL_GROUPS + 1} groups")
+        yield page
+
+
+def rule(cluster, group, verdict, reason):
+    assert cluster.call("PUT", f"/v1/verdicts/{group}", {"verdict": verdict, "reason": reason}).status == 200
+
+
+def standing(cluster):
+    return {id: each["verdict"] for id, each in read(cluster, "/v1/report", version=1).get("verdicts", {}).items()}
+
+
+def press(page, name):
+    page.get_by_role("button", name=name, exact=True).click()
+
+
+def narrow(page, label, text):
+    page.get_by_label(label, exact=True).fill(text)
+    page.keyboard.press("Enter")
+
+
+def query(page, start, end, rooms=""):
+    go(page, "Query", "Query")
+    for label, value in (("From (UTC)", f"2026-01-01T{start}"), ("To (UTC)", f"2026-01-01T{end}"), ("Rooms", rooms)):
+        page.get_by_label(label).fill(value)
+    press(page, "Run the query")
+
+
+def fits(page):
+    return page.evaluate("[...document.querySelectorAll('html, .table')].every(e => e.scrollWidth <= e.clientWidth)")
+
+
+def test_a_ruling_never_lands_on_one_that_the_analyst_has_not_seen(cluster, page):
+    go(page, cluster.bots, cluster.bots)
+    panel = page.locator(".verdict")
+    rule(cluster, cluster.bots, "watch", "his first")
+    panel.get_by_role("combobox").select_option("benign")
+    panel.get_by_label("Reason").fill("hers")
+    press(page, "Save the verdict")
+    expect(panel.get_by_role("alert")).to_contain_text("admin ruled it watch")
+    expect(page.locator(".standing")).to_contain_text("his first")
+    press(page, "Save the verdict")
+    expect(page.locator(".standing")).to_contain_text("benign hersanalyst, ")
+
+    page.reload()
+    panel.get_by_label("Reason").fill("hers, corrected")
+    press(page, "Save the verdict")
+    expect(page.locator(".standing")).to_contain_text("benign hers, corrected")
+
+    rule(cluster, cluster.bots, "coordinated", "his second")
+    press(page, "Undo")
+    expect(panel.get_by_role("alert")).to_contain_text("Nothing was changed")
+    assert standing(cluster)[cluster.bots] == "coordinated"
+    press(page, "Undo the verdict of admin")
+    expect(panel).to_contain_text("No verdict")
+
+
+def test_a_double_click_takes_one_row_and_names_that_hide_nobody_say_so(cluster, page):
+    ids = [group["id"] for group in read(cluster, "/v1/results/1")["groups"][:3]]
+    for id in ids:
+        rule(cluster, id, "watch", "odd")
+    go(page, "Decisions", "Decisions")
+    page.get_by_label("Names").fill(f"{BOT}, {HORDE[0]}\nstranger")
+    page.get_by_label("Reason").fill("ours")
+    press(page, "Add to the allowlist")
+    expect(page.get_by_role("alert")).to_have_text(re.compile("^stranger is in no group"))
+
+    for name, outcome in (("Undo", "Undone"), ("Remove", "Taken off")):
+        button = page.get_by_role("button", name=name).first
+        button.click()
+        expect(page.locator("td", has_text=outcome)).to_have_count(1)
+        page.mouse.down(click_count=2)
+        page.mouse.up(click_count=2)
+    expect(part(page, "Taken off")).to_contain_text(BOT)
+    assert len(standing(cluster).keys() & set(ids)) == 2
+    assert read(cluster, "/v1/allowlist")["entries"][0]["users"] == [HORDE[0], "stranger"]
+    look_up(page, "user", BOT)
+    expect(page.locator("main")).to_contain_text("Taken off the allowlist")
+    cluster.call("PATCH", "/v1/allowlist", {"remove": [HORDE[0], "stranger"]})
+    for id in ids:
+        cluster.call("DELETE", f"/v1/verdicts/{id}")
+
+
+def test_filters_are_exact_and_going_back_keeps_them_and_the_place(cluster, page):
+    rows, horde = page.locator("tbody tr"), group_of(read(cluster, "/v1/results/1"), HORDE[0])
+    assert "#new" not in horde["rooms"] and fits(page)
+    for room, count in (("#new", 1), ("#hall", 0), ("#den", 1), ("", SMALL_GROUPS + 1)):
+        narrow(page, "Room", room)
+        expect(rows).to_have_count(count)
+    for label, value, count in (("History", "continuing", 0), ("History", "new", SMALL_GROUPS + 1)):
+        page.get_by_label(label).select_option(value)
+        expect(rows).to_have_count(count)
+    for label in ("Least size", "Least growth"):
+        narrow(page, label, "16")
+        expect(rows).to_have_count(1)
+        narrow(page, label, "")
+        expect(rows).to_have_count(SMALL_GROUPS + 1)
+    rule(cluster, cluster.bots, "benign", "ours")
+    page.get_by_label("Sort by").select_option("size")
+    page.get_by_label("Verdict").select_option("none")
+    expect(rows).to_have_count(SMALL_GROUPS)
+    assert [row[2] for row in cells(rows)[:2]] == ["40", "15"]
+    cluster.call("DELETE", f"/v1/verdicts/{cluster.bots}")
+    page.get_by_label("Verdict").select_option("")
+    expect(rows).to_have_count(SMALL_GROUPS + 1)
+
+    page.get_by_label("Sort by").focus()
+    for key in ["Tab"] * 10 + ["ArrowDown"] * 10:
+        page.keyboard.press(key)
+    twentieth = rows.nth(19).get_by_role("link").first
+    expect(twentieth).to_be_focused()
+    id, top = twentieth.inner_text(), page.evaluate("scrollY")
+    page.keyboard.press("Enter")
+    expect(page.locator("h1")).to_have_text(id)
+    with page.expect_download() as download:
+        press(page, "Case file")
+    case = json.loads(download.value.path().read_text())
+    assert (case["group"], len(case["messages"])) == (id, 90)
+    assert case["origin"]["filter"] == {"status": "new", "sort": "size"}
+    page.go_back()
+    expect(twentieth).to_be_focused()
+    expect(page.get_by_label("History")).to_have_value("new")
+    assert page.evaluate("scrollY") == top > 0
+
+
+def test_a_group_marks_its_keywords_and_explains_its_terms(cluster, page):
+    go(page, cluster.horde, cluster.horde)
+    marks = part(page, "Sample messages").locator("tbody tr").first.locator("mark")
+    expect(marks).to_have_text(["grab", "shiny", "tokens", f"https://{LINK}"])
+    page.get_by_text("What the terms mean").click()
+    expect(page.get_by_text("This is not an accusation.")).to_be_visible()
+    assert fits(page)
+
+
+def test_a_query_says_what_is_wrong_and_its_part_of_a_group_takes_no_verdict(cluster, page):
+    query(page, "00:15", "00:05")
+    expect(page.get_by_role("alert")).to_contain_text(
+        "2026-01-01T00:15:00Z to 2026-01-01T00:05:00Z is empty or backward"
+    )
+    query(page, "00:00", "00:15", "DEN")
+    expect(page.locator("main")).to_contain_text("No such room in this range: DEN")
+    go(page, "Try #den", "Query: 1 group")
+    rule(cluster, cluster.horde, "coordinated", "all forty")
+    (group,) = read(cluster, "/v1/report", room="#den", **{"from": START, "to": END})["groups"]
+    assert group["members"] == IN_THE_DEN and group["id"] != cluster.horde
+    go(page, group["id"], group["id"])
+    expect(part(page, "Decide")).to_contain_text("takes no verdict")
+    expect(page.get_by_role("button", name="Save the verdict")).to_have_count(0)
+    assert cluster.call("PUT", f"/v1/verdicts/{group['id']}", {"verdict": "benign", "reason": "11"}).status == 404
+    assert standing(cluster)[cluster.horde] == "coordinated"
+
+
+def test_news_reaches_every_page_and_a_newer_name_finds_its_history(cluster, page):
+    go(page, cluster.bots, cluster.bots)
+    notices = page.locator("aside")
+    cluster.save([alias("newer", END + 1, BOT), alias("Newest", END + 2, "newer"), sighting("late", START + 1)])
+    cluster.close_through(END + 900)
+    expect(notices).to_contain_text("The latest result is version 2.")
+    expect(notices).to_contain_text("Version 1 was reissued as version 3.")
+    go(page, "Decisions", "Decisions")
+    expect(notices).to_contain_text("Version 3 has been published")
+    press(page, "Dismiss")
+    expect(notices).to_have_text("")
+
+    look_up(page, "user", "newest")
+    assert [(row[0], row[3]) for row in cells(page.locator("tbody tr"))] == [("3", BOT), ("1", BOT)]
+    go(page, "Decisions", "Decisions")
+    page.get_by_label("Names").fill("newest")
+    page.get_by_label("Reason").fill("ours")
+    press(page, "Add to the allowlist")
+    expect(page.get_by_role("alert")).to_contain_text(f"add the name that results show: {BOT}")
+
+
+def test_a_hung_node_gives_a_warning_and_another_node(cluster, page):
+    expect(page.locator(".health")).to_have_text("Healthy")
+    cluster.pause("n0")
+    try:
+        expect(page.locator("aside")).to_contain_text("This node does not answer. This page may be out of date")
+        expect(page.locator(".health")).to_have_text("No status")
+        expect(page.locator("main")).to_contain_text("age unknown")
+        page.locator("aside").get_by_role("link", name="n2").click()
+        page.wait_for_url(f"{cluster.url('n2')}/#/groups?version=1")
+        expect(page.locator("tbody tr")).to_have_count(SMALL_GROUPS + 1)
+    finally:
+        cluster.resume("n0")
+
+
+def test_a_look_up_that_cannot_search_everything_says_unknown():
+    with browser_page() as page, rig(4, clock=float(START)) as cluster:
+        cluster.save(chatter(50))
+        cluster.close_through(END)
+        cluster.latest()
+        bare = next(name for name in cluster.names if not list((cluster.directory / name).glob("objects/result-*")))
+        for name in set(cluster.names) - {bare}:
+            cluster.kill(name)
+        page.goto(f"{cluster.url(bare)}/#/lookup?user=user1&token={cluster.local.tokens['analyst']}")
+        expect(page.locator(".empty")).to_contain_text("Unknown")
