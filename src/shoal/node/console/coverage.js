@@ -2,7 +2,7 @@
 
 import { badge, el, link, said, section, some, spelled, table } from "./dom.js";
 import { count, counted, moment, sum } from "./format.js";
-import { heading, readReport, titleOf, wholeness } from "./report.js";
+import { heading, outages, readReport, titleOf, wholeness } from "./report.js";
 import { live } from "./status.js";
 
 const cell = (state, title) => el(`i.cell.${state}`, { title: `${spelled(title)}: ${state}` });
@@ -13,11 +13,17 @@ export async function coveragePage(parameters, view) {
   const back = report && link("groups", report.source, "Groups");
   return [
     report ? [heading(report, `${titleOf(report)}: coverage`), wholeness(report, back)] : el("h1", "No result yet"),
-    report && section("In this result", legend("sealed", "missing", "heard", "silent"), resultGrid(report)),
+    live("div", troubles),
+    report && section("In this result", legend("sealed", "missing", "down", "heard", "silent"), resultGrid(report)),
     section("Since the latest result", legend("sealed", "unsealed", "open"), live("div", liveGrid)),
     section("Late and rejected records", live("div", intake)),
     section("Nodes", live("div", nodes)),
   ];
+}
+
+function troubles({ troubles }, failure) {
+  const causes = el("ul", troubles.map(({ text }) => el("li", said(text))));
+  return !failure && troubles.length > 0 && el("div.callout.bad", el("strong", "The cluster is not healthy:"), causes);
 }
 
 function resultGrid({ coverage }) {
@@ -82,6 +88,7 @@ function nodes(status, failure) {
   const columns = [
     ["Node", (node) => said(node.name), "tight"],
     ["State", (node) => badge(node.state), "tight"],
+    ["Release", (node) => node.release, "tight"],
     ["Lines saved", figure("saved"), "number"],
     ["Backlog", figure("backlog"), "number"],
     ["Copies short", figure("copies_short"), "number"],
@@ -90,5 +97,5 @@ function nodes(status, failure) {
   const worstFirst = status.nodes.toSorted((a, b) => (a.state === "up") - (b.state === "up") || b.backlog - a.backlog);
   const summary = failure ? `${failure.message} These figures are from ${moment(status.now)}.` : status.summary;
   const kind = status.healthy && !failure ? "good" : "bad";
-  return [el(`p.callout.${kind}`, said(summary)), table(columns, worstFirst, 20)];
+  return [el(`p.callout.${kind}`, said(summary)), outages(status.outages), table(columns, worstFirst, 20)];
 }

@@ -12,7 +12,7 @@ const VERDICTS = ["coordinated", "watch", "benign"];
 function signature() {
   const onchange = ({ target }) => localStorage.setItem("by", target.value);
   const input = el("input", { name: "by", maxLength: 100, value: localStorage.getItem("by"), onchange });
-  return field("Your name, if the token is shared", input);
+  return field("Signed (optional)", input);
 }
 
 const reason = (value = "") => field("Reason", el("input", { name: "reason", required: true, maxLength: 1000, value }));

@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { action, el, fill, filtered, said, section, some, spelled, table } from "./dom.js";
 import { count, counted, moment, percent } from "./format.js";
 import { bar } from "./plots.js";
-import { keywordLink, userLink } from "./report.js";
+import { keywordLink, nicksOf, userLink } from "./report.js";
 
 /** Whether a missing window or a netsplit touches the group. */
 export function touches({ missing, silent, renamed }) {
@@ -37,7 +37,9 @@ export function keywordRates(group, evidence) {
   return table(columns, group.keywords, 8);
 }
 
-export function membersAndSamples(evidence, source) {
+export const memberCell = (report, name) => [userLink(name), el("small", some(nicksOf(report, name), 3))];
+
+export function membersAndSamples(evidence, source, report) {
   const holder = el("div", samples(evidence.samples));
   async function showSamplesOf({ name }) {
     const everyone = action("Show the whole group's", () => fill(holder, samples(evidence.samples)), "button.plain");
@@ -47,7 +49,7 @@ export function membersAndSamples(evidence, source) {
   }
   const hasKeywords = evidence.keywords.length > 0;
   const columns = [
-    ["Member", (member) => userLink(member.name)],
+    ["Member", (member) => memberCell(report, member.name)],
     ["Other names", (member) => some(member.other_names, 3)],
     ["Messages", (member) => count(member.messages), "number"],
     hasKeywords && ["With keywords", (member) => count(member.with_keywords), "number"],
@@ -68,10 +70,11 @@ export function membersAndSamples(evidence, source) {
 }
 
 function samples(messages) {
+  const shown = (each) => each.nick || each.name;
   const unknown = { title: "The record named no relay, or the node that took it in is down." };
   const columns = [
     ["Time (UTC)", (each) => moment(each.ts), "tight"],
-    ["User", (each) => [userLink(each.user), each.name !== each.user && el("small", "as ", said(each.name))]],
+    ["User", (each) => [userLink(each.user), shown(each) !== each.user && el("small", "as ", said(shown(each)))]],
     ["Room", (each) => said(each.room)],
     ["Relays", (each) => (each.relays.length ? some(each.relays, 3) : el("span.note", unknown, "not known"))],
     ["Text", (each) => el("div.text", marked(each)), "wide"],

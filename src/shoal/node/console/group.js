@@ -2,9 +2,9 @@
 
 import { get, lookUp } from "./api.js";
 import { allowForm, verdictPanel } from "./decisions.js";
-import { badge, el, joined, later, link, section, some, table } from "./dom.js";
-import { keywordRates, membersAndSamples, touches } from "./evidence.js";
-import { count, counted, moment, span } from "./format.js";
+import { badge, el, joined, later, link, said, section, some, table } from "./dom.js";
+import { keywordRates, memberCell, membersAndSamples, touches } from "./evidence.js";
+import { count, counted, moment, percent, span } from "./format.js";
 import { hiddenByAllowlist } from "./groups.js";
 import { matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
@@ -31,6 +31,7 @@ export async function groupPage(parameters, view) {
     el("div.title", el("h1", id), track && badge(track.status), exports(source)),
     el("p", joined([...facts, el("span", "busiest in ", some(group.rooms, 6))], " · ")),
     el(group.pattern === "conversation" ? "p.callout" : "p", PATTERNS[group.pattern]),
+    whyReported(group),
     changes(track),
     terms(),
     later(evidence.then(overview)),
@@ -39,7 +40,7 @@ export async function groupPage(parameters, view) {
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
       section("Decide", report.version ? verdictPanel(id) : later(past.then(whereToRule)), allow),
     ),
-    whenRead((found) => membersAndSamples(found, source), () => plainMembers(group, report)),
+    whenRead((found) => membersAndSamples(found, source, report), () => plainMembers(group, report)),
     hiddenByAllowlist(report),
     section("In retained versions", later(past.then((found) => matchesTable(found, 10)))),
   ];
@@ -53,6 +54,11 @@ function whereToRule({ matches: [match] }) {
 }
 
 const overview = (found) => [touches(found), section("Members against time", totals(found), membersPlot(found))];
+
+function whyReported({ reasons = [], probability }) {
+  const odds = probability > 0 && `, with a likelihood of ${probability > 0.99 ? "over 99%" : percent(probability)}`;
+  return reasons.length > 0 && [el("p", "It is reported", odds, ":"), el("ul", reasons.map((each) => el("li", said(each))))];
+}
 
 function totals({ messages, keywords, with_keywords: marked }) {
   const share = keywords.length ? `, ${count(marked)} with the group's keywords` : "";
@@ -72,6 +78,6 @@ function changes(track) {
 /** When the messages cannot be read, the result still has the names. */
 function plainMembers(group, report) {
   const others = new Map(Object.entries(report.other_names));
-  const columns = [["Member", userLink], ["Other names", (name) => some(others.get(name) ?? [], 5)]];
+  const columns = [["Member", (name) => memberCell(report, name)], ["Other names", (name) => some(others.get(name) ?? [], 5)]];
   return section("Members", table(columns, group.members));
 }

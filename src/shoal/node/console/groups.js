@@ -1,7 +1,7 @@
 // Triage: one result's groups, strongest first.
 
 import { address, badge, choice, el, field, fill, link, place, problem, said, section, some, table } from "./dom.js";
-import { count, counted } from "./format.js";
+import { count, counted, percent } from "./format.js";
 import { sparkline } from "./plots.js";
 import { filterOf, heading, keywordLink, missingWindows, nextRefresh, readReport, titleOf, wholeness } from "./report.js";
 import { live } from "./status.js";
@@ -11,11 +11,13 @@ export async function groupsPage(parameters, view) {
   const report = await readReport(parameters, view, filterOf(parameters));
   if (!report) return noResult(view.reload);
   const groups = report.groups.length + (report.filter?.left_out ?? 0);
+  const nothing = report.failure ? "failed" : "no data";
   return [
-    heading(report, `${titleOf(report)}: ${report.messages ? counted(groups, "group") : "no data"}`),
+    heading(report, `${titleOf(report)}: ${report.messages ? counted(groups, "group") : nothing}`),
     wholeness(report, link("coverage", report.source, "Coverage")),
     groups ? [terms(), filterable(report, filterOf(parameters))] : nothingFound(report),
     hiddenByAllowlist(report),
+    nearestMisses(report),
   ];
 }
 
@@ -29,7 +31,7 @@ function noResult(reload) {
 
 function nothingFound(report) {
   if (!report.messages) {
-    const reason = missingWindows(report).length ? "could be read for" : "was saved for";
+    const reason = report.failure ? "was analysed for" : missingWindows(report).length ? "could be read for" : "was saved for";
     const what = report.rooms ? "these rooms in this range" : "this range";
     return el("div.empty.warn", el("h2", "No data"), el("p", `No message ${reason} ${what}, so nothing is known.`));
   }
@@ -41,8 +43,7 @@ function nothingFound(report) {
 function filterable(first, filter) {
   const holder = el("div.ranking", { onkeydown: stepThroughRows }, ranking(first, filter));
   const pin = () => history.replaceState(null, "", address("groups", { ...first.source, ...filter }));
-  async function apply(event) {
-    event.preventDefault();
+  async function apply() {
     const typed = [...new FormData(controls)].map(([name, value]) => [name, value.trim()]);
     const mine = (filter = Object.fromEntries(typed));
     pin();
@@ -54,7 +55,7 @@ function filterable(first, filter) {
   const pick = (name, blank, ...options) => choice(name, options, filter[name], blank);
   const controls = el(
     "form.filters",
-    { onchange: apply, onsubmit: apply },
+    { onchange: apply, onsubmit: (event) => event.preventDefault() },
     field("Room", input("in_room")),
     field("Keyword", input("keyword")),
     field("Member", input("user")),
@@ -63,7 +64,6 @@ function filterable(first, filter) {
     field("Least size", input("min_size", "number")),
     first.version && field("Least growth", input("min_growth", "number")),
     field("Sort by", pick("sort", "score", "size", ...(first.version ? ["growth"] : []))),
-    el("button", { hidden: true }),
   );
   holder.onclick = pin;
   return [controls, holder];
@@ -110,6 +110,18 @@ function pastOf(track) {
   const [joined, left] = [track.joined.length, track.left.length];
   const change = [joined && `${count(joined)} joined`, left && `${count(left)} left`].filter(Boolean).join(", ");
   return [badge(track.status), el("small", change)];
+}
+
+function nearestMisses({ rejected = [] }) {
+  const columns = [
+    ["Members", (each) => count(each.size), "number"],
+    ["Likelihood", (each) => percent(each.probability), "number"],
+    ["Keywords", (each) => some(each.keywords, 4)],
+    ["Rooms", (each) => some(each.rooms, 2)],
+    ["Why not", (each) => some(each.reasons, 2, said, " "), "wide"],
+  ];
+  const title = `${counted(rejected.length, "candidate")} came close, but not close enough to be reported`;
+  return rejected.length > 0 && el("details", el("summary", title), table(columns, rejected));
 }
 
 export function hiddenByAllowlist({ hidden }) {

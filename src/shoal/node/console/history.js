@@ -4,7 +4,7 @@ import { get, lookUp } from "./api.js";
 import { signed } from "./decisions.js";
 import { address, badge, choice, el, form, link, said, some, table } from "./dom.js";
 import { count, counted, span } from "./format.js";
-import { keywordLink, userLink } from "./report.js";
+import { keywordLink, outages, userLink } from "./report.js";
 
 const KINDS = ["user", "keyword", "group"];
 
@@ -35,8 +35,9 @@ export async function lookUpPage(parameters) {
   ];
 }
 
-function remarks({ superseded_by: version, missing }) {
+function remarks({ superseded_by: version, missing, failure }) {
   return [
+    failure && [el("span.badge.bad", "failed"), " ", said(failure), " "],
     missing > 0 && el("span.badge.missing", `${counted(missing, "window")} missing`),
     version && [" reissued as ", link("groups", { version }, `version ${version}`)],
   ];
@@ -62,7 +63,7 @@ export function matchesTable({ matches, unreadable, people }, page) {
 }
 
 export async function versionsPage(parameters) {
-  const { versions, next } = await get("results", { before: parameters.get("before"), limit: 200 });
+  const { versions, next, outages: down } = await get("results", { before: parameters.get("before"), limit: 200 });
   const columns = [
     ["Result", ({ version }) => link("groups", { version }, `Version ${version}`), "tight"],
     ["Range (UTC)", span, "tight"],
@@ -71,6 +72,7 @@ export async function versionsPage(parameters) {
   return [
     el("h1", "Versions"),
     el("p.note", "A version never changes, and keeps its link. Late records make a new version of the same range."),
+    outages(down),
     el("section", versions.length ? table(columns, versions, versions.length) : el("div.empty", el("p", "None yet."))),
     next && el("p", link("versions", { before: next }, "Older versions")),
   ];

@@ -67,23 +67,46 @@ export function exports(source) {
   return el("div.exports", el("span.note", "Export"), whole, buttons);
 }
 
-/** One line on whether the picture is whole. */
+export const outages = (stretches = []) =>
+  stretches.map((each) => el("p.callout.bad", `The cluster was down from ${span(each)} UTC, and took nothing in.`));
+
+/** Whether the picture is whole. */
 export function wholeness(report, ...more) {
-  const [missing, silent, gaps] = [missingWindows(report), silentRelays(report), report.coverage.alias_gaps];
-  const windows = counted(report.coverage.windows.length, "window");
-  const kind = missing.length || gaps.length ? "bad" : silent.length ? "warn" : "good";
-  return el(
-    `p.callout.${kind}`,
-    el("strong", missing.length ? `${count(missing.length)} of ${windows} missing. ` : `All ${windows} sealed. `),
-    missing.length > 0 && "Groups may be smaller than they are, or absent. ",
-    gaps.length > 0 &&
-      `${counted(gaps.length, "earlier window")} could not be read, and may hold aliases or earlier copies. `,
-    silent.length > 0 && [`${counted(silent.length, "relay")} silent for a time: `, some(silent, 6), ". "],
-    !silent.length && report.messages > 0 && "No relay was silent. ",
-    more,
-  );
+  const { windows, alias_gaps: gaps, outages: down = [], wrong_clocks: clocks = {} } = report.coverage;
+  const [missing, silent, all] = [missingWindows(report), silentRelays(report), counted(windows.length, "window")];
+  const sealed = windows.filter((window) => window.state === "sealed").length;
+  const kind = sealed < windows.length || gaps.length || report.failure ? "bad" : silent.length ? "warn" : "good";
+  const whole = sealed < windows.length ? `${count(sealed)} of ${all} sealed. ` : `All ${all} sealed. `;
+  const offBy = ([relay, offsets]) => el("span", said(relay), ` (${offsets.map(count).join(", ")} s)`);
+  return [
+    report.failure && el("p.callout.bad", el("strong", "This range could not be analysed: "), said(report.failure)),
+    outages(down),
+    el(
+      `p.callout.${kind}`,
+      el("strong", missing.length ? `${count(missing.length)} of ${all} missing. ` : whole),
+      missing.length > 0 && "Groups may be smaller than they are, or absent. ",
+      gaps.length > 0 &&
+        `${counted(gaps.length, "earlier window")} could not be read, and may hold aliases or earlier copies. `,
+      silent.length > 0 && [`${counted(silent.length, "relay")} silent for a time: `, some(silent, 6), ". "],
+      !silent.length && report.messages > 0 && "No relay was silent. ",
+      Object.keys(clocks).length > 0 && ["Clocks that are off: ", some(Object.entries(clocks), 4, offBy), ". "],
+      report.coverage.relays_capped && "There were too many relays to list them all. ",
+      more,
+    ),
+    capped(report),
+  ];
+}
+
+function capped(report) {
+  const { users, left_out: leftOut, loudest } = report.capped ?? {};
+  if (!users) return null;
+  const weight = `${counted(users, "user")} wrote too much to be analysed whole; ${counted(leftOut, "message")} left out`;
+  return el("p.callout.warn", `${weight}, but counted. The loudest: `, some(loudest, 5, ({ user }) => userLink(user)), ".");
 }
 
 export const keywordLink = (keyword) => el("a.chip", { href: address("lookup", { keyword }) }, said(keyword));
+
+/** The names that a member showed, when the feed knows them by a key. */
+export const nicksOf = (report, member) => (Object.hasOwn(report.nicks ?? {}, member) ? report.nicks[member] : []);
 
 export const userLink = (user) => link("lookup", { user }, said(user));
