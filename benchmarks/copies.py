@@ -11,7 +11,7 @@ from functools import partial
 
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
-from shoal.identity.copies import Earlier
+from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.parse import parse
 from shoal.records.question import Question
@@ -70,7 +70,9 @@ def main() -> None:
         earlier = [some for (lane, slot), some in stubs.items() if lane == team.seat and slot >= SETTINGS.slot(since)]
         its_tables = [table for window, table in tables.items() if window.lane == team.seat]
         its_aliases = [alias for alias in aliases if team.seat_of(stable_hash(alias.user)) == team.seat]
-        people = counted(its_tables, its_aliases, QUESTION, SETTINGS.alias_life_s, team, Earlier(since, earlier))
+        people = counted(
+            its_tables, its_aliases, QUESTION, SETTINGS.alias_life_s, team, Nearby(since, QUESTION.end, earlier)
+        )
         return people.messages, people.counted_earlier
 
     messages, left_out = run_team(SEATS, partial(count, 900))[0]

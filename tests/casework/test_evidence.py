@@ -77,11 +77,11 @@ def tangled():
         alias("Guest", START + 100, "hop2"),
         alias("guest", START + 500, "user7"),
         *(sighting(f"g{ts}", START + ts, "guest", "pitch0a indeed") for ts in (50, 150, 450, 550)),
-        sighting("g150", START + 151, A, "the same message, under the person's own name"),
+        sighting("g150", START + 151, A, "pitch0a indeed"),  # the same message, under the person's own name
         alias(B, START + 896, "user8"),
         sighting("taken", START + 897, B, "pitch0a, but no longer from the member"),
         sighting("twice", START + 300, C, "pitch0b z"),
-        sighting("twice", START + 300, C, "a smaller text wins", relay="r2"),
+        sighting("twice", START + 300, C, "an edit counts too", relay="r2"),
     ]
 
 

@@ -13,7 +13,7 @@ EARLIER_COPIES = [
     sighting("far", START + 1, "bea"),
     sighting("renamed", END - 2, "guest1"),
     sighting("unmasked", END - 2, "mask"),
-    sighting("moved", END - 1, "dan", room="#elsewhere"),
+    sighting("cut", END - 1, "dan"),
     sighting("shared", END - 1, "eve"),
 ]
 LATER_COPIES = [
@@ -21,7 +21,7 @@ LATER_COPIES = [
     sighting("far", END + 899, "bea"),
     sighting("renamed", END + 2, "guest2"),
     sighting("unmasked", END + 2, BOT),
-    sighting("moved", END + 1, "dan"),
+    sighting("cut", END + 0.5, "dan", text="see you a"),
 ]
 OTHERS = [sighting("shared", END + 1, "fay"), sighting("inside", END + 99, "gus"), sighting("inside", END + 101, "gus")]
 ALIASES = [alias("guest1", START, "cat"), alias("guest2", END + 1, "cat"), alias("mask", START, BOT)]
@@ -58,7 +58,7 @@ def test_queries_and_lists_add_up_wherever_they_are_cut(straddled, cut):
     assert sum(straddled.query(*half)["messages"] for half in halves) == len(whole)
 
 
-def test_a_room_does_not_count_a_message_whose_earlier_copy_is_in_another(straddled):
+def test_a_room_does_not_count_a_message_that_counted_earlier(straddled):
     assert straddled.query(END, END + 900, rooms=["#docks"])["messages"] == 2
 
 

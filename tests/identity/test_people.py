@@ -7,50 +7,43 @@ import pytest
 
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
-from shoal.identity.copies import Earlier
+from shoal.identity.names import as_shown, founding_name
+from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, Message, encode, stable_hash
+from shoal.records.record import Alias, Message, encode, fold, stable_hash
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
+from tests.promises.oracle import resolve
 
 QUESTION = Question(100, 200)
 
 
-def person(name, ts, aliases, retain_s):
-    path = []
-    while (name, ts) not in path:
-        path.append((name, ts))
-        applying = [a for a in aliases if a.user == name and a.ts <= ts < a.ts + retain_s]
-        if not applying:
-            return name
-        alias = min(applying, key=lambda a: (-a.ts, a.same_as))
-        name, ts = alias.same_as, alias.ts
-    return min(name for name, _ in path[path.index((name, ts)) :])
-
-
 def by_the_rules(messages, aliases, question, retain_s, since):
     """The rows that count, and how many messages in the range counted before it."""
-    aliases = [a for a in aliases if a.ts >= since - retain_s]
+    known = {}
+    for alias in aliases:
+        if alias.ts >= since - retain_s:
+            known.setdefault(alias.user, []).append((alias.ts, alias.same_as))
     copies = {}
     for m in messages:
         if since <= m.ts < question.end:
-            copies.setdefault((person(m.user, m.ts, aliases, retain_s), m.id), []).append(
-                (m.ts, m.room, m.text, m.user)
-            )
-    chosen = [(*key, *min(found)) for key, found in copies.items() if min(found)[0] >= question.start]
+            person = resolve(m.user, m.ts, known, retain_s, question.end)
+            copies.setdefault((person, m.id, m.room, m.text.lower()), []).append((m.ts, m.room, m.text, m.user))
+    chosen = [(*key[:2], *min(found)) for key, found in copies.items() if min(found)[0] >= question.start]
     earlier = sum(min(found)[0] < question.start <= max(found)[0] for found in copies.values())
     return sorted(row for row in chosen if question.rooms is None or row[3] in question.rooms), earlier
 
 
-def count(messages, aliases, seats=1, question=QUESTION, retain_s=1000, since=QUESTION.start):
+def count(messages, aliases, seats=1, question=QUESTION, retain_s=1000, since=QUESTION.start, clocks=()):
     def work(team):
         mine = [m for m in messages if team.seat_of(stable_hash(m.user)) == team.seat]
-        earlier = Earlier(since, [Stubs.of([encode(m) for m in mine if m.ts < question.start - 10])])
+        stubs = Stubs.of([encode(m) for m in mine if m.ts < question.start - 10])
+        nearby = Nearby(since, question.end + (100 if clocks else 0), [stubs], {"relay": clocks})
         mine = [encode(m) for m in mine if m.ts >= question.start - 10]
         my_aliases = [a for a in aliases if team.seat_of(stable_hash(a.user)) == team.seat]
-        result = counted([Table.of(mine[part::3]) for part in range(3)], my_aliases, question, retain_s, team, earlier)
-        assert all(team.seat_of(stable_hash(name)) == team.seat for name in result.table.names)
+        result = counted([Table.of(mine[part::3]) for part in range(3)], my_aliases, question, retain_s, team, nearby)
+        assert all(team.seat_of(stable_hash(founding_name(name))) == team.seat for name in result.table.names)
         return result
 
     return run_team(seats, work) if seats > 1 else [work(Team.solo())]
@@ -77,6 +70,7 @@ def test_any_split_counts_what_the_rules_say(seed, since):
     names = [f"n{i}" for i in range(draw.choice([3, 8, 30]))]
     times = [float(t) for t in draw.sample(range(40, 220, 10), draw.choice([1, 2, 12]))]
     aliases = [Alias(draw.choice(names), draw.choice(times), draw.choice(names)) for _ in range(draw.randrange(60))]
+    aliases += [Alias(name, draw.choice(times), name) for name in draw.choices(names, k=draw.choice([0, 5, 20]))]
     messages = [
         said(draw.choice(names), float(draw.randrange(since - 10, 210, 10)), *map(draw.choice, ("1234", "xy", "abA")))
         for _ in range(draw.choice([2, 150]))
@@ -117,6 +111,87 @@ def test_any_split_counts_what_the_rules_say(seed, since):
 def test_the_alias_rules(aliases, expected, seats):
     parts = count([said("g")], [Alias(user, float(ts), to) for user, ts, to in aliases], seats, retain_s=100)
     assert [row[0] for row in rows(parts)] == [expected]
+
+
+def until(name, second):
+    return f"{name} (until 1970-01-01T00:{second // 60:02}:{second % 60:02}Z)"
+
+
+def renames(ts, old, new):
+    return [Alias(new, float(ts), old), Alias(old, float(ts), old)]
+
+
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize(
+    ("aliases", "speakers", "people"),
+    [
+        pytest.param([Alias("a", 120.0, "a")], "a a a", [until("a", 120), "a", "a"], id="a new holder"),
+        pytest.param(
+            renames(120, "a", "b") + renames(160, "b", "c"), "a b c", [until("a", 120)] * 3, id="a chain stays whole"
+        ),
+        pytest.param(renames(120, "a", "b"), "b a b", ["b", "a", until("a", 120)], id="held no longer"),
+        pytest.param(
+            renames(120, "a", "b") + renames(120, "b", "a"),
+            "a b a",
+            [until("a", 120), until("a", 120), until("b", 120)],
+            id="a swap",
+        ),
+        pytest.param(
+            renames(120, "a", "b") + renames(120.04, "a", "b") + renames(120.3, "a", "b"),
+            "a b a",
+            [until("a", 120), until("a", 120), "a"],
+            id="one rename by three clocks",
+        ),
+        pytest.param(renames(120, "a", "b") + renames(160, "b", "a"), "a b a", ["a"] * 3, id="there and back"),
+        pytest.param(
+            [*renames(120, "a", "b"), Alias("a", 160.0, "b")],
+            "a a a",
+            ["a", until("a", 160), "a"],
+            id="taken back from another holder",
+        ),
+        pytest.param([Alias("a", 200.0, "a")], "a a a", ["a"] * 3, id="freed after the range"),
+    ],
+)
+def test_freeing_a_name_starts_a_new_person(aliases, speakers, people, seats):
+    messages = [said(name, 110.0 + 35 * turn, id=str(turn)) for turn, name in enumerate(speakers.split())]
+    assert [row[0] for row in sorted(rows(count(messages, aliases, seats)), key=lambda row: row[1])] == people
+
+
+def test_nobody_can_speak_under_a_former_holders_name():
+    typed = until("Carol", 120)
+    assert as_shown(typed) == until("carol", 120) != fold(typed) == founding_name(fold(typed))
+
+
+LONG = "claim your free lantern tokens before midnight"
+
+
+@pytest.mark.parametrize(
+    ("sightings", "clocks", "counting"),
+    [
+        pytest.param([(150, "#a", "hi"), (150, "#b", "hi")], (), [0, 1], id="ids for each room"),
+        pytest.param([(110, "#a", "hi"), (150, "#a", "bye")], (), [0, 1], id="ids that restart"),
+        pytest.param([(90, "#a", "hi"), (150, "#a", "bye")], (), [1], id="and across the range's start"),
+        pytest.param([(150, "#a", "buy a"), (150, "#a", "buy b")], (), [0, 1], id="one id on everything"),
+        pytest.param([(110, "#a", "claim"), (150, "#a", LONG)], (), [0, 1], id="an edit that adds"),
+        pytest.param([(150.04, "#a", "hi"), (150, "#a", "hi")], (), [1], id="jitter"),
+        pytest.param([(150, "#a", "\x0304,01hi\x03 there"), (150.1, "#a", "hi there")], (), [0], id="colour"),
+        pytest.param([(150, "#a", LONG[:19]), (150.1, "#a", LONG)], (), [1], id="cut in a word"),
+        pytest.param([(150, "#a", LONG[:9] + "…"), (150, "#a", LONG[:22]), (150, "#a", LONG)], (), [2], id="two cuts"),
+        pytest.param([(150, "#a", LONG[:19]), (150, "#a", "\x0304" + LONG)], (), [1], id="cut and stripped"),
+        pytest.param([(99.9, "#a", LONG[:19]), (100.1, "#a", LONG)], (), [], id="cut before the start"),
+        pytest.param([(110, "#a", "hi"), (150, "#a", "hi")], (), [0], id="a clock that nobody outvotes"),
+        pytest.param([(110, "#a", "hi"), (150, "#a", "hi")], (40,), [0], id="a fast clock"),
+        pytest.param([(110, "#a", "hi"), (150.3, "#a", "hi"), (150.2, "#a", "hi")], (-40,), [2], id="a slow clock"),
+        pytest.param([(80, "#a", "hi"), (120, "#a", "hi")], (-40,), [1], id="slow, out of the range"),
+        pytest.param([(180, "#a", "hi"), (220, "#a", "hi")], (-40,), [], id="slow, into the range"),
+        pytest.param([(110, "#a", LONG[:19]), (150, "#a", LONG)], (-40,), [1], id="slow and cut"),
+    ],
+)
+def test_copies_count_once_and_other_messages_under_their_id_count_too(sightings, clocks, counting):
+    messages = [said("a", float(ts), room=room, text=text) for ts, room, text in sightings]
+    for order in messages, messages[::-1]:
+        found = [row[2:5] for row in rows(count(order, [], since=50, clocks=clocks))]
+        assert found == sorted(sightings[place] for place in counting)
 
 
 def test_copies_under_two_names_count_once_and_both_names_are_known():

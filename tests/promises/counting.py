@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from tests.promises.history import has_gaps, missing_windows, periods
-from tests.promises.oracle import count_bounds, parsed
+from tests.promises.oracle import count_bounds, message_key, parsed
 
 
 def describe(call):
@@ -33,7 +33,8 @@ def _listings(history, oracle):
             read_through = math.inf if call["began"] >= settled_at else max([end, *earlier])
             listed = defaultdict(list)
             for message in call["answer"]:
-                listed[message["id"]].append((message["user"], (message["ts"], message["room"], message["text"])))
+                content = message["ts"], message["room"], message["text"]
+                listed[message_key(message["id"], content)].append((message["user"], content))
             yield call, listed, oracle.expect(start, end, call["ended"], read_through)
 
 
@@ -112,8 +113,6 @@ def _miscounts(history, oracle, call, read_through, missing):
     expected = oracle.expect(result["from"], result["to"], call["ended"], read_through, has_gaps(result))
     rooms = call["request"].get("rooms") if call["kind"] == "query" else None
     for name, (least, most) in zip(("messages", "users"), count_bounds(expected, rooms), strict=True):
-        if missing and rooms:  # a missing copy may have been the one that moved its message out of these rooms
-            most += sum(missing)
         if not least - sum(missing) <= result[name] <= most:
             yield f"{describe(call)} counts {result[name]} {name}, not {least - sum(missing)} to {most}"
     people = {person for message in expected.values() for person, _ in message.choices}

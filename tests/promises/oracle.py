@@ -10,6 +10,7 @@ import math
 import unicodedata
 from collections import defaultdict
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from itertools import combinations
 
 
@@ -39,21 +40,49 @@ class Sighting:
     on_time: bool = False  # acknowledged as saved in the window of its own ts
 
 
-def resolve(name, at, aliases, life_s):
-    """`aliases` maps a name to its (ts, same_as) pairs."""
-    path = []
-    while (name, at) not in path:
-        path.append((name, at))
-        live = [(-ts, same_as) for ts, same_as in aliases.get(name, ()) if ts <= at < ts + life_s]
-        if not live or min(live)[1] == name:
-            return name
-        at, name = -min(live)[0], min(live)[1]
-    return min(looped for looped, _ in path[path.index((name, at)) :])
+def resolve(name, at, aliases, life_s, end=math.inf):
+    """What a range that ends at `end` calls the person. `aliases` maps a name to its (ts, same_as) pairs."""
+
+    def events(name):
+        kept = []
+        for ts, same_as in sorted(aliases.get(name, ())):
+            if ts < end and not any(other == same_as and ts - before < 1 for before, other in kept):
+                kept.append((ts, same_as))
+        return kept
+
+    def lent(name, at):
+        """The alias in force as another alias finds it, to which a freeing at that very time is still to come."""
+        known = events(name)
+        live = [(ts, to) for ts, to in known if at < ts + life_s and (ts < at if (at, name) in known else ts <= at)]
+        latest = min(live, key=lambda alias: (-alias[0], alias[1] == name, alias[1]), default=None)
+        return latest if latest and latest[1] != name else None
+
+    def person(name, at):
+        """The name that they began under, and when they freed it."""
+        path = []
+        while (name, at) not in path and (alias := lent(name, at)):
+            path.append((name, at))
+            at, name = alias
+        if (name, at) in path:
+            name = min(looped for looped, _ in path[path.index((name, at)) :])
+        return name, min((ts for ts, to in events(name) if to == name and ts >= at), default=math.inf)
+
+    name, until = person(name, math.nextafter(at, math.inf))
+    holder = person(name, end)
+    if holder == (name, until) or (until == math.inf and holder[0] != name):
+        return name
+    until = lent(name, end)[0] if until == math.inf else until
+    return f"{name} (until {datetime.fromtimestamp(until, UTC).isoformat().replace('+00:00', 'Z')})"
+
+
+def message_key(id, content):
+    """What copies share. The trials' relays cut no text short, and no two of them outvote a third's clock."""
+    return id, *content[1:]
 
 
 @dataclass
 class Expected:
-    """One id in one range: the (person, content) pairs that may count, and how many of them do."""
+    """One id, room and text in one range: the (person, content) pairs that may count, and how many of them do."""
 
     least: int
     most: int
@@ -87,7 +116,7 @@ class Oracle:
         return (open_slot + 2) * self.window_s <= read_through  # one slot of slack, for a clock that is a little ahead
 
     def expect(self, start, end, answered, read_through, aliases_in_doubt=False):
-        """By id, for an answer that arrived at `answered` and read every window from `start` to `read_through`."""
+        """By `message_key`, for an answer that came at `answered` and read from `start` to `read_through`."""
         copies = defaultdict(list)
         ids = {sighting.id for sighting in self.between(start, end)}
         for sighting in self.between(start - self.horizon_s, end):
@@ -96,16 +125,16 @@ class Oracle:
             unread = aliases_in_doubt and sighting.ts < start  # a gap may hide an earlier copy too
             certain = self.saved_by(sighting, read_through) and not unread
             if certain or sighting.sent <= answered:
-                people = self._people(sighting, answered, read_through, aliases_in_doubt)
-                copies[sighting.id].append((sighting, people, certain))
+                people = self._people(sighting, end, answered, read_through, aliases_in_doubt)
+                copies[message_key(sighting.id, sighting.content)].append((sighting, people, certain))
         return {id: _expected(same_id, start) for id, same_id in copies.items()}
 
-    def _people(self, sighting, answered, read_through, aliases_in_doubt):
+    def _people(self, sighting, end, answered, read_through, aliases_in_doubt):
         """Whom its name may resolve to, over every choice of the aliases that are in doubt."""
         if sighting.name not in self.aliases:
             return {sighting.name}
         certain, doubtful = [], []
-        for alias in self._reachable(sighting.name, sighting.ts):
+        for alias in self._reachable(sighting.name, end):
             if self.saved_by(alias, read_through) and not aliases_in_doubt:
                 certain.append(alias)
             elif alias.sent <= answered:
@@ -116,16 +145,16 @@ class Oracle:
                 known = defaultdict(list)
                 for alias in (*certain, *chosen):
                     known[alias.name].append((alias.ts, alias.same_as))
-                people.add(resolve(sighting.name, sighting.ts, known, self.life_s))
+                people.add(resolve(sighting.name, sighting.ts, known, self.life_s, end))
         return people
 
-    def _reachable(self, name, at):
-        found, pending = [], [(name, at)]
+    def _reachable(self, name, end):
+        """Later aliases too, since a freeing changes what the name's earlier holder is called."""
+        found, pending = [], [name]
         while pending:
-            name, at = pending.pop()
-            new = [alias for alias in self.aliases.get(name, ()) if alias.ts <= at and alias not in found]
+            new = [alias for alias in self.aliases.get(pending.pop(), ()) if alias.ts < end and alias not in found]
             found += new
-            pending += [(alias.same_as, alias.ts) for alias in new]
+            pending += [alias.same_as for alias in new]
         return found
 
 

@@ -44,7 +44,7 @@ def honest():
     """Alice speaks under two names, Bob's copies disagree, Carol is late, and Dan's batch is never answered."""
     alias = json.dumps({"ts": 101, "relay": "r0", "user": "Guest", "same_as": "ALICE", "id": "a"})
     first = [alias, line(1, 102, "Alice"), line("1", 102, "guest", relay="r1"), "{"]
-    second = [line(2, 112, "bob", room="#b"), line(2, 112, "Bob"), line(3, 113, "alice")]
+    second = [line(2, 112.5, "bob"), line(2, 112, "Bob"), line(3, 113, "alice")]
     messages = [
         listed("1", 102, "alice"),
         listed("2", 112, "bob"),

@@ -24,6 +24,8 @@ def test_names_compare_after_nfkc_and_case_folding():
         pytest.param({"g": [(8, "a")], "a": [(9, "b")]}, "a", id="a chain is read at the alias's ts"),
         pytest.param({"g": [(9, "y")], "y": [(9, "x")], "x": [(9, "y")]}, "x", id="into a loop"),
         pytest.param({"g": [(9, "a")], "a": [(8, "g")]}, "g", id="back to an earlier self"),
+        pytest.param({"g": [(11, "g")]}, "g (until 1970-01-01T00:00:11Z)", id="freed later"),
+        pytest.param({"g": [(9, "a")], "a": [(9, "a")]}, "a (until 1970-01-01T00:00:09Z)", id="freed by the rename"),
     ],
 )
 def test_resolving_a_name(aliases, person):

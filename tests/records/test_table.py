@@ -56,12 +56,3 @@ def test_concat_joins_names_and_nests():
     outer = Table.concat([table_of(MESSAGES[20:22]), inner.take([7, 0]), inner])
     assert_holds(outer, [*MESSAGES[20:22], MESSAGES[1], MESSAGES[3], *MESSAGES[3:9], *MESSAGES[:2]])
     assert_holds(Table.concat([]), [])
-
-
-def test_renaming_leaves_the_original_and_the_saved_record():
-    table = table_of(MESSAGES[:3])
-    renamed = table.renamed([0, 1], ["u2", "new"])
-    assert [renamed.names[user] for user in renamed.user] == ["u2", "new", "u2"]
-    assert sorted(renamed.names) == ["new", "u2"]
-    assert renamed.message(0).user == "u0"
-    assert_holds(table, MESSAGES[:3])

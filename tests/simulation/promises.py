@@ -3,7 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
-from shoal.records.record import HEARD_PREFIX, decode
+from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.windows.calendar import decode_page
 from shoal.windows.placement import Roster
@@ -54,7 +54,8 @@ class Promises:
         if isinstance(call, Save):
             for window, records in call.parcels.items():
                 if window not in unsaved:
-                    self._acknowledged(window, [each for each in records if not each.startswith(HEARD_PREFIX)])
+                    of_relays = HEARD_PREFIX, STAMP_PREFIX
+                    self._acknowledged(window, [each for each in records if not each.startswith(of_relays)])
 
     def _acknowledged(self, window, records):
         self.history.acknowledged[window].update(records)

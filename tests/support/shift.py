@@ -62,8 +62,10 @@ def recount(records, start, end):
     copies = defaultdict(list)
     for record in records:
         if "text" in record and start <= record["ts"] < end:
-            copies[person(record["user"].lower(), record["ts"]), record["id"]].append(record)
+            copies[person(record["user"].lower(), record["ts"]), record["id"], record["room"], record["text"]].append(
+                record
+            )
     people = defaultdict(list)
-    for (name, _), some in copies.items():
-        people[name].append(min(some, key=lambda copy: (copy["ts"], copy["room"], copy["text"], copy["user"].lower())))
+    for (name, *_), some in copies.items():
+        people[name].append(min(some, key=lambda copy: (copy["ts"], copy["user"].lower())))
     return people

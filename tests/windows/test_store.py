@@ -241,3 +241,20 @@ async def test_a_window_that_sqlite_cannot_number_costs_only_its_own_batch(resta
     with pytest.raises(Unavailable):
         await store.append(Window(3, 2**63), b"odd")
     assert await store.read(WINDOW) == ([b"kept"], True)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+async def test_discarded_text_leaves_every_file(restart, tmp_path, monkeypatch, restarted):
+    monkeypatch.setattr("shoal.windows.store.appends.SCRUB_AFTER_S", 3600 if restarted else 0)
+    store = restart()
+    for size in range(1, 20_000, 500):
+        await store.append(WINDOW, b"secret" * size)
+        await store.append(OTHER, b"public" * size)
+    await store.discard(WINDOW)
+    if restarted:
+        monkeypatch.setattr("shoal.windows.store.appends.SCRUB_AFTER_S", 0)
+        store = restart()
+    async with asyncio.timeout(30):
+        while any(b"secret" in path.read_bytes() for path in tmp_path.glob("appends*")):
+            await asyncio.sleep(0.05)
+    assert await store.read(OTHER) == ([b"public" * size for size in range(1, 20_000, 500)], True)

@@ -6,10 +6,10 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec.structs import replace
 
+from shoal.identity.names import as_shown
 from shoal.ledger.calls import MOST_KEYS
 from shoal.ledger.interface import Entry, Ledger
 from shoal.records.parse import LONGEST_NAME
-from shoal.records.record import fold
 from shoal.refresh.archive.restored import RestoredIds, SameGroups
 from shoal.runtime.terminal import moment
 
@@ -212,7 +212,7 @@ class Decisions:
         return (await self._allowlist())[0]
 
     async def change_allowlist(self, asked: AllowlistChange, by: str) -> Allowlist:
-        adding, removing = set(map(fold, asked.add)), set(map(fold, asked.remove))
+        adding, removing = set(map(as_shown, asked.add)), set(map(as_shown, asked.remove))
 
         def change(old: Allowlist) -> Allowlist:
             added = Allowance(sorted(adding - old.users), asked.reason, by, int(self._wall()), asked.by)

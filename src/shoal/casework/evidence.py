@@ -31,6 +31,7 @@ class MemberEvidence(msgspec.Struct):
 
     name: str
     other_names: list[str]
+    nicks: list[str]
     messages: int
     with_keywords: int
     in_bursts: int
@@ -48,10 +49,11 @@ class KeywordEvidence(msgspec.Struct):
 
 
 class Said(msgspec.Struct):
-    """A saved message. `user` is the person, and `name` the one that they spoke under."""
+    """A saved message. `user` is the person, `name` the one that they spoke under, and `nick` what they showed."""
 
     user: str
     name: str
+    nick: str | None
     id: str
     ts: float
     room: str
@@ -59,8 +61,8 @@ class Said(msgspec.Struct):
 
     @staticmethod
     def of(table: Table, row: int) -> "Said":
-        message = table.message(row)
-        return Said(table.names[table.user[row]], message.user, message.id, message.ts, message.room, message.text)
+        person, message = table.names[table.user[row]], table.message(row)
+        return Said(person, message.user, message.nick or None, message.id, message.ts, message.room, message.text)
 
 
 class Sample(Said):
@@ -188,6 +190,7 @@ class Tally:
             MemberEvidence(
                 name,
                 result.other_names.get(name, []),
+                result.nicks.get(name, []),
                 messages,
                 marked_messages,
                 in_bursts,

@@ -10,14 +10,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
-from shoal.identity.copies import Earlier
+from shoal.identity.names import founding_name
+from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
 from shoal.records.record import Alias, stable_hash
 from shoal.records.table import Table
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
-from shoal.refresh.work.reading import Reader, Scope
+from shoal.refresh.work.reading import Reader, Scope, look_ahead
 from shoal.refresh.work.tables import Tables
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import first_answer, together
@@ -54,7 +55,10 @@ class Excerpts:
 
     async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Table:
         """A name may belong to a person for only part of the range, so names are resolved afresh, as the result did."""
-        asked = {*people, *(name for person in people for name in result.other_names.get(person, ()))}
+        asked = {
+            *map(founding_name, people),
+            *(name for person in people for name in result.other_names.get(person, ())),
+        }
         excerpts = await self._ask(asked, result, with_messages=True)
         records = [record for excerpt in excerpts for record in excerpt.messages]
         aliases: list[Alias] = []
@@ -66,8 +70,10 @@ class Excerpts:
             excerpts = await self._ask(further, result, with_messages=False)
 
         def count() -> Table:
-            question, life_s = Question(result.start, result.end, rooms), self._keeper.calendar.settings.alias_life_s
-            table = counted([Table.of(records)], aliases, question, life_s, Team.solo(), Earlier(result.since)).table
+            settings, question = self._keeper.calendar.settings, Question(result.start, result.end, rooms)
+            until = look_ahead(result.end, result.read_through, settings)
+            nearby = Nearby(result.since, until, (), result.coverage.wrong_clocks)
+            table = counted([Table.of(records)], aliases, question, settings.alias_life_s, Team.solo(), nearby).table
             return table.take(is_of(table, set(people)))
 
         return await asyncio.to_thread(count)
@@ -95,7 +101,8 @@ class Excerpts:
         return await first_answer((partial(network.call, name, call) for name in nodes), HOLDER_PATIENCE_S)
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
-        own = self._keeper.calendar.settings.slots(call.scope.since, call.scope.end)
+        settings, scope = self._keeper.calendar.settings, call.scope
+        own = settings.slots(scope.since, look_ahead(scope.end, scope.read_through, settings))
         seals, names = await self._seals(call), set(call.names)
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
         holding = [seal for seal in seals if seal.records and (seal.slot in own or not set(seal.late).isdisjoint(own))]

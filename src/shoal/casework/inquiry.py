@@ -12,6 +12,7 @@ from shoal.casework.evidence import Evidence, MissingWindow, Said, Sample, Silen
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.sightings import Sightings
 from shoal.detector.findings import Group
+from shoal.identity.names import founding_name
 from shoal.records.record import stable_hash, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result
@@ -104,7 +105,9 @@ class Inquiry:
         members = Counter(
             lane
             for person in (group.members if missing else ())
-            for lane in {stable_hash(name) % self._lanes for name in (person, *result.other_names.get(person, ()))}
+            for lane in {
+                stable_hash(name) % self._lanes for name in (founding_name(person), *result.other_names.get(person, ()))
+            }
         )
         return [MissingWindow(lane, start, members[lane]) for lane, start in missing]
 

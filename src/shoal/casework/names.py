@@ -28,10 +28,11 @@ class Names:
             asked |= further
             aliases += await self._aliases_of(further, scope)
             further = {alias.same_as for alias in aliases} - asked
-        person_of = Aliases(aliases, life_s).people([each for each in aliases if each.user in names], Team.solo()) or {}
+        known, asked_about = Aliases(aliases, life_s), [each for each in aliases if each.user in names]
+        holders = known.people([*asked_about, *known.retakings(end)], Team.solo()) or {}
         people = defaultdict[str, set[str]](set)
-        for alias, person in person_of.items():
-            if alias.user in names and person != alias.user:
+        for alias in asked_about:
+            if (person := known.shown(holders[alias], holders, end)) != alias.user:
                 people[alias.user].add(person)
         return {name: sorted(some) for name, some in people.items()}
 

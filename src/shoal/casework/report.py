@@ -51,8 +51,9 @@ def report_of(result: Result, allowed: Set[str], verdicts: Iterable[Verdicts], o
     members = {name for group in groups for name in group.members}
     ids = {group.id for group in groups} | {each.group for each in hidden}
     other_names = {name: others for name, others in result.other_names.items() if name in members}
+    nicks = {name: shown for name, shown in result.nicks.items() if name in members}
     return Report(
-        **asdict(replace(result, groups=groups, tracking=tracking, other_names=other_names)),
+        **asdict(replace(result, groups=groups, tracking=tracking, other_names=other_names, nicks=nicks)),
         hidden=hidden or UNSET,
         verdicts={each.group: each.standing for each in verdicts if each.standing and each.group in ids} or UNSET,
     )

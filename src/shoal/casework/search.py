@@ -13,8 +13,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.identity.names import as_shown
 from shoal.records.keywords import keywords
-from shoal.records.record import fold, stable_hash, stable_hashes
+from shoal.records.record import stable_hash, stable_hashes
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.everyone import Route, ask_the_rest
@@ -42,7 +43,7 @@ class Term(msgspec.Struct, array_like=True, dict=True):
 
     @cached_property
     def name(self) -> str:
-        return fold(self.text)
+        return as_shown(self.text)
 
     @cached_property
     def words(self) -> set[str]:

@@ -18,7 +18,7 @@ from shoal.casework.names import Names
 from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search
 from shoal.casework.sightings import Sightings
-from shoal.records.record import fold
+from shoal.identity.names import as_shown
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
@@ -91,10 +91,10 @@ class Casework:
 
     async def change_allowlist(self, asked: AllowlistChange, by: str) -> ChangedAllowlist:
         """A name may be listed before it is ever in a group, so one that hides nobody is noted, and not refused."""
-        unlisted = set(map(fold, asked.remove)) - (await self.decisions.allowlist()).users
+        unlisted = set(map(as_shown, asked.remove)) - (await self.decisions.allowlist()).users
         allowlist = await self.decisions.change_allowlist(asked, by)
         notes = dict.fromkeys(unlisted, "was not on the allowlist")
-        notes |= await self._hiding_nobody(set(map(fold, asked.add))) if asked.add else {}
+        notes |= await self._hiding_nobody(set(map(as_shown, asked.add))) if asked.add else {}
         return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))
 
     async def _hiding_nobody(self, names: set[str]) -> dict[str, str]:

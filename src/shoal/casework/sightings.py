@@ -69,16 +69,18 @@ class Sightings:
         relays = list(dict.fromkeys(parsed.relays))
         if not any(relays) or len(relays) > 1 << RELAY_BITS:
             return
-        entries = _keys(parsed.name_hash, parsed.ts) << np.uint64(RELAY_BITS)
+        entries, place = _keys(parsed.name_hash, parsed.ts) << np.uint64(RELAY_BITS), np.zeros(len(parsed.ts), np.intp)
         if len(relays) > 1:
             places = {relay: place for place, relay in enumerate(relays)}
-            entries |= np.fromiter(map(places.__getitem__, parsed.relays), np.uint64, len(entries))
+            place = np.fromiter(map(places.__getitem__, parsed.relays), np.intp, len(entries))
         spans = self._spans(parsed.ts)
         if rejected:
             saved = ~np.isin(parsed.lines, [rejection.line for rejection in rejected])
-            entries, spans = entries[saved], spans[saved]
+            entries, place, spans = entries[saved], place[saved], spans[saved]
         for span in np.unique(spans).tolist():
-            frame = msgspec.msgpack.encode(_Frame(1, relays, entries[spans == span].astype(_KEY).tobytes()))
+            used, renumbered = np.unique(place[spans == span], return_inverse=True)
+            own = (entries[spans == span] | renumbered.astype(np.uint64)).astype(_KEY)
+            frame = msgspec.msgpack.encode(_Frame(1, [relays[each] for each in used.tolist()], own.tobytes()))
             self._unwritten[span] += _SIZE.pack(len(frame)), frame
 
     async def relays_of(self, name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> list[list[str]]:

@@ -12,14 +12,16 @@ import msgspec
 
 from shoal.client.cluster import Cluster
 from shoal.collectives.team import Team
-from shoal.identity.copies import Earlier
+from shoal.identity import clocks
+from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, decode
+from shoal.records.record import Alias, Stamp, decode_stub
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.records.workers import Parcel, Workers
 from shoal.refresh.result import Result
+from shoal.refresh.work.reading import look_ahead
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import moment, progress
 from shoal.windows.seal.contents import digest_of, unpack
@@ -95,18 +97,20 @@ def pool(lanes: list[list[Path]], result: Result, settings: Settings, workers: W
 
 def _counted(lanes: list[list[Path]], result: Result, settings: Settings, workers: Workers) -> Counted:
     tables, stubs, aliases = [], [], []
-    read = partial(_read_lane, result.since, result.start, result.end)
+    until = look_ahead(result.end, result.read_through, settings)
+    read = partial(_read_lane, result.since, result.start, result.end, until)
     with progress("reading", len(lanes), " lanes") as bar:
         for lane in workers.map(read, lanes, _size_bytes):
-            table, before = lane.columns.open()
+            table, outside = lane.columns.open()
             tables.append(replace(table, stores=lane.stores.open()))
-            stubs.append(before)
+            stubs.append(outside)
             aliases += lane.aliases
             bar.update()
     workers.stop()
     with progress("counting"):
-        question, earlier = Question(result.start, result.end), Earlier(result.since, stubs)
-        return counted(tables, aliases, question, settings.alias_life_s, Team.solo(), earlier)
+        wrong_clocks = clocks.joined(clocks.outvoted(each.stamps, result.since, until) for each in stubs)
+        question, nearby = Question(result.start, result.end), Nearby(result.since, until, stubs, wrong_clocks)
+        return counted(tables, aliases, question, settings.alias_life_s, Team.solo(), nearby)
 
 
 def _size_bytes(files: list[Path]) -> int:
@@ -121,22 +125,24 @@ class _Lane(NamedTuple):
     aliases: list[Alias]
 
 
-def _read_lane(since: int, start: int, end: int, files: list[Path]) -> _Lane:
+def _read_lane(since: int, start: int, end: int, until: int, files: list[Path]) -> _Lane:
     messages: dict[bytes, None] = {}  # a late copy repeats a record of an earlier window
-    earlier: list[bytes] = []
+    outside: list[bytes] = []
+    stamps: list[Stamp] = []
     aliases: list[Alias] = []
     for file in files:
         contents = unpack(file.read_bytes())
         file.unlink()
         for record in contents.messages:
-            if start <= (ts := decode(record).ts) < end:
+            if start <= (ts := decode_stub(record).ts) < end:
                 messages[record] = None
-            elif since <= ts < start:
-                earlier.append(record)
+            elif since <= ts < until:
+                outside.append(record)
         aliases += contents.aliases
+        stamps += contents.stamps
     table = Table.of(list(messages))
     return _Lane(
-        Parcel.of((replace(table, stores=[]), Stubs.of(earlier)), files[0].with_suffix(".table")),
+        Parcel.of((replace(table, stores=[]), Stubs.of(outside, stamps)), files[0].with_suffix(".table")),
         Parcel.of(table.stores, files[0].with_suffix(".stores")),
         aliases,
     )

@@ -9,7 +9,7 @@ import numpy as np
 
 from shoal.central.span import USUAL, plan_for
 from shoal.collectives.team import Team
-from shoal.identity.copies import Earlier
+from shoal.identity.nearby import Nearby
 from shoal.records.periods import by_period
 from shoal.records.pool import OnProgress, OnRejected, Pool, pooled
 from shoal.records.question import Merge, Question
@@ -33,7 +33,9 @@ def central_result(
     heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
     windows = _windows(pool, settings, settings.slots(start, end))
     aliases = list(chain.from_iterable(pool.aliases))
-    holdings = Holdings(pool.tables, aliases, list(heard), Earlier(look_back(start, settings)), windows)
+    holdings = Holdings(
+        pool.tables, aliases, list(heard), pool.stamps, Nearby(look_back(start, settings), end), windows
+    )
     result = examine(holdings, Question(start, end, merge=merge), settings, Team.solo())
     assert result is not None  # a team of one is its own root
     return msgspec.structs.replace(result, version=1, cost=None)

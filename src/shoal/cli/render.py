@@ -66,6 +66,11 @@ def coverage_lines(coverage: Coverage) -> Iterator[str]:
         yield f"  MISSING at {moment(start)}: lanes {some(lanes, 16)}"
     if silent := sorted({relay for slot in coverage.relays for relay in slot.silent}):
         yield harmless(f"  {counted(len(silent), 'relay')} silent in at least one slot: {some(silent, 10)}")
+    if coverage.relays_capped:
+        yield "  Too many relays were named to list them all. Their messages are counted."
+    for relay, errors in coverage.wrong_clocks.items():
+        worst = max(errors, key=abs)
+        yield harmless(f"  The clock of relay {relay} is {abs(worst):,} s {'fast' if worst > 0 else 'slow'}.")
     if coverage.alias_gaps:
         gaps = counted(len(coverage.alias_gaps), "earlier window")
         yield f"  {gaps} could not be read, and may hold aliases or earlier copies."

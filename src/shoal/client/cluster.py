@@ -1,6 +1,7 @@
 """A cluster's HTTP interface, as one server that stays up while any of its nodes can answer."""
 
 import asyncio
+import codecs
 import contextlib
 import heapq
 import io
@@ -30,16 +31,18 @@ NAP_S = 0.05
 SHUN_S = 10.0
 RETRY_S = 0.25
 WARN_EVERY_S = 15.0
+NOTHING_SAVED = 422  # the status of a receipt in which every line is rejected
 
 
 class Refused(CommandError):
     """The cluster answered with an error that no other node would answer differently."""
 
-    def __init__(self, status: int, reason: str, retry_after_s: float) -> None:
+    def __init__(self, status: int, reason: str, retry_after_s: float, body: bytes = b"") -> None:
         super().__init__(f"{reason} (HTTP {status})")
         self.status = status
         self.reason = reason
         self.retry_after_s = retry_after_s
+        self.body = body
 
 
 class Unavailable(CommandError):
@@ -52,11 +55,15 @@ class RejectedLine(msgspec.Struct):
 
 
 class Receipt(msgspec.Struct):
-    """The answer to a save. Lines are numbered from 1 within the request."""
+    """The answer to a save. Lines are numbered from 1 within the request.
+
+    `untimely` of the rejected lines were refused only for their time.
+    """
 
     saved: int
     late: int
     rejected: list[RejectedLine]
+    untimely: int = 0
 
 
 @dataclass
@@ -111,7 +118,14 @@ class Cluster:
 
     async def save(self, body: bytes, prefer: int | None = None, patience_s: float = math.inf) -> Receipt:
         """Sends JSON Lines until each line is saved or rejected."""
-        answer = await self.request("POST", "/v1/records", body=body, prefer=prefer, patience_s=patience_s)
+        if body.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"["):
+            body = body.replace(b"[", b"?", 1)  # it is one bad line, and must not be numbered as an array's elements
+        try:
+            answer = await self.request("POST", "/v1/records", body=body, prefer=prefer, patience_s=patience_s)
+        except Refused as refusal:
+            if refusal.status != NOTHING_SAVED:
+                raise
+            answer = refusal.body
         return msgspec.json.decode(answer, type=Receipt)
 
     async def get(self, path: str, shape: type[T], params: Params | None = None) -> T:
@@ -239,4 +253,4 @@ def _refusal(response: aiohttp.ClientResponse, body: bytes) -> Refused:
     except msgspec.DecodeError:
         reason = response.reason or "no reason given"
     retry_after = response.headers.get("Retry-After", "")
-    return Refused(response.status, harmless(reason), int(retry_after) if retry_after.isdecimal() else RETRY_S)
+    return Refused(response.status, harmless(reason), int(retry_after) if retry_after.isdecimal() else RETRY_S, body)

@@ -7,7 +7,8 @@ import math
 import random
 import threading
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+
+import msgspec
 
 from shoal.client.cluster import Cluster, Receipt
 from shoal.client.rejects import Rejects
@@ -18,11 +19,13 @@ CHUNK_BYTES = 1 << 20
 MOST_IN_FLIGHT = 128
 
 
-@dataclass
-class Sent:
-    saved: int = 0
-    late: int = 0
-    rejected: int = 0
+class Sent(msgspec.Struct, omit_defaults=True):
+    """`untimely` of the `rejected` lines were refused only for their time. It is not printed when 0."""
+
+    saved: int
+    late: int
+    rejected: int
+    untimely: int = 0
 
 
 async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: float = math.inf) -> Sent:
@@ -48,7 +51,7 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: flo
             saves.put_nowait(None)
 
     reader = asyncio.create_task(read())
-    sent, rejects = Sent(), Rejects()
+    sent, rejects = Sent(0, 0, 0), Rejects()
     try:
         with progress("sending", unit="B") as bar:
             while item := await saves.get():
@@ -57,7 +60,8 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: flo
                 started.remove(save)
                 room.release()
                 _report(chunk, receipt, rejects)
-                sent = Sent(sent.saved + receipt.saved, sent.late + receipt.late, rejects.count)
+                untimely = sent.untimely + receipt.untimely
+                sent = Sent(sent.saved + receipt.saved, sent.late + receipt.late, rejects.count, untimely)
                 bar.update(len(chunk.body))
         await reader
     finally:

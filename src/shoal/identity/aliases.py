@@ -3,27 +3,40 @@
 An alias's person depends on that alias alone, since its `same_as` is resolved at the alias's own time. So each alias
 that matters walks its chain once. A walk that reaches another alias takes over all of that one's progress, which
 doubles its stride each round.
+
+An alias of a name to itself frees it. Whoever holds the name after that is a new person.
 """
 
-from bisect import bisect_right
+import math
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from itertools import chain, count
 from operator import attrgetter
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
+from shoal.identity.names import former_holder
 from shoal.records.record import Alias, stable_hashes
 
 # Most aliases are old and most chains short, so at first only the aliases that are asked about walk. A walk then gains
 # just one link a round; if any is unfinished after this many, all aliases walk, and the rest takes log(length) rounds.
 _LAZY_ROUNDS = 4
 
+SAME_EVENT_S = 1.0  # relays that each stamp one rename with their own clock differ by less
+
 _time_of = attrgetter("ts")
+
+
+class Holder(NamedTuple):
+    """The person who began under `name`, and had not freed it before `ts`."""
+
+    name: str
+    ts: float
 
 
 class _Walk(msgspec.Struct, gc=False):
@@ -39,7 +52,7 @@ class _Walk(msgspec.Struct, gc=False):
 
     @classmethod
     def along(cls, alias: Alias) -> "_Walk":
-        return cls(alias.same_as, alias.ts, alias.user, alias.same_as == alias.user)
+        return cls(alias.same_as, alias.ts, alias.user, _frees(alias))
 
     def take_over(self, name: str, ts: float, least: str, finished: bool) -> None:
         """Adds the progress of the alias that this walk has reached."""
@@ -50,18 +63,37 @@ class _Walk(msgspec.Struct, gc=False):
         self.name, self.ts, self.least, self.finished = name, ts, least, finished
 
 
+def _frees(alias: Alias) -> bool:
+    return alias.same_as == alias.user
+
+
+def _history(aliases: list[Alias]) -> list[Alias]:
+    """One name's aliases as they take effect, less repeats. Of a tie, a freeing is first and the smallest name last."""
+    aliases.sort(key=attrgetter("same_as"), reverse=True)
+    aliases.sort(key=lambda alias: (alias.ts, not _frees(alias)))
+    history, last = [], dict[str, float]()
+    for alias in aliases:
+        if alias.ts - last.get(alias.same_as, -math.inf) >= SAME_EVENT_S:
+            history.append(alias)
+            last[alias.same_as] = alias.ts
+    return history
+
+
 class Aliases:
     """One seat's aliases. Each applies from its `ts` for `retain_s` seconds, or until its name's next one."""
 
     def __init__(self, aliases: Iterable[Alias], retain_s: int) -> None:
         self._retain_s = retain_s
         self._by_name: dict[str, list[Alias]] = {}
+        self._freed_at: dict[str, list[float]] = {}
         for alias in aliases:
             self._by_name.setdefault(alias.user, []).append(alias)
-        for history in self._by_name.values():
-            if len(history) > 1:
-                history.sort(key=attrgetter("same_as"), reverse=True)  # of a tie, the smallest name comes last
-                history.sort(key=_time_of)
+        for name, some in self._by_name.items():
+            if len(some) > 1 or _frees(some[0]):
+                some[:] = _history(some)
+                if times := [alias.ts for alias in some if _frees(alias)]:
+                    self._freed_at[name] = [*times, math.inf]
+                    some.append(Alias(name, math.inf, name))  # so that each of its holders has a freeing ahead
 
     def of_names(self, numbers: Mapping[str, int]) -> list[Alias]:
         """The aliases of these names, by the name's number and then in the order that they take effect."""
@@ -71,17 +103,47 @@ class Aliases:
     def applying(
         self, aliases: list[Alias], owners: NDArray[np.int32], user: NDArray[np.int32], ts: NDArray[np.float64]
     ) -> NDArray[np.intp]:
-        """`in_force` for many rows, as places in `aliases` (from `of_names`, their names numbered `owners`), or -1."""
-        begins = np.fromiter(map(_time_of, aliases), np.float64, len(aliases))
-        latest = np.searchsorted(owners + 1j * begins, user + 1j * ts, side="right") - 1  # by real part, then imaginary
-        return np.where((owners[latest] == user) & (ts < begins[latest] + self._retain_s), latest, -1)
+        """For each row, a place in `aliases` (from `of_names`, their names numbered `owners`), or -1.
+
+        It is that of the alias which gives the row to another name, or else that of the name's next freeing.
+        """
+        begins = np.empty(len(aliases), np.complex128)  # these sort by real part, then imaginary
+        begins.real, begins.imag = owners, np.fromiter(map(_time_of, aliases), np.float64, len(aliases))
+        frees = np.fromiter(map(_frees, aliases), np.bool_, len(aliases))
+        latest = np.searchsorted(begins, user + 1j * ts, side="right") - 1
+        is_lent = (owners[latest] == user) & (ts < begins.imag[latest] + self._retain_s) & ~frees[latest]
+        freeings = np.append(np.flatnonzero(frees), -1)
+        ahead = freeings[np.searchsorted(freeings[:-1], latest, side="right")]
+        return np.where(is_lent & (latest >= 0), latest, np.where(owners[ahead] == user, ahead, -1))
 
     def in_force(self, name: str, ts: float) -> Alias | None:
-        history = self._by_name.get(name, [])
-        begun = bisect_right(history, ts, key=_time_of)
-        return history[begun - 1] if begun and ts < history[begun - 1].ts + self._retain_s else None
+        """The alias that gives the name to another at this time. A freeing just then is taken not to have happened."""
+        history, freed_at = self._by_name.get(name, []), self._freed_at.get(name, [math.inf])
+        is_freed_then = freed_at[bisect_left(freed_at, ts)] == ts
+        begun = (bisect_left if is_freed_then else bisect_right)(history, ts, key=_time_of)
+        latest = history[begun - 1] if begun else None
+        return latest if latest and not _frees(latest) and ts < latest.ts + self._retain_s else None
 
-    def people(self, wanted: Iterable[Alias], team: Team) -> dict[Alias, str] | None:
+    def retakings(self, end: float) -> list[Alias]:
+        """The aliases by which a name that was freed may be back with a former holder at `end`."""
+        return [alias for name in self._freed_at if (alias := self.in_force(name, end))]
+
+    def shown(self, holder: Holder, people: Mapping[Alias, Holder], end: float) -> str:
+        """What a range that ends at `end` calls the holder of one of this seat's names. `people` has the `retakings`.
+
+        A name that has been freed stands alone only for its last holder, or for an earlier one who has taken it back.
+        """
+        name = holder.name
+        if (freed_at := self._freed_at.get(name)) is None:
+            return name
+        until, present = freed_at[bisect_left(freed_at, holder.ts)], math.inf
+        if (last := self.in_force(name, end)) and people[last].name == name:
+            present = freed_at[bisect_left(freed_at, people[last].ts)]
+        if until == present:
+            return name
+        return former_holder(name, last.ts if last and until == math.inf else until)
+
+    def people(self, wanted: Iterable[Alias], team: Team) -> dict[Alias, Holder] | None:
         """The person at the end of each wanted alias's chain; None if no seat wants any. A collective operation."""
         walks = {alias: _Walk.along(alias) for alias in wanted}
         if not team.combine(bool(walks), any):
@@ -95,7 +157,7 @@ class Aliases:
             if rounds == _LAZY_ROUNDS:
                 for alias in chain.from_iterable(self._by_name.values()):
                     walks.setdefault(alias, _Walk.along(alias))
-        return {alias: walk.name for alias, walk in walks.items() if walk.finished}
+        return {alias: Holder(walk.name, walk.ts) for alias, walk in walks.items() if walk.finished}
 
     def _advance(self, walks: dict[Alias, _Walk], team: Team) -> None:
         """Every unfinished walk asks the seat of the name that it has reached."""

@@ -1,114 +1,155 @@
-"""Which of a message's copies counts: the smallest, and none at all in a range that starts after that one."""
+"""Which saved records are copies of one message, and which of those counts.
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+Copies share a person, an id, a room and their keywords, unless a relay cut the text short. The earliest decides which
+range a message is in, unless it bears the time of a slow clock.
+"""
+
+import re
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.records.record import Message
-from shoal.records.stubs import Stubs
+from shoal.identity.clocks import AGREE_S, ClockErrors, all_errors, matches
+from shoal.records.record import decode_message
 from shoal.records.table import Stack
 
-_decode = msgspec.msgpack.Decoder(Message).decode
+MOST_LONGER = 8  # texts tried as the whole of one that may be cut, so that one id on everything stays cheap
+_UNSEEN = re.compile(r"\x03[0-9]{0,2}(,[0-9]{1,2})?|\x04[0-9a-fA-F]{6}|\x1b\[[0-9;]*m|[\x00-\x20]")
+_CUT_MARKS = ".…\ufffd[]()"  # the replacement character is what a cut inside a character leaves
 
-
-class Earlier(NamedTuple):
-    """Copies from `since` up to the range's start take part too, whether they are in these stubs or in the tables."""
-
-    since: int
-    stubs: Sequence[Stubs] = ()
-
-
-@dataclass
-class Past:
-    """The copies before a range. `name` spoke and `user` is its person, both as a stack numbers them."""
-
-    name: NDArray[np.int32]
-    user: NDArray[np.int32]
-    id: NDArray[np.uint64]
-    ts: NDArray[np.float64]
-
-    @classmethod
-    def of(cls, stack: Stack, earlier: Earlier, start: int) -> "Past":
-        def is_past(ts: NDArray[np.float64]) -> NDArray[np.bool_]:
-            return (ts >= earlier.since) & (ts < start)
-
-        rows = np.flatnonzero(stack.each(lambda part: is_past(part.ts)))
-        parts = [(stack.user[rows], stack.at("id", rows), stack.at("ts", rows))]
-        for stubs in earlier.stubs:
-            wanted = is_past(stubs.ts)
-            parts.append((stack.numbered(stubs.names)[stubs.user[wanted]], stubs.id[wanted], stubs.ts[wanted]))
-        name, id_, ts = map(np.concatenate, zip(*parts, strict=True))
-        return cls(name, name.copy(), id_, ts)
-
-    def extend(self, name: NDArray[np.int32], user: NDArray[np.int32], id_: NDArray[np.uint64]) -> None:
-        """Adds copies whose person is known, and whose time therefore matters no more."""
-        self.name, self.user = np.concatenate([self.name, name]), np.concatenate([self.user, user])
-        self.id, self.ts = np.concatenate([self.id, id_]), np.concatenate([self.ts, np.full(len(id_), -np.inf)])
+Rows = NDArray[np.intp]
 
 
 class Copies(NamedTuple):
-    """`spare` are the stack's rows that do not count.
+    """`spare` are the range's rows that do not count. Some messages lose every row, to the `prevailing` outside it.
 
-    `counted_earlier` messages lose every row, to the past's rows `prevailing`.
+    `counted_earlier` of those messages belong before the range.
     """
 
-    spare: NDArray[np.intp]
+    spare: Rows
     counted_earlier: int
-    prevailing: NDArray[np.intp]
+    prevailing: Rows
 
 
-def copies_among(stack: Stack, keep: NDArray[np.bool_], past: Past) -> Copies:
-    """Of each (person, id), the copy with the smallest (ts, room, text) counts, then the smallest name that spoke."""
-    keys = np.concatenate([stack.each(lambda part: part.id), past.id])
-    keys += np.concatenate([stack.user, past.user]).view(np.uint32)
-    repeated = _repeated(keys)
-    rows, before = repeated[repeated < len(keep)], repeated[repeated >= len(keep)] - len(keep)
-    rows = rows[keep[rows]]
+def message_keys(user: NDArray[np.int32], id_: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """Equal for copies, and seldom otherwise."""
+    return id_ + user.view(np.uint32)
+
+
+def copies_among(stack: Stack, inside: NDArray[np.bool_], nearby: NDArray[np.bool_], clocks: ClockErrors) -> Copies:
+    """`inside` marks the rows of the range, and `nearby` those around it that take part."""
+    rows = _repeated(message_keys(stack.user, stack.each(lambda part: part.id)))
+    rows = rows[inside[rows] | nearby[rows]]
     if not len(rows):
         return Copies(rows, 0, rows)
-    user = np.concatenate([stack.user[rows], past.user[before]])
-    id_, ts = (np.concatenate([stack.at(column, rows), getattr(past, column)[before]]) for column in ("id", "ts"))
-    order = np.lexsort((ts, id_, user))
-    user, id_, ts = user[order], id_[order], ts[order]
-    leads = np.concatenate([[True], (user[1:] != user[:-1]) | (id_[1:] != id_[:-1])])
-    copy_set, in_range = np.cumsum(leads) - 1, order < len(rows)
+    errors, ts = all_errors(clocks), stack.at("ts", rows)
+    message, is_cut = _messages(stack, rows, ts, np.unique(np.abs(errors)))
+    order = np.lexsort((ts, message))
+    rows, ts, message, is_cut = rows[order], ts[order], message[order], is_cut[order]
 
-    best, starts_in_range = order[leads], in_range[leads]
-    tied = ~leads & in_range & (ts == ts[leads][copy_set])
-    _break_ties(stack, rows, best, copy_set[tied], order[tied])
-    straddles = ~starts_in_range & (np.bincount(copy_set[in_range], minlength=len(best)) > 0)
-    prevailing = before[order[~in_range & straddles[copy_set]] - len(rows)]
-    return Copies(np.delete(rows, best[starts_in_range]), int(straddles.sum()), prevailing)
+    deciding = _first_on_time(message, ts, np.unique(-errors[errors < 0]))
+    own, is_inside = deciding[message], inside[rows]
+    eligible = np.flatnonzero(is_inside & is_inside[own] & (ts >= ts[own]) & (ts <= ts[own] + AGREE_S))
+    counting = _fullest(stack, rows[eligible], message[eligible], ts[eligible], is_cut[eligible])
+
+    lost = ~is_inside[deciding] & (np.bincount(message[is_inside], minlength=len(deciding)) > 0)
+    earlier = np.unique(message[is_inside & ~is_inside[own] & (ts > ts[own])])
+    spare = is_inside.copy()
+    spare[eligible[counting]] = False
+    return Copies(rows[spare], len(earlier), rows[~is_inside & lost[message]])
 
 
-def _break_ties(
-    stack: Stack, rows: NDArray[np.intp], best: NDArray[np.intp], sets: NDArray[np.intp], rivals: NDArray[np.intp]
-) -> None:
-    """Each rival has the time of the best of its set, and replaces it if its wording is smaller. Both index `rows`."""
-    read = np.zeros(len(rows), np.bool_)
-    read[rivals] = read[best[sets]] = True
+def _messages(
+    stack: Stack, rows: Rows, ts: NDArray[np.float64], errors: NDArray[np.float64]
+) -> tuple[Rows, NDArray[np.bool_]]:
+    """For each row, its message's number, counted from 0, and whether its text was cut short."""
+    user, id_, room, text = stack.user[rows], *(stack.at(column, rows) for column in ("id", "room", "text"))
+    order = np.lexsort((ts, text, room, id_, user))
+    new_id = _starts(user[order], id_[order], room[order])
+    new_text = new_id | _starts(text[order])
+    firsts, under_id = order[new_text], np.cumsum(new_id, dtype=np.intp)[new_text]
+
+    whole = np.arange(len(firsts))
+    rivals = np.flatnonzero(np.bincount(under_id)[under_id] > 1)
+    whole[rivals] = rivals[_wholes(_records(stack, rows[firsts[rivals]]), under_id[rivals], errors)]
+    wording = np.empty_like(order)
+    wording[order] = np.cumsum(new_text) - 1
+    return (np.cumsum(whole == np.arange(len(whole))) - 1)[whole[wording]], whole[wording] != wording
+
+
+def _wholes(records: list[bytes], under_id: Rows, errors: NDArray[np.float64]) -> Rows:
+    """For each record, the place of the one that it was cut from, or else its own.
+
+    A longer text at another time is an edit, unless a wrong clock accounts for the difference.
+    """
+    messages = list(map(decode_message, records))
+    texts = [_UNSEEN.sub("", each.text).rstrip(_CUT_MARKS) for each in messages]
+    ordered = sorted(zip(under_id.tolist(), texts, records, range(len(records)), strict=True))
+    pairs = []
+    for at, (id_, text, _, place) in enumerate(ordered):
+        for other_id, longer, _, other in ordered[at + 1 : at + 1 + MOST_LONGER]:
+            if other_id != id_ or not longer.startswith(text):
+                break
+            pairs.append((place, other))
+    gaps = np.array([abs(messages[cut].ts - messages[longer].ts) for cut, longer in pairs], np.float64)
+    whole = np.arange(len(records))
+    for pair in np.flatnonzero((gaps <= AGREE_S) | matches(gaps, errors))[::-1].tolist():
+        cut, longer = pairs[pair]
+        whole[cut] = whole[longer]
+    return whole
+
+
+def _first_on_time(message: Rows, ts: NDArray[np.float64], lags: NDArray[np.float64]) -> Rows:
+    """Of each message's sorted rows, the first after the last gap that a slow clock accounts for."""
+    starts, gaps = _starts(message), np.diff(ts, prepend=0.0)
+    candidates = np.flatnonzero(starts | ((gaps > AGREE_S) & matches(gaps, lags)))
+    return np.compress(np.append(starts[candidates[1:]], True), candidates)
+
+
+def _fullest(stack: Stack, rows: Rows, message: Rows, ts: NDArray[np.float64], is_cut: NDArray[np.bool_]) -> Rows:
+    """The place of each message's best row: whole before cut, then the earliest, then by `_wording`."""
+    order = np.lexsort((ts, is_cut, message))
+    starts = _starts(message[order])
+    best, of_row = order[starts], np.cumsum(starts) - 1
+    tied = ~starts & (ts[order] == ts[best][of_row]) & (is_cut[order] == is_cut[best][of_row])
+    numbers, rivals = of_row[tied], order[tied]
     records = np.empty(len(rows), object)
-    records[read] = np.fromiter(stack.records(rows[read]), object)
-    differs = records[rivals] != records[best[sets]]  # nearly all ties are one record sent twice
-    for number, rival in zip(sets[differs].tolist(), rivals[differs].tolist(), strict=True):
+    read = np.union1d(rivals, best[numbers])
+    records[read] = np.fromiter(_records(stack, rows[read]), object)
+    differs = records[rivals] != records[best[numbers]]  # nearly all ties are one record sent twice
+    for number, rival in zip(numbers[differs].tolist(), rivals[differs].tolist(), strict=True):
         if _wording(records[rival]) < _wording(records[best[number]]):
             best[number] = rival
+    return best
 
 
-def _wording(record: bytes) -> tuple[str, str, str]:
-    message = _decode(record)
-    return message.room, message.text, message.user
+def _wording(record: bytes) -> tuple[bool, str, str, str]:
+    message = decode_message(record)
+    return not message.nick, message.text, message.user, message.nick
 
 
-def _repeated(keys: NDArray[np.uint64]) -> NDArray[np.intp]:
-    """The places of the keys that occur more than once, and of a few others that end in the same bits."""
+def _records(stack: Stack, rows: Rows) -> list[bytes]:
+    """Of rows in any order."""
+    ascending, places = np.unique(rows, return_inverse=True)
+    return list(map(stack.records(ascending).__getitem__, places.tolist()))
+
+
+def _starts(*columns: NDArray[np.generic]) -> NDArray[np.bool_]:
+    """Which rows differ from the one before, in any column."""
+    starts = np.ones(len(columns[0]), np.bool_)
+    starts[1:] = np.logical_or.reduce([column[1:] != column[:-1] for column in columns])
+    return starts
+
+
+def _repeated(keys: NDArray[np.uint64]) -> Rows:
     ordered = np.sort(keys)
-    repeats = ordered[1:][ordered[1:] == ordered[:-1]]
-    low_bits = (1 << min(64 * len(repeats), 8 * len(keys)).bit_length()) - 1
+    return roughly_among(keys, ordered[1:][ordered[1:] == ordered[:-1]])
+
+
+def roughly_among(keys: NDArray[np.uint64], wanted: NDArray[np.uint64]) -> Rows:
+    """The places of the keys that are wanted, and of a few others that end in the same bits."""
+    low_bits = (1 << min(64 * len(wanted), 8 * len(keys)).bit_length()) - 1
     marked = np.zeros(low_bits + 1, np.bool_)
-    marked[repeats.view(np.int64) & low_bits] = True
-    return np.flatnonzero(marked[np.bitwise_and(keys, np.uint64(low_bits), out=ordered).view(np.int64)])
+    marked[wanted.view(np.int64) & low_bits] = True
+    return np.flatnonzero(marked[keys.view(np.int64) & low_bits])

@@ -2,21 +2,22 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
-from shoal.identity.aliases import Aliases
-from shoal.identity.copies import Earlier, Past, copies_among
+from shoal.identity.aliases import Aliases, Holder
+from shoal.identity.copies import copies_among, message_keys, roughly_among
+from shoal.identity.nearby import Nearby, Outside
 from shoal.records.question import Question
-from shoal.records.record import Alias, mixed, stable_hashes
+from shoal.records.record import Alias, decode_stub, mixed, stable_hashes
+from shoal.records.stubs import Stubs
 from shoal.records.table import Stack, Table
 
 _BLOCK = 8192  # rows hashed at once: few enough that the temporaries reuse their memory
-_ID = np.dtype("<u8")
 
 
 @dataclass(frozen=True)
@@ -34,11 +35,30 @@ class Counted:
     fingerprint: int
 
 
+@dataclass
+class _Seat:
+    """One seat's rows. `inside` marks those of the stack that are in the range, and still this seat's."""
+
+    stack: Stack
+    inside: NDArray[np.bool_]
+    outside: Outside
+    other_names: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+
+    def add(self, records: list[bytes], people: NDArray[np.int32], *, inside: bool) -> None:
+        if records:
+            self.stack.extend([Table.of(records)], people)
+            self.inside = np.concatenate([self.inside, np.full(len(records), inside)])
+
+
 class _Aliased(NamedTuple):
     """The rows that an alias applies to, and for each, that alias's place in a list."""
 
     rows: NDArray[np.intp]
     which: NDArray[np.intp]
+
+
+_Arrival = tuple[str, float, str, list[bytes], list[bytes]]
+"""A `Holder`'s two fields, a name that they spoke under, and its records inside the range and outside."""
 
 
 def counted(
@@ -47,101 +67,104 @@ def counted(
     question: Question,
     retain_s: int,
     team: Team,
-    earlier: Earlier | None = None,
+    nearby: Nearby | None = None,
 ) -> Counted:
-    """Each seat passes the messages, aliases and earlier copies of its own lanes. A collective operation."""
+    """Each seat passes the messages, aliases and nearby records of its own lanes. A collective operation."""
     with team.phase("people", "aliases"):
-        stack, earlier = Stack(tables), earlier or Earlier(question.start)
-        keep = stack.each(lambda part: (part.ts >= question.start) & (part.ts < question.end))
-        past, earliest = Past.of(stack, earlier, question.start), earlier.since - retain_s
+        stack, nearby = Stack(tables), nearby or Nearby(question.start, question.end)
+        inside = stack.each(lambda part: (part.ts >= question.start) & (part.ts < question.end))
+        seat = _Seat(stack, inside, Outside([*map(Stubs.of_table, tables), *nearby.stubs], stack, nearby, question))
+        earliest = nearby.since - retain_s
         known = Aliases((alias for alias in aliases if earliest <= alias.ts < question.end), retain_s)
-        keep, other_names = _under_people(stack, keep, past, known, team)
-        copies = copies_among(stack, keep, past)
-        keep[copies.spare] = False
-        names = list(stack.numbers)
-        for person, name in zip(past.user[copies.prevailing], past.name[copies.prevailing], strict=True):
-            if name != person:  # a recount of this person has to find that copy
-                other_names[names[person]].add(names[name])
+        _put_under_people(seat, known, question.end, team)
+        counted_earlier = _drop_copies(seat, nearby)
         if question.rooms is not None:
             rooms = stable_hashes(question.rooms)
-            keep &= stack.each(lambda part: np.isin(part.room, rooms))
-        table = stack.take(keep)
-        totals = team.sum(np.array([len(table), len(table.names), copies.counted_earlier, _hash(table)], np.uint64))
-    present = other_names.keys() & table.names
-    return Counted(table, {person: sorted(other_names[person]) for person in present}, *map(int, totals))
+            seat.inside &= stack.each(lambda part: np.isin(part.room, rooms))
+        table = stack.take(seat.inside)
+        totals = team.sum(np.array([len(table), len(table.names), counted_earlier, _hash(table)], np.uint64))
+    others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
+    return Counted(table, {person: names for person, names in others.items() if names}, *map(int, totals))
 
 
-def _under_people(
-    stack: Stack, keep: NDArray[np.bool_], past: Past, aliases: Aliases, team: Team
-) -> tuple[NDArray[np.bool_], dict[str, set[str]]]:
-    """Renames rows and the past, and adds other seats'. Returns this seat's people's rows, and their other names."""
-    now, before, in_force = _aliased_rows(stack, keep, past, aliases)
-    person_of = aliases.people(in_force, team)
-    other_names: dict[str, set[str]] = defaultdict(set)
-    if person_of is None:
-        return keep, other_names
+def _drop_copies(seat: _Seat, nearby: Nearby) -> int:
+    """Returns how many messages counted before the range."""
+    stack, outside = seat.stack, seat.outside
+    keys = message_keys(stack.user, stack.each(lambda part: part.id))[seat.inside]
+    theirs = message_keys(outside.user, outside.id)
+    likely = roughly_among(theirs, keys)
+    rivals = likely[np.isin(theirs[likely], keys[roughly_among(keys, theirs[likely])])]
+    first_rival = len(seat.inside)
+    seat.add(outside.records(rivals), outside.user[rivals], inside=False)
 
-    people = [person_of[alias] for alias in in_force]
-    seats, numbers = team.seats_of(stable_hashes(people)), stack.numbered(people)
-    stack.user[now.rows], past.user[before.rows] = numbers[now.which], numbers[before.which]
-    leaves = seats[now.which] != team.seat
-    keep[now.rows[leaves]] = False
-    records: dict[int, list[bytes]] = defaultdict(list)
-    for number, record in zip(now.which[leaves].tolist(), stack.records(now.rows[leaves]), strict=True):
-        records[number].append(record)
-    spoke, past_ids = set(now.which.tolist()), _ids_by_alias(past, before, len(in_force))
-    leaving: dict[int, list[tuple[str, str, list[bytes], bytes]]] = defaultdict(list)
-    for number, (alias, person, seat) in enumerate(zip(in_force, people, seats.tolist(), strict=True)):
-        if seat != team.seat:
-            leaving[seat].append((person, alias.user, records[number], past_ids[number]))
-        elif alias.user != person and number in spoke:
-            other_names[person].add(alias.user)
+    copies = copies_among(stack, seat.inside, np.arange(len(seat.inside)) >= first_rival, nearby.clocks)
+    seat.inside[copies.spare] = False
+    names, prevailing = list(stack.numbers), np.sort(copies.prevailing)
+    for person, record in zip(stack.user[prevailing].tolist(), stack.records(prevailing), strict=True):
+        seat.other_names[names[person]].add(decode_stub(record).user)  # a recount of this person has to find that copy
+    return copies.counted_earlier
+
+
+def _put_under_people(seat: _Seat, aliases: Aliases, end: int, team: Team) -> None:
+    """Gives each aliased row to its person, at the seat of the name that they began under."""
+    stack, outside = seat.stack, seat.outside
+    now, around, in_force = _aliased_rows(seat, aliases)
+    holders = aliases.people([*in_force, *aliases.retakings(end)], team)
+    if holders is None:
+        return
+    own = [holders[alias] for alias in in_force]
+    seats = team.seats_of(stable_hashes([holder.name for holder in own]))
+    stays = seats == team.seat
+    people = [aliases.shown(holder, holders, end) if here else "" for holder, here in zip(own, stays, strict=True)]
+    numbers = stack.numbered(people)  # those who leave share the empty name, which nobody has
+    stack.user[now.rows], outside.user[around.rows] = numbers[now.which], numbers[around.which]
+    for number in np.unique(now.which[stays[now.which]]).tolist():
+        seat.other_names[people[number]].add(in_force[number].user)
+
+    seat.inside[now.rows[~stays[now.which]]] = False
+    records: dict[int, tuple[list[bytes], list[bytes]]] = defaultdict(lambda: ([], []))
+    for side, (source, (rows, which)) in enumerate(((stack.records, now), (outside.records, around))):
+        for number, record in zip(which[~stays[which]].tolist(), source(rows[~stays[which]]), strict=True):
+            records[number][side].append(record)
+    leaving: dict[int, list[_Arrival]] = defaultdict(list)
+    for number, sides in records.items():
+        leaving[int(seats[number])].append((*own[number], in_force[number].user, *sides))
 
     arrived = team.exchange(leaving)
-    for person, name, some, _ in arrived:
-        if some:
-            other_names[person].add(name)
-    return np.concatenate([keep, np.ones(_take_in(arrived, stack, past), np.bool_)]), other_names
+    _take_in(seat, arrived, [aliases.shown(Holder(name, ts), holders, end) for name, ts, *_ in arrived])
 
 
-def _ids_by_alias(past: Past, before: _Aliased, aliases: int) -> list[bytes]:
-    ids = past.id[before.rows[np.argsort(before.which)]].astype(_ID).tobytes()
-    ends = (np.cumsum(np.bincount(before.which, minlength=aliases)) * _ID.itemsize).tolist()
-    return [ids[first:last] for first, last in zip([0, *ends], ends, strict=False)]
-
-
-def _take_in(arrived: list[tuple[str, str, list[bytes], bytes]], stack: Stack, past: Past) -> int:
-    """Each arrival is a person, a name, its records in the range and its ids before. Returns the stack's new rows."""
+def _take_in(seat: _Seat, arrived: list[_Arrival], people: list[str]) -> None:
     if not arrived:
-        return 0
-    people, names, records, ids = map(list, zip(*arrived, strict=True))
-    table = Table.of([record for some in records for record in some])
-    owners = [person for person, some in zip(people, records, strict=True) for _ in some]
-    stack.extend([table.renamed(range(len(table)), owners)])
-    counts = [len(some) // _ID.itemsize for some in ids]
-    name, user = np.repeat(stack.numbered(names), counts), np.repeat(stack.numbered(people), counts)
-    past.extend(name, user, np.frombuffer(b"".join(ids), _ID))
-    return len(table)
+        return
+    _, _, names, inside, outside = zip(*arrived, strict=True)
+    for person, name, some in zip(people, names, inside, strict=True):
+        if some:
+            seat.other_names[person].add(name)
+    owners = np.repeat(seat.stack.numbered(people), list(map(len, inside)))
+    seat.add([record for some in inside for record in some], owners, inside=True)
+    stubs = Stubs.of([record for some in outside for record in some])
+    user = np.repeat(np.arange(len(people), dtype=np.int32), list(map(len, outside)))
+    seat.outside.extend([stubs._replace(names=people, user=user)])
 
 
-def _aliased_rows(
-    stack: Stack, keep: NDArray[np.bool_], past: Past, aliases: Aliases
-) -> tuple[_Aliased, _Aliased, list[Alias]]:
-    """The stack's aliased rows, the past's, and the list of the aliases that apply to either."""
+def _aliased_rows(seat: _Seat, aliases: Aliases) -> tuple[_Aliased, _Aliased, list[Alias]]:
+    """The aliased rows inside the range, those outside, and the list of the aliases that apply to either."""
+    stack, outside = seat.stack, seat.outside
     known = aliases.of_names(stack.numbers)
     owners = stack.numbered([alias.user for alias in known])
     has_alias = np.zeros(len(stack.numbers), np.bool_)
     has_alias[owners] = True
-    now, before = np.flatnonzero(has_alias[stack.user] & keep), np.flatnonzero(has_alias[past.name])
+    now, around = np.flatnonzero(has_alias[stack.user] & seat.inside), np.flatnonzero(has_alias[outside.user])
     user, ts = (
-        np.concatenate([stack.user[now], past.name[before]]),
-        np.concatenate([stack.at("ts", now), past.ts[before]]),
+        np.concatenate([stack.user[now], outside.user[around]]),
+        np.concatenate([stack.at("ts", now), outside.ts[around]]),
     )
     places = aliases.applying(known, owners, user, ts)
     used, which = np.unique(places[places >= 0], return_inverse=True)
-    now, before = now[places[: len(now)] >= 0], before[places[len(now) :] >= 0]
+    now, around = now[places[: len(now)] >= 0], around[places[len(now) :] >= 0]
     in_force = [known[place] for place in used.tolist()]
-    return _Aliased(now, which[: len(now)]), _Aliased(before, which[len(now) :]), in_force
+    return _Aliased(now, which[: len(now)]), _Aliased(around, which[len(now) :]), in_force
 
 
 def _hash(table: Table) -> int:

@@ -1,7 +1,9 @@
 """A node's own counts of what it has done."""
 
 import re
+import time
 from collections import Counter
+from collections.abc import Iterable
 
 from prometheus_client import Histogram
 
@@ -10,6 +12,9 @@ from shoal.windows.save.intake import Receipt
 ACKNOWLEDGEMENT_BUCKETS_S = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10)
 MOST_REASONS = 40
 OTHER_REASONS = "other reasons"
+MOST_RELAYS = 20
+RELAY_CHARACTERS = 100
+UNTIMELY_FOR_S = 300  # a few polls of any monitor
 
 _PARTICULARS = re.compile(r"(?<=^ts is )\d+|(?<=byte )\d+")
 
@@ -20,6 +25,7 @@ class Gauges:
     def __init__(self) -> None:
         self.saved = self.late = self.bytes_in_flight = 0
         self.rejections = Counter[str]()
+        self._untimely: dict[str, tuple[int, float]] = {}  # each relay's lines, and when the last came
         self.lag_s: float | None = None
         self.acknowledgements = Histogram(
             "shoal_acknowledgement_seconds",
@@ -36,3 +42,15 @@ class Gauges:
             has_room = kind in self.rejections or len(self.rejections) < MOST_REASONS
             self.rejections[kind if has_room else OTHER_REASONS] += count
         self.acknowledgements.observe(seconds)
+
+    def note_untimely(self, relays: Iterable[str | None]) -> None:
+        """The relay of each line that was refused for its time. Those that have lost the most are kept."""
+        lost, now = self.untimely_relays(), time.monotonic()
+        for relay, lines in Counter((relay or "")[:RELAY_CHARACTERS] for relay in relays).most_common(MOST_RELAYS):
+            lost[relay] = lost.get(relay, 0) + lines
+            self._untimely[relay] = lost[relay], now
+        self._untimely = {relay: self._untimely[relay] for relay, _ in Counter(lost).most_common(MOST_RELAYS)}
+
+    def untimely_relays(self) -> dict[str, int]:
+        since = time.monotonic() - UNTIMELY_FOR_S
+        return {relay: lines for relay, (lines, at) in self._untimely.items() if at > since}

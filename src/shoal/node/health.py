@@ -1,11 +1,12 @@
 """What is wrong with the cluster, in words."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from shoal.node.status import NodeStatus, Trouble
 from shoal.refresh.overload import OVERDUE_AFTER_S
-from shoal.runtime.terminal import moment
+from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page
 from shoal.windows.save.waves import MOST_RECORDS
 
@@ -63,6 +64,10 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
         yield Trouble("windows_not_closing", f"the windows that ended at {moment(signs.unclosed_since)} are not closed")
     if signs.silent_since is not None:
         yield Trouble("relays_silent", f"no relay has been heard since {moment(signs.silent_since)}")
+    if lost := sum((Counter(node.untimely_relays) for node in nodes), Counter[str]()):
+        relays = _some([f"relay {harmless(relay)}" if relay else "no named relay" for relay, _ in lost.most_common()])
+        refused = f"{_count(lost.total(), 'line', 'lines')} refused as too old or too far ahead"
+        yield Trouble("relays_untimely", f"{refused} (from {relays})")
 
 
 def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:

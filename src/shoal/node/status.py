@@ -14,6 +14,7 @@ Cause = Literal[
     "saving_behind",
     "windows_not_closing",
     "relays_silent",
+    "relays_untimely",
     "refresh_failing",
     "refresh_overdue",
     "windows_missing",
@@ -32,6 +33,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     """Counts are since the node started, and `memory_bytes` is its peak. `rejections` counts lines by reason.
 
     `refresh_failure` says why the node's last try at leading failed, until a version has been published since.
+    `untimely_relays` counts each relay's lines that were refused for their time, until five minutes pass with none.
     """
 
     name: str
@@ -47,6 +49,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     late: int = 0
     rejected: int = 0
     rejections: dict[str, int] = {}
+    untimely_relays: dict[str, int] = {}
     bytes_received: dict[str, int] = {}
     messages_received: dict[str, int] = {}
     cpu_s: float = 0

@@ -50,6 +50,7 @@ def own_status(parts: Parts) -> NodeStatus:
         late=gauges.late,
         rejected=gauges.rejections.total(),
         rejections=dict(gauges.rejections),
+        untimely_relays=gauges.untimely_relays(),
         bytes_received=dict(parts.dispatcher.received),
         messages_received=dict(parts.dispatcher.messages_received),
         cpu_s=time.process_time(),

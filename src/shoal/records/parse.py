@@ -32,6 +32,7 @@ class Parsed:
     records: list[bytes]
     ts: NDArray[np.float64]
     name_hash: NDArray[np.uint64]
+    id_hash: NDArray[np.uint64]
     relays: list[str | None]
     lines: list[int]
     rejected: list[Rejected]
@@ -75,6 +76,7 @@ def parse(body: bytes, first_line: int = 1) -> Parsed:
     records: list[bytes] = []
     times: list[float] = []
     names: list[str] = []
+    ids: list[str] = []
     relays: list[str | None] = []
     lines: list[int] = []
     rejected: list[Rejected] = []
@@ -104,9 +106,11 @@ def parse(body: bytes, first_line: int = 1) -> Parsed:
             continue
         times.append(ts)
         names.append(user)
+        ids.append(id_ if type(id_) is str else str(id_))
         relays.append(relay or None)
         lines.append(number)
-    return Parsed(records, np.array(times, np.float64), stable_hashes(names), relays, lines, rejected)
+    hashes = stable_hashes(names), stable_hashes(ids)
+    return Parsed(records, np.array(times, np.float64), *hashes, relays, lines, rejected)
 
 
 def _record(fields: _Line, user: str, ts: float, nick: str) -> Message | Alias:

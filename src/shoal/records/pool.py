@@ -16,7 +16,8 @@ import numpy as np
 
 from shoal.records.files import Chunk, chunks
 from shoal.records.parse import Rejected, parse
-from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES, Alias, Heard
+from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES, Alias, Heard, Stamp
+from shoal.records.stamps import Sampler
 from shoal.records.table import Table
 from shoal.records.workers import Parcel, Workers
 
@@ -25,6 +26,7 @@ OnProgress = Callable[[int], object]  # how many more bytes of JSON Lines have b
 
 CHUNK_BYTES = 1 << 20
 _LENGTH_BYTES = 8
+_SLOT_SIGHTINGS = 1000  # about what a chunk adds to each of its slots
 
 _decode_records = msgspec.msgpack.Decoder(list[bytes]).decode
 _decode_alias = msgspec.msgpack.Decoder(Alias).decode
@@ -32,11 +34,12 @@ _decode_alias = msgspec.msgpack.Decoder(Alias).decode
 
 @dataclass
 class Pool:
-    """Each lane's distinct messages and aliases, and when each relay was heard."""
+    """Each lane's distinct messages and aliases, when each relay was heard, and a sample of their times."""
 
     tables: list[Table] = field(default_factory=list)
     aliases: list[list[Alias]] = field(default_factory=list)
     heard: set[Heard] = field(default_factory=set)
+    stamps: list[Stamp] = field(default_factory=list)
 
 
 def pooled(
@@ -48,12 +51,15 @@ def pooled(
     with ExitStack() as stack:
         files = [stack.enter_context(pile.open("wb")) for pile in piles]
         every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES))
-        for dealt in workers.map(partial(_deal, lanes, window_s), every_chunk, lambda chunk: len(chunk.body)):
+        for dealt in workers.map(
+            partial(_deal, lanes, window_s), enumerate(every_chunk), lambda each: len(each[1].body)
+        ):
             for file, hand in zip(files, dealt.hands, strict=True):
                 file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
             for rejected in dealt.rejected:
                 on_rejected(dealt.source, rejected.line, rejected.reason)
             pool.heard.update(dealt.heard)
+            pool.stamps += dealt.stamps
             on_progress(dealt.size_bytes)
     for parcel, aliases in workers.map(_tabulate, piles, lambda pile: pile.stat().st_size):
         pool.tables.append(parcel.open())
@@ -70,10 +76,12 @@ class _Dealt:
     size_bytes: int
     hands: list[bytes]
     heard: list[Heard]
+    stamps: list[Stamp]
     rejected: list[Rejected]
 
 
-def _deal(lanes: int, window_s: int, chunk: Chunk) -> _Dealt:
+def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
+    number, chunk = numbered
     parsed = parse(chunk.body)
     hands: list[list[bytes]] = [[] for _ in range(lanes)]
     for lane, record in zip((parsed.name_hash % np.uint64(lanes)).tolist(), parsed.records, strict=True):
@@ -85,6 +93,7 @@ def _deal(lanes: int, window_s: int, chunk: Chunk) -> _Dealt:
         size_bytes=len(chunk.body),
         hands=list(map(msgspec.msgpack.encode, hands)),
         heard=[Heard(str(relay), start) for relay, start in sighted],
+        stamps=[stamp for _, stamp in Sampler(window_s, number * _SLOT_SIGHTINGS).stamps(parsed)],
         rejected=sorted(rejected + chunk.rejected, key=lambda each: each.line),
     )
 

@@ -1,4 +1,4 @@
-"""The three things that a window holds, and their one canonical encoding.
+"""The four things that a window holds, and their one canonical encoding.
 
 Equal records encode to equal bytes, so a window is a set of byte strings and copies merge by equality.
 In byte order, all records of one kind are adjacent, and so are all messages of one name and layout.
@@ -45,7 +45,15 @@ class Heard(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=2):
     ts: float
 
 
-Record = Message | Alias | Heard
+class Stamp(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False, tag=3):
+    """`relay` gave the time `ts` to the message with this hash. Only a sample of sightings leave one."""
+
+    message: int
+    relay: str
+    ts: float
+
+
+Record = Message | Alias | Heard | Stamp
 
 encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Record).decode
@@ -56,6 +64,7 @@ decode_stub = msgspec.msgpack.Decoder(Stub).decode
 MESSAGE_PREFIXES = b"\x96\x00", encode(Message("", "", 0.0, "", ""))[:2]
 ALIAS_PREFIX = encode(Alias("", 0.0, ""))[:2]
 HEARD_PREFIX = encode(Heard("", 0.0))[:2]
+STAMP_PREFIX = encode(Stamp(0, "", 0.0))[:2]
 
 
 def stable_hash(text: str) -> int:

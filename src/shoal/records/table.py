@@ -2,28 +2,40 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from itertools import chain, compress, count, pairwise
 from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.records.bulk import keyword_hashes
-from shoal.records.record import Message, mixed, stable_hashes
+from shoal.records.record import Message, decode_message, mixed, stable_hashes
 
-_decode = msgspec.msgpack.Decoder(Message).decode
 _BATCH = 1024  # messages held as Python objects at once: few enough to stay in the CPU's cache
 _NAME_BYTES = 72  # a short string and its place in a list
 _STORE = 1 << 32  # a row's place is its store's number times this, plus its record's number in that store
 
 
-class _Store(NamedTuple):
+class Store(NamedTuple):
     """Record i is `data[starts[i] : starts[i + 1]]`."""
 
     data: bytes
     starts: NDArray[np.int64]
+
+    @classmethod
+    def of(cls, records: Sequence[bytes]) -> "Store":
+        return cls(b"".join(records), _offsets(np.fromiter(map(len, records), np.int64, len(records))))
+
+
+def records_at(stores: Sequence[Store], places: NDArray[np.int64]) -> list[bytes]:
+    which, numbers = np.divmod(places, _STORE)
+    first, last = np.empty_like(numbers), np.empty_like(numbers)
+    for store in np.flatnonzero(np.bincount(which)).tolist():
+        here, starts = which == store, stores[store].starts
+        first[here], last[here] = starts[numbers[here]], starts[numbers[here] + 1]
+    data = [store.data for store in stores]
+    return [data[store][a:b] for store, a, b in zip(which.tolist(), first.tolist(), last.tolist(), strict=True)]
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -43,7 +55,7 @@ class Table:
     word_starts: NDArray[np.int64]
     words: NDArray[np.uint64]
     places: NDArray[np.int64]
-    stores: list[_Store]
+    stores: list[Store]
 
     @classmethod
     def of(cls, records: Sequence[bytes]) -> "Table":
@@ -52,8 +64,7 @@ class Table:
         batches = [_columns(records[first : first + _BATCH], numbers) for first in range(0, len(records) or 1, _BATCH)]
         user, id_, ts, room, text, lengths, words = map(np.concatenate, zip(*batches, strict=True))
         places = np.arange(len(records), dtype=np.int64)
-        store = _Store(b"".join(records), _offsets(np.fromiter(map(len, records), np.int64, len(records))))
-        return cls(list(numbers), user, id_, ts, room, text, _offsets(lengths), words, places, [store])
+        return cls(list(numbers), user, id_, ts, room, text, _offsets(lengths), words, places, [Store.of(records)])
 
     @classmethod
     def concat(cls, tables: Sequence["Table"]) -> "Table":
@@ -89,16 +100,6 @@ class Table:
             stores=self.stores,
         )
 
-    def renamed(self, rows: Sequence[int], people: list[str]) -> "Table":
-        """The same rows, with row `rows[i]` given to `people[i]`. The saved records keep the names that spoke."""
-        if not people:
-            return self
-        names, numbers = _numbered(self.names + people)
-        user = self.user.copy()
-        user[np.asarray(rows)] = numbers[len(self.names) :]
-        names, user = _in_use(names, user)
-        return replace(self, names=names, user=user)
-
     def record(self, row: int) -> bytes:
         store, number = divmod(int(self.places[row]), _STORE)
         data, starts = self.stores[store]
@@ -106,17 +107,11 @@ class Table:
 
     def records(self, rows: NDArray[np.intp]) -> list[bytes]:
         """`record` of each row."""
-        stores, numbers = np.divmod(self.places[rows], _STORE)
-        first, last = np.empty_like(numbers), np.empty_like(numbers)
-        for store in np.flatnonzero(np.bincount(stores)).tolist():
-            here, starts = stores == store, self.stores[store].starts
-            first[here], last[here] = starts[numbers[here]], starts[numbers[here] + 1]
-        data = [store.data for store in self.stores]
-        return [data[store][a:b] for store, a, b in zip(stores.tolist(), first.tolist(), last.tolist(), strict=True)]
+        return records_at(self.stores, self.places[rows])
 
     def message(self, row: int) -> Message:
         """The saved record, under the name that spoke."""
-        return _decode(self.record(row))
+        return decode_message(self.record(row))
 
     def __len__(self) -> int:
         return len(self.ts)
@@ -139,8 +134,10 @@ class Stack:
         self.user = np.empty(0, np.int32)
         self.extend([table for table in tables if len(table)] or [Table.of([])])
 
-    def extend(self, tables: Sequence[Table]) -> None:
-        self.user = np.concatenate([self.user, *(self.numbered(table.names)[table.user] for table in tables)])
+    def extend(self, tables: Sequence[Table], people: NDArray[np.int32] | None = None) -> None:
+        """`people` are the new rows' numbers, if not those of the names that spoke."""
+        new = [self.numbered(table.names)[table.user] for table in tables] if people is None else [people]
+        self.user = np.concatenate([self.user, *new])
         for table in tables:
             self._tables.append(table)
             self._bounds.append(self._bounds[-1] + len(table))
@@ -173,7 +170,7 @@ class Stack:
         id_, room, text = (np.empty(size, np.uint64) for _ in range(3))
         ts, places, word_starts = np.empty(size), np.empty(size, np.int64), np.zeros(size + 1, np.int64)
         words = np.empty(sum(int(np.diff(table.word_starts)[mask].sum()) for table, mask in parts), np.uint64)
-        stores: list[_Store] = []
+        stores: list[Store] = []
         here = slice(0, 0)
         for table, mask in parts:
             here = slice(here.stop, here.stop + int(np.count_nonzero(mask)))
@@ -190,7 +187,7 @@ class Stack:
 
 def _columns(records: Sequence[bytes], numbers: dict[str, int]) -> tuple[NDArray[Any], ...]:
     """user, id, ts, room, text, each row's count of keywords, and words. `numbers` gives a new name the next one."""
-    messages = list(map(_decode, records))
+    messages = list(map(decode_message, records))
     words, lengths = keyword_hashes([message.text for message in messages])
     return (
         np.fromiter([numbers[message.user] for message in messages], np.int32, len(messages)),
@@ -210,13 +207,6 @@ def _sequence_hashes(words: NDArray[np.uint64], lengths: NDArray[np.int64]) -> N
     sums = np.zeros(len(words) + 1, np.uint64)
     np.cumsum(mixed(words + mixed(positions)), out=sums[1:])
     return np.diff(sums[starts])
-
-
-def _numbered(names: list[str]) -> tuple[list[str], NDArray[np.int32]]:
-    """The distinct names in order of first use, and each given name's place among them."""
-    numbers: dict[str, int] = defaultdict(count().__next__)
-    places = np.fromiter(map(numbers.__getitem__, names), np.int32, len(names))
-    return list(numbers), places
 
 
 def _in_use(names: list[str], user: NDArray[np.int32]) -> tuple[list[str], NDArray[np.int32]]:

@@ -8,23 +8,22 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from shoal.collectives.team import Team
-from shoal.identity.copies import Earlier
+from shoal.identity import clocks
+from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, Message, encode
+from shoal.records.record import Alias, Message, decode_message, encode
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
-from shoal.refresh.work.reading import Reader, Reading, Scope
+from shoal.refresh.work.reading import Reader, Reading, Scope, look_ahead
 from shoal.runtime.tasks import together
 from shoal.windows.keeper import Keeper
-from shoal.windows.seal.contents import unpack
+from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.seals import Seal
-
-_decode = msgspec.msgpack.Decoder(Message).decode
 
 
 async def survey(keeper: Keeper, reader: Reader, scope: Scope) -> list[Reading[Seal, Seal]]:
-    """Every lane's aliases, and the seals of the windows with its messages or earlier copies, all readable."""
+    """Every lane's aliases, and the seals of the windows with its messages or their copies, all readable."""
 
     async def readable(seal: Seal) -> Seal:
         await keeper.objects.locate(seal.digest, seal.holders, seal.lane)
@@ -41,31 +40,48 @@ async def lines(
 
     Only a name in an alias can have a copy in another lane, so only those wait until every lane has been read.
     """
+    settings = keeper.calendar.settings
     aliases = [alias for lane in lanes for alias in lane.aliases]
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
-    question, life_s = Question(scope.start, scope.end), keeper.calendar.settings.alias_life_s
+    question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
     waiting: list[Message] = []
 
+    async def read(lane: Reading[Seal, Seal]) -> list[Contents]:
+        blobs = [await keeper.objects.fetch(seal.digest, seal.holders, seal.lane) for seal in lane.nearby + lane.parts]
+        return await asyncio.to_thread(lambda: list(map(unpack, blobs)))
+
+    async def outvoted(lane: Reading[Seal, Seal]) -> clocks.ClockErrors:
+        return clocks.outvoted((stamp for each in await read(lane) for stamp in each.stamps), scope.since, until)
+
+    wrong_clocks = clocks.joined([await outvoted(lane) for lane in lanes])
+
     def count(messages: list[Message], known: list[Alias]) -> list[Message]:
-        inside = Table.of([encode(each) for each in messages if each.ts >= scope.start])
-        before = Stubs.of([encode(each) for each in messages if each.ts < scope.start])
-        table = counted([inside], known, question, life_s, Team.solo(), Earlier(scope.since, [before])).table
+        inside = Table.of([encode(each) for each in messages if scope.start <= each.ts < scope.end])
+        outside = Stubs.of([encode(each) for each in messages if not scope.start <= each.ts < scope.end])
+        nearby = Nearby(scope.since, until, [outside], wrong_clocks)
+        table = counted([inside], known, question, settings.alias_life_s, Team.solo(), nearby).table
         people = table.user.tolist()
         return [replace(table.message(row), user=table.names[person]) for row, person in enumerate(people)]
 
     def written(messages: list[Message]) -> bytes:
-        return msgspec.json.Encoder().encode_lines(asdict(each) for each in messages if start <= each.ts < end)
+        return msgspec.json.Encoder().encode_lines(_listed(each) for each in messages if start <= each.ts < end)
 
-    def of_lane(blobs: list[bytes]) -> bytes:
-        messages = [_decode(record) for blob in blobs for record in unpack(blob).messages]
+    def of_lane(windows: list[Contents]) -> bytes:
+        messages = [decode_message(record) for each in windows for record in each.messages]
         waiting.extend(each for each in messages if each.user in aliased)
         alone, rivals = _by_rivalry([each for each in messages if each.user not in aliased])
         return written(alone + count(rivals, []))
 
     for lane in lanes:
-        blobs = [await keeper.objects.fetch(seal.digest, seal.holders, seal.lane) for seal in lane.earlier + lane.parts]
-        yield await asyncio.to_thread(of_lane, blobs)
+        yield await asyncio.to_thread(of_lane, await read(lane))
     yield await asyncio.to_thread(lambda: written(count(waiting, aliases)))
+
+
+def _listed(message: Message) -> dict[str, object]:
+    fields = asdict(message)
+    if not message.nick:
+        del fields["nick"]
+    return fields
 
 
 def _by_rivalry(messages: list[Message]) -> tuple[list[Message], list[Message]]:

@@ -35,13 +35,19 @@ class AliasGap(msgspec.Struct, frozen=True, order=True):
 
 
 class Coverage(msgspec.Struct):
-    """Earlier copies were looked for back to `copies_from`, and `counted_earlier` messages left out for having one."""
+    """Earlier copies were looked for back to `copies_from`, and `counted_earlier` messages left out for having one.
+
+    `relays_capped` says that more relays were heard than can be listed. `wrong_clocks` has each relay whose times the
+    others outvoted, and the seconds by which it was ahead of them.
+    """
 
     windows: list[CoveredWindow]
     relays: list[CoveredRelays]
     alias_gaps: list[AliasGap] = []
     copies_from: int | None = None
     counted_earlier: int = 0
+    relays_capped: bool = False
+    wrong_clocks: dict[str, list[int]] = {}
 
     @property
     def missing(self) -> list[tuple[int, int]]:
@@ -93,6 +99,7 @@ class Result(msgspec.Struct, kw_only=True):
     """
 
     version: int | None
+    release: str = "0.1.0"  # the one that made it; that one did not say
     start: int = msgspec.field(name="from")
     end: int = msgspec.field(name="to")
     read_through: int
@@ -102,6 +109,7 @@ class Result(msgspec.Struct, kw_only=True):
     fit: float
     groups: list[Group]
     other_names: dict[str, list[str]] = {}
+    nicks: dict[str, list[str]] = {}
     tracking: dict[str, Track] = {}
     coverage: Coverage
     signature: str = ""

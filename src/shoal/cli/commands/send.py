@@ -43,7 +43,7 @@ def run(arguments: argparse.Namespace) -> int:
         print_json(sent)
     else:
         print(f"{sent.saved:,} saved ({sent.late:,} late), {sent.rejected:,} rejected")
-    return int(sent.rejected > 0 and (arguments.strict or sent.saved == 0))
+    return int(sent.untimely > 0 or (sent.rejected > 0 and (arguments.strict or sent.saved == 0)))
 
 
 async def _send(arguments: argparse.Namespace) -> Sent:

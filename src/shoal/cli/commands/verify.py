@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from shoal import __version__
 from shoal.central import pooling as audit
 from shoal.cli import options
 from shoal.client.cluster import Cluster
@@ -41,9 +42,13 @@ class Totals(msgspec.Struct):
 
 
 class Report(msgspec.Struct, kw_only=True):
-    """`ok` means that the groups and the fit are within the tolerance, and the counts are equal."""
+    """`ok` means that the groups and the fit are within the tolerance, and the counts are equal.
+
+    Only the counts are compared if the result is of another `release`, whose detector this one does not have.
+    """
 
     ok: bool
+    release: str
     version: int | None
     start: int = msgspec.field(name="from")
     end: int = msgspec.field(name="to")
@@ -90,8 +95,10 @@ async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Re
 def _report(result: Result, people: Counted, central: Findings) -> Report:
     agreement = compare(result.groups, result.fit, central.groups, central.fit)
     missing = sum(window.state == "missing" for window in result.coverage.windows)
+    same_counts = (result.messages, result.users) == (people.messages, people.users)
     return Report(
-        ok=agreement.agrees and (result.messages, result.users) == (people.messages, people.users),
+        ok=same_counts and (agreement.agrees or result.release != __version__),
+        release=result.release,
         version=result.version,
         start=result.start,
         end=result.end,
@@ -116,10 +123,22 @@ def _text(report: Report, result: Result, central: Findings) -> str:
             table(["", "messages", "users", "groups", "fit"], rows),
             "",
             *_differences(report.agreement, result.groups, central.groups),
+            *_conclusion(report),
+        ]
+    )
+
+
+def _conclusion(report: Report) -> list[str]:
+    if report.release == __version__:
+        return [
             f"Tolerance: messages and users are equal, {TOLERANCE}.",
             f"{'Within' if report.ok else 'OUTSIDE'} the tolerance: {report.agreement.summary}.",
         ]
-    )
+    counts = "are equal" if report.ok else "DIFFER, as they may where ids repeat or names were freed"
+    return [
+        f"Release {harmless(report.release)} published this version, so its groups are not held to this release's.",
+        f"Its windows match their digests, and the counts {counts}.",
+    ]
 
 
 def _differences(agreement: Agreement, ours: list[Group], theirs: list[Group]) -> list[str]:

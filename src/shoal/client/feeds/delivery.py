@@ -54,7 +54,7 @@ class Delivery:
     def __init__(self, spool: Spool, directory: Path) -> None:
         self._spool, self._directory = spool, directory
         self._trouble: str | None = None
-        self.sent = Sent()
+        self.sent = Sent(0, 0, 0)
 
     async def run(self) -> None:
         while True:
@@ -89,6 +89,7 @@ class Delivery:
     def _account(self, batch: Chunk, receipt: Receipt) -> None:
         self.sent.saved += receipt.saved
         self.sent.late += receipt.late
+        self.sent.untimely += receipt.untimely
         if receipt.rejected:
             self.sent.rejected += len(receipt.rejected)
             lines = batch.body.split(b"\n")

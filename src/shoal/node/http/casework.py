@@ -15,11 +15,11 @@ from shoal.casework.filters import Filter, Text
 from shoal.casework.history import PAGE_VERSIONS
 from shoal.casework.report import Report
 from shoal.casework.search import Term
+from shoal.identity.names import as_shown
 from shoal.node.http.records import Epoch
 from shoal.node.http.results import Range, published
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
-from shoal.records.record import fold
 from shoal.refresh.result import Result
 
 GROUP_ID = "g-[0-9a-f]{1,32}"
@@ -150,7 +150,7 @@ async def read_case(request: web.Request) -> web.Response:
 @allow("analyst", "admin")
 async def read_evidence(request: web.Request) -> web.Response:
     asked = read_parameters(request, EvidenceAsked, repeated="room")
-    report, member = await _of_one_group(request, asked, asked.group), asked.member and fold(asked.member)
+    report, member = await _of_one_group(request, asked, asked.group), asked.member and as_shown(asked.member)
     if member and member not in report.groups[0].members:
         raise Refusal(404, f"that user is not a member of {asked.group}")
     return json(await parts_of(request).casework.inquiry.evidence(report, report.groups[0], asked.room or None, member))

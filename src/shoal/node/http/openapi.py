@@ -30,6 +30,7 @@ _ERRORS = {
     410: "The messages are no longer retained",
     413: "The body is too large",
     415: "The body's `Content-Encoding` is neither `identity` nor `gzip`",
+    422: "Every line is rejected, and the body has a receipt's fields too; or the range cannot be analysed",
     503: "This node cannot answer now, or the outcome is unknown. It is safe to send the call again, to any node",
 }
 

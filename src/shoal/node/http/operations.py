@@ -67,8 +67,8 @@ class Operation:
 
 # fmt: off
 OPERATIONS = [
-    Operation("saveRecords", "POST /v1/records", "Save sightings and aliases, at most 16 MiB of JSON Lines",
-              SENDERS, Receipt, body="application/jsonl"),
+    Operation("saveRecords", "POST /v1/records", "Save sightings and aliases: 16 MiB of JSON Lines or an array",
+              SENDERS, Receipt, body="application/jsonl", errors=(422,)),
     Operation("listVersions", "GET /v1/results", "List the retained versions",
               READERS, Versions, query=Page),
     Operation("readResult", "GET /v1/results/{version}", "Read a version exactly as it was published",

@@ -1,13 +1,16 @@
 """The calls that relays make: sending records, and moving a replay clock."""
 
 import asyncio
+import codecs
 import contextlib
+import re
 import time
 from collections.abc import Callable, Iterator
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import asdict
 
 from shoal.node.gauges import Gauges
 from shoal.node.http.web import Refusal, allow, json, read_body, read_json
@@ -23,7 +26,11 @@ MOST_BYTES_IN_FLIGHT = 64 << 20
 SLICE_BYTES = 1 << 20
 SLICE_LINES = 20_000
 MOST_REJECTED = 1 << 19  # as many as fit in a batch from `shoal send`
+MOST_ARRAY_COMMAS = 1 << 21  # more than a body of records has; each may part two elements, which take 60 bytes
 GIVE_UP_AFTER_S = 60.0
+
+_ARRAY_START = re.compile(rb"(\xef\xbb\xbf)?\s*\[")
+_decode_array = msgspec.json.Decoder(list[msgspec.Raw]).decode
 
 Epoch = Annotated[float, msgspec.Meta(ge=0, le=2e11)]  # past the end of the last period that a record can be in
 routes = web.RouteTableDef()
@@ -37,10 +44,25 @@ async def save_records(request: web.Request) -> web.Response:
         body = await read_body(request, MOST_BODY_BYTES, hold)
         if body.startswith(GZIP_MARK):
             raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
-        receipt = await _save_body(parts, body)
+        receipt = await _save_body(parts, _as_lines(body))
     parts.dispatcher.count("clients", len(body))
     parts.gauges.note_receipt(receipt, time.perf_counter() - started)
+    if receipt.rejected and not receipt.saved:
+        first = receipt.rejected[0]
+        return json({"error": f"nothing was saved; line {first.line}: {first.reason}", **asdict(receipt)}, 422)
     return json(receipt)
+
+
+def _as_lines(body: bytes) -> bytes:
+    """A JSON array's elements, one on each line. Any other body is taken to be lines already."""
+    if not _ARRAY_START.match(body):
+        return body
+    if body.count(b",") > MOST_ARRAY_COMMAS:
+        raise Refusal(413, f"the array has over {MOST_ARRAY_COMMAS:,} commas; split it, or send JSON Lines")
+    try:
+        return b"\n".join(_decode_array(body.removeprefix(codecs.BOM_UTF8).replace(b"\n", b"\r")))
+    except (msgspec.DecodeError, RecursionError):
+        return body
 
 
 @contextlib.contextmanager
@@ -81,12 +103,16 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
         sum(each.saved for each in receipts),
         sum(each.late for each in receipts),
         [rejection for each in receipts for rejection in each.rejected],
+        sum(each.untimely for each in receipts),
     )
 
 
 async def _save(parts: Parts, parsed: Parsed) -> Receipt:
     receipt = await parts.keeper.intake.take(parsed)
     parts.casework.sightings.note(parsed, receipt.rejected)
+    if receipt.untimely:
+        refused = {each.line for each in receipt.rejected}
+        parts.gauges.note_untimely(r for line, r in zip(parsed.lines, parsed.relays, strict=True) if line in refused)
     return receipt
 
 

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from shoal.identity.relays import listable
 from shoal.refresh.archive.tracking import Appearance, Known, bounded, recognise, reunited, track
 from shoal.refresh.result import CoveredRelays, Result
 from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES, Settings
@@ -28,8 +29,9 @@ class Memory(msgspec.Struct, frozen=True):
         """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
         # Some rooms may hold only part of a group. That part gets an id of its own, so no verdict passes between them.
         recognise(self.groups, result.groups, result.end, least_likeness=1 if result.rooms else 0)
+        known = listable(self.relays)
         result.coverage.relays = [
-            CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *self.relays}.difference(slot.heard)))
+            CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *known}.difference(slot.heard)))
             for slot in result.coverage.relays
         ]
 
@@ -39,7 +41,9 @@ class Memory(msgspec.Struct, frozen=True):
         self.apply_to(result)
         relays = {relay: start for relay, start in self.relays.items() if start >= result.end - settings.retain_s}
         for slot in result.coverage.relays:
-            relays |= {relay: max(slot.start, relays.get(relay, 0)) for relay in slot.heard}
+            heard = relays.keys() & slot.heard if result.coverage.relays_capped else slot.heard  # most are made up
+            relays |= {relay: max(slot.start, relays.get(relay, 0)) for relay in heard}
+        relays = {relay: relays[relay] for relay in listable(relays)}
 
         known, result.tracking = {each.id: each for each in self.groups}, {}
         for group in result.groups:

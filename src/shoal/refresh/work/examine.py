@@ -8,14 +8,18 @@ import msgspec
 import numpy as np
 import xxhash
 
+from shoal import __version__
 from shoal.collectives.team import Team
 from shoal.detector.detect import detect
-from shoal.identity.copies import Earlier
+from shoal.identity import clocks
+from shoal.identity.names import nicks_of
+from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, Heard, stable_hashes
+from shoal.records.record import Alias, Heard, Stamp, fold, stable_hashes
 from shoal.records.table import Table
-from shoal.refresh.result import AliasGap, Cost, Coverage, CoveredRelays, CoveredWindow, Result
+from shoal.refresh.result import AliasGap, Cost, Coverage, CoveredWindow, Result
+from shoal.refresh.work.hearing import Hearing, hear
 from shoal.windows.settings import Settings
 
 
@@ -26,26 +30,29 @@ class Holdings:
     tables: Sequence[Table]
     aliases: Sequence[Alias]
     heard: Sequence[Heard]
-    earlier: Earlier
+    stamps: Sequence[Stamp]
+    nearby: Nearby
     windows: Sequence[CoveredWindow] = ()
     alias_gaps: Sequence[AliasGap] = ()
 
 
 class _Report(msgspec.Struct, array_like=True):
-    """What seats tell the root about their reading. `heard` has the relays of each slot in the range."""
+    """What seats tell the root about their reading."""
 
     windows: list[CoveredWindow]
     alias_gaps: list[AliasGap]
-    heard: list[list[str]]
 
 
 def examine(
     holdings: Holdings, question: Question, settings: Settings, team: Team, unless: str | None = None
 ) -> Result | None:
     """The result on the root, and None elsewhere. It is None everywhere if its signature would equal `unless`."""
-    people = counted(holdings.tables, holdings.aliases, question, settings.alias_life_s, team, holdings.earlier)
     with team.phase("coverage", "counts"):
-        coverage = _coverage(holdings, people, question, settings, team)
+        hearing = _hearing(holdings, question, settings, team)
+    nearby = holdings.nearby._replace(clocks=hearing.wrong_clocks)
+    people = counted(holdings.tables, holdings.aliases, question, settings.alias_life_s, team, nearby)
+    with team.phase("coverage", "counts"):
+        coverage = _coverage(holdings, people, hearing, team)
         signature = _signature(people, coverage) if coverage else ""
         rooms = msgspec.UNSET if question.rooms is None else _messages_in(question.rooms, people.table, team)
         if unless is not None and team.broadcast(signature == unless):
@@ -53,14 +60,16 @@ def examine(
     findings = detect(people.table, question, team)
     with team.phase("names", "evidence"):
         members = team.broadcast([name for group in findings.groups for name in group.members] if findings else None)
-        other_names = [(name, people.other_names[name]) for name in people.other_names.keys() & members]
+        other_names = _other_names(people, set(members))
         endings = team.collect([(other_names, team.received)], lambda parts: list(chain.from_iterable(parts)))
     if findings is None or coverage is None or endings is None:
         return None
     for group in findings.groups:
         group.id = "g-" + xxhash.xxh3_64_hexdigest(msgspec.json.encode([group.members, group.keywords]))[:10]
+    named = sorted(each for some, _ in endings for each in some)
     return Result(
         version=None,
+        release=__version__,
         start=question.start,
         end=question.end,
         read_through=question.end,
@@ -69,36 +78,45 @@ def examine(
         rooms=rooms,
         fit=findings.fit,
         groups=findings.groups,
-        other_names=dict(sorted(pair for pairs, _ in endings for pair in pairs)),
+        other_names={person: names for person, names, _ in named if names},
+        nicks={person: nicks for person, _, nicks in named if nicks},
         coverage=coverage,
         signature=signature,
         cost=_cost(team, [received for _, received in endings]),
     )
 
 
-def _coverage(
-    holdings: Holdings, people: Counted, question: Question, settings: Settings, team: Team
-) -> Coverage | None:
+def _hearing(holdings: Holdings, question: Question, settings: Settings, team: Team) -> Hearing:
+    nearby = holdings.nearby
+    stamps = chain(holdings.stamps, *(stubs.stamps for stubs in nearby.stubs))
     starts = [slot * settings.window_s for slot in settings.slots(question.start, question.end)]
-    heard: dict[float, set[str]] = {start: set() for start in starts}
-    for each in holdings.heard:
-        if each.ts in heard:
-            heard[each.ts].add(each.relay)
-    own = _Report(list(holdings.windows), list(holdings.alias_gaps), [list(relays) for relays in heard.values()])
+    return hear(holdings.heard, clocks.outvoted(stamps, nearby.since, nearby.until), starts, team)
+
+
+def _other_names(people: Counted, members: set[str]) -> list[tuple[str, list[str], list[str]]]:
+    """Each of this seat's members who has any, with their other names, folded, and their nicks as spelt."""
+    nicks = nicks_of(members, people.table)
+    return [
+        (person, sorted({*people.other_names.get(person, ()), *map(fold, shown)} - {person}), shown)
+        for person in (people.other_names.keys() & members) | nicks.keys()
+        for shown in [nicks.get(person, [])]
+    ]
+
+
+def _coverage(holdings: Holdings, people: Counted, hearing: Hearing, team: Team) -> Coverage | None:
+    own = _Report(list(holdings.windows), list(holdings.alias_gaps))
     report = team.collect(msgspec.msgpack.encode(own), _merged_reports)
     if report is None:
         return None
     whole = msgspec.msgpack.decode(report, type=_Report)
-    known = set(chain.from_iterable(whole.heard))
     return Coverage(
         sorted(whole.windows, key=lambda window: (window.start, window.lane)),
-        [
-            CoveredRelays(start, sorted(relays), sorted(known.difference(relays)))
-            for start, relays in zip(starts, whole.heard, strict=True)
-        ],
+        hearing.relays,
         sorted(whole.alias_gaps),
-        holdings.earlier.since,
+        holdings.nearby.since,
         people.counted_earlier,
+        relays_capped=hearing.capped,
+        wrong_clocks=hearing.wrong_clocks,
     )
 
 
@@ -113,7 +131,6 @@ def _merged_reports(encoded: list[bytes]) -> bytes:
     merged = _Report(
         [window for report in reports for window in report.windows],
         [gap for report in reports for gap in report.alias_gaps],
-        [list(set().union(*slot)) for slot in zip(*(report.heard for report in reports), strict=True)],
     )
     return msgspec.msgpack.encode(merged)
 

@@ -1,4 +1,4 @@
-"""Reads one lane for a range: its windows, the late records after them, the aliases and copies before them."""
+"""Reads one lane for a range: its windows, the late records after them, the aliases and copies around them."""
 
 import asyncio
 import contextlib
@@ -43,6 +43,11 @@ def look_back(start: int, settings: Settings) -> int:
     return max(start - settings.horizon_s, 0)
 
 
+def look_ahead(end: int, read_through: int, settings: Settings) -> int:
+    """How far ahead it looks for later copies, which prevail over those with a slow clock's time."""
+    return max(end, min(end + settings.horizon_s, read_through))
+
+
 def look_back_retained(start: int, page: Page) -> int:
     """The same, short of the floor. Only a floor left by release 0.1.0, which kept no look-back, is in the way."""
     return min(max(look_back(start, page.settings), page.floor * page.settings.window_s), start)
@@ -52,11 +57,11 @@ def look_back_retained(start: int, page: Page) -> int:
 class Reading(Generic[T, E]):
     """`parts` has what `load` made of each window that may hold messages of the range.
 
-    `earlier` has what `load_earlier` made of each other window that may hold earlier copies.
+    `nearby` has what `load_nearby` made of each other window that may hold copies from before or after it.
     """
 
     parts: list[T] = field(default_factory=list)
-    earlier: list[E] = field(default_factory=list)
+    nearby: list[E] = field(default_factory=list)
     aliases: list[Alias] = field(default_factory=list)
     windows: list[CoveredWindow] = field(default_factory=list)
     alias_gaps: list[AliasGap] = field(default_factory=list)
@@ -83,12 +88,13 @@ class Reader:
         lane: int,
         scope: Scope,
         load: Callable[[Seal], Awaitable[T]],
-        load_earlier: Callable[[Seal], Awaitable[E]],
+        load_nearby: Callable[[Seal], Awaitable[E]],
     ) -> Reading[T, E]:
         calendar, known = self._keeper.calendar, self._keeper.seals.known
         settings = calendar.settings
         own, listed = settings.slots(scope.start, scope.end), settings.slots(scope.start, scope.read_through)
         before = range(settings.slot(scope.since), own.start)
+        around = settings.slots(scope.since, look_ahead(scope.end, scope.read_through, settings))
         await calendar.require(lambda page: page.closed >= listed[-1], "the range is not closed")
         earlier = list(calendar.page.opened_in(settings.slot(scope.since - settings.alias_life_s), own.start))
         await self._keeper.seals.catch_up(lane, [*earlier, *calendar.page.opened_in(listed.start, listed.stop - 1)])
@@ -100,8 +106,8 @@ class Reader:
                 aliases = await self.aliases(seal) if slot < own.stop or seal.late_alias is not None else []
                 if seal.records and (slot in own or (slot in listed and seal.has_late_for(own))):
                     reading.parts.append(await load(seal))
-                elif seal.records and (slot in before or any(late in before for late in seal.late)):
-                    reading.earlier.append(await load_earlier(seal))
+                elif seal.records and (slot in around or any(late in around for late in seal.late)):
+                    reading.nearby.append(await load_nearby(seal))
                 reading.aliases += aliases
                 return seal
 

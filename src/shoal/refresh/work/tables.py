@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
 
-from shoal.records.record import MESSAGE_PREFIXES, Heard
+from shoal.records.record import MESSAGE_PREFIXES, Heard, Stamp
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.work.reading import look_back, look_back_retained
@@ -29,6 +29,7 @@ class TooLarge(Exception):
 class Loaded(NamedTuple):
     table: Table
     heard: list[Heard]
+    stamps: list[Stamp]
 
 
 class _HeadStart(NamedTuple):
@@ -49,8 +50,13 @@ def _loaded(blob: bytes, head_start: _HeadStart | None) -> Loaded:
     if head_start:
         rest = [message for message in contents.messages if message not in head_start.messages]
         if len(rest) + len(head_start.messages) == len(contents.messages):
-            return Loaded(Table.concat([head_start.table, Table.of(rest)]), contents.heard)
-    return Loaded(Table.of(contents.messages), contents.heard)
+            return Loaded(Table.concat([head_start.table, Table.of(rest)]), contents.heard, contents.stamps)
+    return Loaded(Table.of(contents.messages), contents.heard, contents.stamps)
+
+
+def _stubs(blob: bytes) -> Stubs:
+    contents = unpack(blob)
+    return Stubs.of(contents.messages, contents.stamps)
 
 
 class Tables:
@@ -76,7 +82,7 @@ class Tables:
     async def _make_stubs(self, seal: Seal) -> Stubs:
         blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
         async with self._one_at_a_time:
-            stubs = await asyncio.to_thread(lambda: Stubs.of(unpack(blob).messages))
+            stubs = await asyncio.to_thread(_stubs, blob)
         if seal.slot >= self._oldest_stubs():
             self._stubs[seal.window] = stubs
         return stubs
@@ -98,7 +104,7 @@ class Tables:
         async with self._one_at_a_time:
             loaded = await asyncio.to_thread(_loaded, blob, self._head_starts.pop(seal.window, None))
         if seal.slot >= self._oldest_kept():
-            self._ready[seal.window], self._stubs[seal.window] = loaded, Stubs.of_table(loaded.table)
+            self._ready[seal.window], self._stubs[seal.window] = loaded, Stubs.of_table(loaded.table, loaded.stamps)
         return loaded
 
     def _oldest_kept(self) -> int:

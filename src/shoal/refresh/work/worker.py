@@ -13,13 +13,13 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.collectives.team import Team
-from shoal.identity.copies import Earlier
+from shoal.identity.nearby import Nearby
 from shoal.refresh.everyone import Route, ask_the_rest, branches
 from shoal.refresh.result import Result
 from shoal.refresh.work.examine import Holdings, examine
 from shoal.refresh.work.mail import Mail, SeatPost
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.reading import Reader
+from shoal.refresh.work.reading import Reader, look_ahead
 from shoal.refresh.work.right_of_way import RightOfWay
 from shoal.refresh.work.tables import Tables, TooLarge
 from shoal.runtime.network import Call, Handlers
@@ -108,11 +108,13 @@ class Worker:
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
         load = self._tables.load_within_memory() if job.is_query else self._tables.load
         readings = await together(self._reader.lane(lane, job.scope, load, self._tables.stubs) for lane in lanes)
+        until = look_ahead(job.scope.end, job.read_through, self._keeper.calendar.settings)
         holdings = Holdings(
             tables=[part.table for reading in readings for part in reading.parts],
             aliases=[alias for reading in readings for alias in reading.aliases],
             heard=[heard for reading in readings for part in reading.parts for heard in part.heard],
-            earlier=Earlier(job.scope.since, [stubs for reading in readings for stubs in reading.earlier]),
+            stamps=[stamp for reading in readings for part in reading.parts for stamp in part.stamps],
+            nearby=Nearby(job.scope.since, until, [stubs for reading in readings for stubs in reading.nearby]),
             windows=[window for reading in readings for window in reading.windows],
             alias_gaps=[gap for reading in readings for gap in reading.alias_gaps],
         )

@@ -10,29 +10,34 @@ import numpy as np
 
 from shoal.records.parse import Parsed, Rejected
 from shoal.records.record import Heard, encode
+from shoal.records.stamps import Sampler
 from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
+from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.routing import Router
 from shoal.windows.save.waves import Parcels
 from shoal.windows.settings import MOST_SKIPPED, Window
 
 RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
-MOST_HEARD = 50_000
 
 
-class Receipt(msgspec.Struct):
-    """`late` counts the saved records that went to a later window than their own."""
+class Receipt(msgspec.Struct, omit_defaults=True):
+    """`late` counts the saved records that went to a later window than their own.
+
+    `untimely` counts the rejected lines that were sound, but too old or too far ahead. It is absent when 0.
+    """
 
     saved: int
     late: int
     rejected: list[Rejected]
+    untimely: int = 0
 
 
 class Intake:
     def __init__(self, calendar: Calendar, router: Router, now: Callable[[], float]) -> None:
         self._calendar, self._router, self._now = calendar, router, now
-        self._heard: set[tuple[int, int, str | None]] = set()  # (lane, slot, relay) known to be saved
+        self._heard, self._sampler = HeardRelays(), Sampler(calendar.settings.window_s)
 
     async def take(self, parsed: Parsed) -> Receipt:
         """Returns only when every record is saved or rejected; otherwise raises, and all may be sent again."""
@@ -41,6 +46,7 @@ class Intake:
         lanes = (parsed.name_hash % np.uint64(settings.lanes)).tolist()
         slots = (parsed.ts // settings.window_s).astype(np.int64).tolist()
         records, relays = parsed.records, parsed.relays
+        stamps = [(lanes[row], slots[row], each) for row, each in self._sampler.stamps(parsed) if row not in untimely]
         if untimely:
             keep = [row not in untimely for row in range(len(records))]
             lanes, slots = list(compress(lanes, keep)), list(compress(slots, keep))
@@ -49,18 +55,20 @@ class Intake:
         parcels = defaultdict[tuple[int, int], list[bytes]](list)
         for window, record in zip(zip(lanes, slots, strict=True), records, strict=True):
             parcels[window].append(record)
-        heard = set(zip(lanes, slots, relays, strict=True)) - self._heard
+        heard = self._heard.news(lanes, slots, relays)
         for lane, slot, relay in heard:
-            if relay is not None:
-                parcels[lane, slot].append(encode(Heard(relay, float(slot * settings.window_s))))
+            parcels[lane, slot].append(encode(Heard(relay, float(slot * settings.window_s))))
+        for lane, slot, stamp in stamps:
+            if self._heard.is_recorded(slot, stamp.relay):
+                parcels[lane, slot].append(encode(stamp))
 
         late = await self._save({Window._make(window): some for window, some in parcels.items()})
-        if len(self._heard) > MOST_HEARD:
-            self._heard.clear()
-        self._heard.update(key for key in heard if key[:2] not in late)
+        self._heard.note_saved(key for key in heard if key[:2] not in late)
         late_records = sum(window in late for window in zip(lanes, slots, strict=True)) if late else 0
         rejected = [*parsed.rejected, *(Rejected(parsed.lines[row], reason) for row, reason in untimely.items())]
-        return Receipt(len(records), late_records, sorted(rejected, key=lambda rejection: rejection.line))
+        return Receipt(
+            len(records), late_records, sorted(rejected, key=lambda rejection: rejection.line), len(untimely)
+        )
 
     def _untimely(self, parsed: Parsed) -> dict[int, str]:
         settings, now = self._calendar.settings, self._now()

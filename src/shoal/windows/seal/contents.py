@@ -1,4 +1,4 @@
-"""The immutable objects that a sealed window becomes: its messages and heard relays, and its aliases."""
+"""The immutable objects that a sealed window becomes: its messages, heard relays and stamps, and its aliases."""
 
 import bisect
 import hashlib
@@ -9,7 +9,19 @@ from typing import Literal, NamedTuple
 import msgspec
 import zstandard
 
-from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIXES, Alias, Heard, Stub, decode, decode_stub
+from shoal.records.record import (
+    ALIAS_PREFIX,
+    HEARD_PREFIX,
+    MESSAGE_PREFIXES,
+    STAMP_PREFIX,
+    Alias,
+    Heard,
+    Record,
+    Stamp,
+    Stub,
+    decode,
+    decode_stub,
+)
 from shoal.windows.settings import Settings, Window
 
 
@@ -27,6 +39,7 @@ class Contents(NamedTuple):
     messages: list[bytes]
     aliases: list[Alias]
     heard: list[Heard]
+    stamps: list[Stamp]
 
 
 class Packed(NamedTuple):
@@ -62,13 +75,13 @@ def pack(window: Window, records: Iterable[bytes], settings: Settings) -> Packed
     aliases, heard = starting_with(ordered, ALIAS_PREFIX), starting_with(ordered, HEARD_PREFIX)
     start = window.slot * settings.window_s
 
-    def late_slots(some: Iterable[Stub | Alias | Heard]) -> list[int]:
+    def late_slots(some: Iterable[Stub | Record]) -> list[int]:
         return sorted(set(map(settings.slot, {record.ts for record in some if record.ts < start})))
 
     def blob(some: list[bytes]) -> bytes:
         return zstandard.compress(msgspec.msgpack.encode(_Object(1, window, some)), 1)
 
-    main = heard + messages  # still in byte order
+    main = heard + starting_with(ordered, STAMP_PREFIX) + messages  # still in byte order
     return Packed(
         main=blob(main),
         aliases=blob(aliases) if aliases else None,
@@ -84,4 +97,5 @@ def unpack(blob: bytes) -> Contents:
         messages_among(records),
         [msgspec.msgpack.decode(record, type=Alias) for record in starting_with(records, ALIAS_PREFIX)],
         [msgspec.msgpack.decode(record, type=Heard) for record in starting_with(records, HEARD_PREFIX)],
+        [msgspec.msgpack.decode(record, type=Stamp) for record in starting_with(records, STAMP_PREFIX)],
     )

@@ -24,6 +24,8 @@ MOST_RESERVE_BYTES = 256 << 20
 PAGE_BYTES = 16384
 SHRINK_PAGES, SHRINK_STEPS = 16, 256
 SHRINK_RETRY_S = 1.0
+SCRUB_AFTER_S = 3.0  # by then the slot's other windows have gone too
+DAMAGED_KEPT_S = 3600  # for an operator to look at; nothing reads it, and it holds messages
 _NOT_DAMAGE = {
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_CANTOPEN,
@@ -64,6 +66,8 @@ class Appends:
         self.windows = set(self._list())
         self._thread = threading.Thread(target=self._serve, name="appends", daemon=True)
         self._thread.start()
+        self._scrubbing: asyncio.TimerHandle | None = None
+        self._scrub_soon()
 
     def append(self, window: Window, batch: bytes) -> asyncio.Future[None]:
         def insert() -> None:
@@ -100,6 +104,7 @@ class Appends:
 
         await self._request(delete)
         self.windows.discard(window)
+        self._scrub_soon()
         if not self._has_room(0):
             self._request(self._shrink).cancel()
 
@@ -108,6 +113,8 @@ class Appends:
         return not self._has_room(self._refused_bytes)
 
     def close(self) -> None:
+        if self._scrubbing:
+            self._scrubbing.cancel()
         self._requests.put(None)
         self._thread.join(2)
 
@@ -124,6 +131,25 @@ class Appends:
         except FileNotFoundError:
             taken = 0
         return shutil.disk_usage(self._path.parent).free >= taken + 2 * size + self._reserve_bytes
+
+    def _scrub_soon(self) -> None:
+        def scrub() -> None:
+            self._scrubbing = None
+            self._request(self._scrub).cancel()  # it still runs
+
+        self._scrubbing = self._scrubbing or self._loop.call_later(SCRUB_AFTER_S, scrub)
+
+    def _scrub(self) -> None:
+        """Discarded batches stay readable in free pages and in the log, until both are cut off the files."""
+        damaged = self._path.with_suffix(".damaged")
+        with contextlib.suppress(OSError):
+            if damaged.stat().st_mtime < time.time() - DAMAGED_KEPT_S:
+                damaged.unlink()
+        if self._has_room(0):
+            self._connection().executescript("PRAGMA incremental_vacuum; PRAGMA wal_checkpoint(TRUNCATE);")
+        else:
+            self._shrink()
+            self._connection().executescript("PRAGMA wal_checkpoint(TRUNCATE)")
 
     def _shrink(self) -> None:
         """The file keeps the room of discarded windows until asked. Each step needs a little room in the log."""

@@ -1,0 +1,52 @@
+"""Which relays' clocks are wrong, by a vote among the relays that stamped the same messages."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain, groupby
+from operator import attrgetter
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.records.record import Stamp
+
+AGREE_S = 2.0  # times this close differ by rounding and by the way to the relay, not by a wrong clock
+MOST_ERRORS = 64  # they go to every seat, and into the result
+
+ClockErrors = Mapping[str, Sequence[int]]
+"""For each outvoted relay, the seconds by which it was ahead of the others. A slow clock's are negative."""
+
+
+def outvoted(stamps: Iterable[Stamp], since: float, until: float) -> dict[str, list[int]]:
+    """Of the stamps in this span. All those of one message must be passed together."""
+    errors = set[tuple[str, int]]()
+    for _, same in groupby(sorted({each for each in stamps if since <= each.ts < until}), attrgetter("message")):
+        votes = sorted((each.ts, each.relay) for each in same)
+        if votes[-1][0] - votes[0][0] <= AGREE_S:
+            continue
+        own = dict[str, float]()
+        if any(ts - own.setdefault(relay, ts) > AGREE_S for ts, relay in votes):
+            continue  # one relay saw it twice, so it is no single message
+        median = list(own.values())[len(own) // 2]
+        wrong = {(relay, round(ts - median)) for relay, ts in own.items() if abs(ts - median) > AGREE_S}
+        if 2 * len(wrong) < len(own):
+            errors |= wrong
+    return _largest(errors)
+
+
+def joined(parts: Iterable[ClockErrors]) -> dict[str, list[int]]:
+    """The same however the stamps were split."""
+    return _largest({(relay, error) for part in parts for relay, errors in part.items() for error in errors})
+
+
+def _largest(errors: set[tuple[str, int]]) -> dict[str, list[int]]:
+    kept = sorted(sorted(errors, key=lambda each: (-abs(each[1]), each))[:MOST_ERRORS])
+    return {relay: [error for _, error in own] for relay, own in groupby(kept, lambda each: each[0])}
+
+
+def all_errors(errors: ClockErrors) -> NDArray[np.float64]:
+    return np.unique(np.fromiter(chain.from_iterable(errors.values()), np.float64))
+
+
+def matches(gaps: NDArray[np.float64], errors: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Which gaps between two times are about as long as one of the sorted `errors`."""
+    return np.asarray(np.searchsorted(errors, gaps - AGREE_S) < np.searchsorted(errors, gaps + AGREE_S, side="right"))

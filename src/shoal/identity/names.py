@@ -1,0 +1,39 @@
+"""What results call a person: the name that they began under, and until when, if that name has since been freed."""
+
+import re
+from datetime import UTC, datetime
+
+import numpy as np
+
+from shoal.records.record import decode_message, fold
+from shoal.records.table import Table
+
+MOST_NICKS = 100  # for one person: more than anybody shows, but a bot may take a new one for each message
+
+# No folded name holds a capital T or Z, so nobody can take a former holder's name.
+_FORMER = re.compile(r"(.+)( \(until [0-9-]{10}T[0-9:.]{8,15}Z\))", re.DOTALL)
+
+
+def former_holder(name: str, until: float) -> str:
+    return f"{name} (until {datetime.fromtimestamp(until, UTC).replace(tzinfo=None).isoformat()}Z)"
+
+
+def founding_name(person: str) -> str:
+    """The name whose lane is the person's."""
+    return former[1] if (former := _FORMER.fullmatch(person)) else person
+
+
+def as_shown(typed: str) -> str:
+    """Folds a name that somebody typed, which may be a former holder's."""
+    return fold(former[1]) + former[2] if (former := _FORMER.fullmatch(typed)) else fold(typed)
+
+
+def nicks_of(people: set[str], table: Table) -> dict[str, list[str]]:
+    """The latest nicks of those of these people who showed any, sorted."""
+    rows = np.flatnonzero(np.array([name in people for name in table.names], np.bool_)[table.user])
+    messages = zip(table.user[rows].tolist(), map(decode_message, table.records(rows)), strict=True)
+    nicks: dict[str, set[str]] = {}
+    for _, user, nick in sorted(((each.ts, user, each.nick) for user, each in messages if each.nick), reverse=True):
+        if len(shown := nicks.setdefault(table.names[user], set())) < MOST_NICKS:
+            shown.add(nick)
+    return {person: sorted(shown) for person, shown in nicks.items()}

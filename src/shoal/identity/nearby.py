@@ -1,0 +1,50 @@
+"""The records before and after a range. They never count in it, but may be copies of those that would."""
+
+from collections.abc import Sequence
+from itertools import chain, pairwise
+from types import MappingProxyType
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.identity.clocks import ClockErrors
+from shoal.records.question import Question
+from shoal.records.stubs import Stubs
+from shoal.records.table import Stack
+
+
+class Nearby(NamedTuple):
+    """Copies with `since <= ts < until` take part, whether they are in these stubs or in the range's tables."""
+
+    since: int
+    until: int
+    stubs: Sequence[Stubs] = ()
+    clocks: ClockErrors = MappingProxyType({})
+
+    def holds(self, ts: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
+        return (ts >= self.since) & (ts < self.until) & ((ts < question.start) | (ts >= question.end))
+
+
+class Outside:
+    """The nearby rows of several stubs, end to end. `user` is numbered as in the stack."""
+
+    def __init__(self, parts: Sequence[Stubs], stack: Stack, nearby: Nearby, question: Question) -> None:
+        self._stack, self._nearby, self._question = stack, nearby, question
+        self._parts: list[tuple[Stubs, NDArray[np.intp]]] = []
+        self.user, self.id, self.ts = np.empty(0, np.int32), np.empty(0, np.uint64), np.empty(0)
+        self.extend(parts)
+
+    def extend(self, parts: Sequence[Stubs]) -> None:
+        new = [(part, np.flatnonzero(self._nearby.holds(part.ts, self._question))) for part in parts]
+        new = [(part, rows) for part, rows in new if len(rows)]
+        self._parts += new
+        self.user = np.concatenate([self.user, *(self._stack.numbered(p.names)[p.user[rows]] for p, rows in new)])
+        self.id = np.concatenate([self.id, *(part.id[rows] for part, rows in new)])
+        self.ts = np.concatenate([self.ts, *(part.ts[rows] for part, rows in new)])
+
+    def records(self, rows: NDArray[np.intp]) -> list[bytes]:
+        """Of these rows, which must ascend."""
+        bounds = np.cumsum([0, *(len(own) for _, own in self._parts)])
+        cuts = zip(self._parts, bounds.tolist(), pairwise(np.searchsorted(rows, bounds).tolist()), strict=False)
+        return list(chain.from_iterable(part.records(own[rows[a:b] - first]) for (part, own), first, (a, b) in cuts))

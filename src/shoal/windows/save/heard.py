@@ -1,0 +1,39 @@
+"""Which relays a node has still to record as heard, in each window."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from shoal.identity.relays import LEAST_NAME_BYTES, MOST_NAME_BYTES
+
+MOST_REMEMBERED = 50_000
+MOST_SLOT_BYTES = 4 * MOST_NAME_BYTES  # more than a result lists, so one whose relays were cut here is capped too
+
+Sighted = tuple[int, int, str]
+"""A lane, a slot and a relay."""
+
+
+class HeardRelays:
+    """A node records only so many names in a slot, and twice as many if they come on several lines of a request."""
+
+    def __init__(self) -> None:
+        self._saved: set[Sighted] = set()
+        self._named: set[tuple[int, str]] = set()
+        self._bytes = Counter[int]()
+
+    def news(self, lanes: Sequence[int], slots: Sequence[int], relays: Sequence[str | None]) -> list[Sighted]:
+        if max(len(self._saved), len(self._named)) > MOST_REMEMBERED:
+            self._saved, self._named, self._bytes = set(), set(), Counter()
+        news = [(a, b, relay) for a, b, relay in set(zip(lanes, slots, relays, strict=True)) - self._saved if relay]
+        if strangers := {(slot, relay) for _, slot, relay in news} - self._named:
+            lines = Counter(relays)
+            for slot, relay in sorted(strangers, key=lambda each: (-lines[each[1]], each)):
+                if self._bytes[slot] < MOST_SLOT_BYTES * min(lines[relay], 2):
+                    self._bytes[slot] += max(len(relay), LEAST_NAME_BYTES)
+                    self._named.add((slot, relay))
+        return [each for each in news if self.is_recorded(*each[1:])]
+
+    def is_recorded(self, slot: int, relay: str) -> bool:
+        return (slot, relay) in self._named
+
+    def note_saved(self, sighted: Iterable[Sighted]) -> None:
+        self._saved.update(sighted)

@@ -1,0 +1,118 @@
+"""Traffic that an ordinary network makes, and that must be neither dropped nor put down to the wrong person."""
+
+import json
+import time
+
+import pytest
+
+from tests.support.cluster import json_lines, rig, shoal, shoal_json, wait_for
+from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
+from tests.support.shift import alias, group_of, read
+
+FORMER = "carol (until 2026-01-01T00:00:01Z)"
+
+
+def newest(cluster, end, messages):
+    def look():
+        answers = (cluster.call("GET", f"/v1/results/{version}") for version in range(1, 8))
+        results = [answer.json() for answer in answers if answer.status == 200 and answer.json()["to"] == end]
+        return results and results[-1]["messages"] == messages and results[-1]
+
+    return wait_for(look, f"{messages} messages in the range that ends at {end}")
+
+
+def test_a_bot_cannot_hide_behind_an_allowlisted_name_that_it_has_freed():
+    renames = [alias("bot0x0", START + 1, "carol"), alias("carol", START + 1, "carol")]
+    spam = [each | {"nick": "Shiny" + each["user"][3:]} for each in bots(1)]
+    with rig(3, clock=START) as cluster:
+        cluster.request("PATCH", "/v1/allowlist", json={"add": ["carol"], "reason": "ours"})
+        cluster.save([*renames, *spam, *chatter(300), sighting("real", START + 50, "Carol")])
+        cluster.close_through(END)
+        result = cluster.latest()
+        assert member_lists(read(cluster, "/v1/report")) == [[*bot_names(0)[1:], FORMER]]
+        assert result["users"] == 316
+        assert (result["other_names"][FORMER], result["nicks"][FORMER]) == (["bot0x0", "shiny0x0"], ["Shiny0x0"])
+        evidence = read(cluster, "/v1/evidence", version=1, group=group_of(result, FORMER)["id"])
+        assert [member["messages"] for member in evidence["members"]] == [6] * 15
+        assert {each["nick"] for each in evidence["samples"] if each["user"] == FORMER} == {"Shiny0x0"}
+        assert FORMER in cluster.call("GET", "/v1/lookup?user=SHINY0x0").body.decode()
+        assert {each.get("nick") for each in cluster.messages(START, END) if each["user"] == FORMER} == {"Shiny0x0"}
+        shoal("verify", "--cluster", cluster.directory)
+
+
+@pytest.mark.parametrize("error_s", [-600, 600])
+def test_two_right_clocks_outvote_a_wrong_one(error_s, tmp_path):
+    messages = [*chatter(300, END, END + 900), *bots(1, END)]
+    records = [each | {"relay": relay} for each in messages for relay in ("east", "west")]
+    records += [each | {"relay": "odd", "ts": each["ts"] + error_s} for each in messages[::2]]
+    with rig(3, clock=START) as cluster:
+        cluster.save([*records, sighting("first", START), sighting("last", END + 1799)])
+        for end in END, END + 900, END + 1800:
+            cluster.close_through(end)
+            cluster.latest(lambda result, end=end: result["to"] == end)
+        results = [newest(cluster, *each) for each in ((END, 1), (END + 900, len(messages)), (END + 1800, 1))]
+        assert member_lists(results[1]) == [bot_names(0)]
+        assert results[1]["coverage"]["wrong_clocks"] == {"odd": [error_s]}
+        listed = cluster.messages(START + 1, END + 900)
+        assert {each["id"]: each["ts"] for each in listed} == {each["id"]: each["ts"] for each in messages}
+        evidence = read(cluster, "/v1/evidence", version=results[1]["version"], group=results[1]["groups"][0]["id"])
+        assert evidence["messages"] == 90
+        for result in results:
+            shoal("verify", "--cluster", cluster.directory, "--version", result["version"])
+    (path := tmp_path / "chat.jsonl").write_text(json_lines(records))
+    central = shoal_json("analyze", path, "--central")
+    assert (central["messages"], central["coverage"]["wrong_clocks"]) == (len(messages), {"odd": [error_s]})
+
+
+def test_a_new_relay_name_on_every_line_swells_no_result_for_long(tmp_path):
+    records = chatter(100) + [sighting(n, START + n / 50, "loud", relay=f"made-up-{n}") for n in range(30_000)]
+    with rig(3, clock=START) as cluster:
+        cluster.save(records)
+        cluster.close_through(END)
+        first = cluster.latest()
+        cluster.save(chatter(100, END, END + 900))
+        cluster.close_through(END + 900)
+        second = cluster.latest(lambda result: result["to"] > END)["coverage"]
+    (path := tmp_path / "chat.jsonl").write_text(json_lines(records))
+    for result in first, shoal_json("analyze", path, "--central"):
+        assert (result["messages"], result["coverage"]["relays_capped"]) == (len(records), True)
+        for slot in result["coverage"]["relays"]:
+            assert len(slot["heard"] + slot["silent"]) == 2048
+            assert {"r0", "r1", "r2"} <= set(slot["heard"])
+    assert not second["relays_capped"]
+    assert {tuple(slot["heard"] + slot["silent"]) for slot in second["relays"]} == {("r0", "r1", "r2")}
+
+
+@pytest.fixture(scope="module")
+def live():
+    with rig(1) as cluster:
+        yield cluster
+
+
+def test_an_array_is_taken_and_numbered_by_its_elements(live):
+    elements = [sighting("a", time.time()), 7, sighting("b", time.time(), text="two\nlines")]
+    receipt = live.call("POST", "/v1/records", json.dumps(elements, indent=2).encode()).json()
+    assert (receipt["saved"], [each["line"] for each in receipt["rejected"]]) == (2, [2])
+
+
+@pytest.mark.parametrize(
+    ("body", "status"), [(b"", 200), (b"[]", 200), (b"\x92\x85", 422), (b"[{}]", 422), (b'[{"id": 1', 422)]
+)
+def test_a_body_of_which_nothing_can_be_saved_is_refused(live, body, status):
+    answer = live.call("POST", "/v1/records", body)
+    assert (answer.status, answer.json()["saved"], len(answer.json()["rejected"])) == (status, 0, status != 200)
+
+
+def test_send_takes_an_array_among_lines_for_one_bad_line(live, tmp_path):
+    (path := tmp_path / "chat.jsonl").write_text(json_lines([sighting("a", time.time()), [1, 2, 3]]))
+    assert "chat.jsonl:2: " in shoal("send", path, "--cluster", live.directory).stderr
+
+
+def test_lines_refused_for_their_time_fail_send_and_status_names_their_relay(live, tmp_path):
+    records = [sighting("ahead", time.time() + 600, relay="hasty"), sighting("sound", time.time())]
+    (path := tmp_path / "chat.jsonl").write_text(json_lines(records))
+    sent = json.loads(shoal("send", path, "--json", "--cluster", live.directory, status=1).stdout)
+    assert (sent["saved"], sent["rejected"], sent["untimely"]) == (1, 1, 1)
+    status = live.status()
+    assert (status["healthy"], status["nodes"][0]["untimely_relays"]) == (False, {"hasty": 1})
+    assert "relay hasty" in status["summary"]
