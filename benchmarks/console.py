@@ -28,6 +28,7 @@ def pages(result):
     largest, usual = by_size[-1], by_size[len(by_size) // 2]
     return {
         f"{len(by_size)} groups": "groups",
+        "the groups in a room": "groups?" + urlencode({"in_room": usual["rooms"][0]}),
         "coverage": "coverage",
         f"a group of {len(usual['members'])}": f"group?group={usual['id']}",
         f"a group of {len(largest['members'])}": f"group?group={largest['id']}",

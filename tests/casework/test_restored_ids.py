@@ -3,6 +3,7 @@
 import csv
 import io
 
+from tests.support.browser import browser_page, cells, look_up
 from tests.support.cluster import rig, shoal, shoal_json
 from tests.support.scripted import END, START, bot_names
 from tests.support.shift import group_of, period, read
@@ -59,6 +60,14 @@ def test_a_verdict_on_a_stop_gap_id_follows_the_group(tmp_path):
             matches = read(cluster, "/v1/lookup", "n1", group=id)["matches"]
             assert [(m["result"]["version"], m["group"]) for m in matches] == [(3, own), (2, stop_gap), (1, own)]
             assert [ruling["reason"] for ruling in shoal_json("verdict", id, *at)["rulings"]] == ["odd", "one text"]
+
+        assert stop_gap not in shoal("verdict", *at).stdout
+        assert shoal("lookup", "--user", BOT, *at).stdout.startswith("1 group in")
+        with browser_page() as page:
+            page.goto(f"{cluster.url('n0')}/#/decisions?token={cluster.local.tokens['analyst']}")
+            assert [row[0] for row in cells(page.locator("tbody tr"))] == [own]
+            look_up(page, "group", stop_gap)
+            assert [row[2] for row in cells(page.locator("tbody tr"))] == [own] * 3
 
         shoal("verdict", stop_gap, "benign", "--reason", "from an old page", *at)
         assert reasons() == {own: "from an old page"}

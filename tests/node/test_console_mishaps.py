@@ -24,7 +24,8 @@ def traffic():
         for place, name in enumerate(HORDE):
             room = "#den" if name in IN_THE_DEN else "#new" if (beat, place) == (0, 39) else f"#hall{place % 14}"
             text = f"grab shiny tokens https://{LINK} word{beat * 40 + place}"
-            records.append(sighting(f"h{beat}{name}", START + 20 + 140 * beat + place / 10, name, text, room))
+            said = sighting(f"h{beat}{name}", START + 20 + 140 * beat + place / 10, name, text, room)
+            records.append(said | {"nick": f"Guest{place}"})
     return records
 
 
@@ -174,6 +175,9 @@ def test_a_group_marks_its_keywords_and_explains_its_terms(cluster, page):
     page.get_by_text("What the terms mean").click()
     expect(page.get_by_text("This is not an accusation.")).to_be_visible()
     assert fits(page)
+    expect(part(page, "Sample messages").locator("tbody td").nth(1)).to_contain_text("as Guest")
+    look_up(page, "user", "GUEST7")
+    assert cells(page.locator("tbody tr"))[0][2:4] == [cluster.horde, HORDE[7]]
 
 
 def test_a_query_says_what_is_wrong_and_its_part_of_a_group_takes_no_verdict(cluster, page):

@@ -19,10 +19,10 @@ from shoal.records.record import stable_hash, stable_hashes
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.runtime.network import Call, Handlers
+from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.tasks import Once, or_none, together
-from shoal.windows.keeper import Keeper
-from shoal.windows.store.interface import Copy
+from shoal.windows.calendar import Calendar
+from shoal.windows.store.interface import Copy, Disk
 
 INDEX_EVERY_S = 7.0
 MOST_READY = 2000
@@ -135,16 +135,18 @@ class _Index:
 class Search:
     """The first of a lane's crew looks after its results. Whatever nobody has searched, the asker fetches itself."""
 
-    def __init__(self, keeper: Keeper, archive: Archive) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk, archive: Archive) -> None:
         self.handlers: Handlers = {SearchResults: self._search_share}
-        self._keeper, self._archive = keeper, archive
+        self._name, self._calendar, self._network, self._disk, self._archive = name, calendar, network, disk, archive
         self._cache, self._cached_bytes = OrderedDict[str, _Index](), 0
         self._loading, self._room = Once[str, _Index](), asyncio.Semaphore(LOADS_AT_ONCE)
 
     async def hits(self, term: Term, pointers: Sequence[Pointer]) -> list[Hits | None]:
         """For each pointer; None where the result cannot be read."""
         versions = [pointer.version for pointer in pointers]
-        call = SearchResults(Route.everywhere(self._keeper), term, min(versions, default=1), max(versions, default=0))
+        call = SearchResults(
+            Route.from_node(self._name, self._calendar), term, min(versions, default=1), max(versions, default=0)
+        )
         found = dict(await self._search_share(call))
         found |= await self._search(term, [(p.copies[0], p.holders) for p in pointers if p.digest not in found])
         return [found.get(pointer.digest) for pointer in pointers]
@@ -161,9 +163,8 @@ class Search:
             tried = share
 
     def _share(self, first: int, last: int) -> list[Copy]:
-        keeper = self._keeper
-        lanes = {lane for lane, crew in enumerate(keeper.calendar.placement().crews) if crew[0] == keeper.name}
-        results = (copy for copy in keeper.disk.copies().values() if copy.kind == "result")
+        lanes = {lane for lane, crew in enumerate(self._calendar.placement().crews) if crew[0] == self._name}
+        results = (copy for copy in self._disk.copies().values() if copy.kind == "result")
         return [copy for copy in results if copy.lane in lanes and first <= copy.serial <= last]
 
     async def _search_share(self, call: SearchResults) -> list[tuple[str, Hits]]:
@@ -171,7 +172,7 @@ class Search:
             return SearchResults(route, call.term, call.first, call.last)
 
         own = self._search(call.term, [(copy, ()) for copy in self._share(call.first, call.last)])
-        rest = ask_the_rest(self._keeper.network, call.route, onward, self._keeper.calendar.page.away)
+        rest = ask_the_rest(self._network, call.route, onward, self._calendar.page.away)
         mine, theirs = await asyncio.gather(own, rest)
         return [*mine.items(), *theirs]
 

@@ -32,8 +32,8 @@ MOST_QUERIES_KEPT = 4
 class Casework:
     def __init__(self, keeper: Keeper, refresher: Refresher, folder: Path, wall: Callable[[], float]) -> None:
         excerpts = Excerpts(keeper, refresher.reader, refresher.tables)
-        self._search = Search(keeper, refresher.archive)
-        self.sightings = Sightings(keeper, folder / "sightings")
+        self._search = Search(keeper.name, keeper.calendar, keeper.network, keeper.disk, refresher.archive)
+        self.sightings = Sightings(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar.settings.lanes)
         self._names = Names(keeper.calendar, keeper.network)
         self.history = History(refresher.archive, self._search, self._names)
@@ -98,14 +98,15 @@ class Casework:
         return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))
 
     async def _hiding_nobody(self, names: set[str]) -> dict[str, str]:
-        if latest := await or_none(self._refresher.archive.latest()):
-            groups = msgspec.json.decode(latest.result, type=Result).groups
-            names -= {name for group in groups for name in group.members}
         people = await or_none(self._names.people_behind(names)) or {}
+        if latest := await or_none(self._refresher.archive.latest()):
+            result = msgspec.json.decode(latest.result, type=Result)
+            names -= {name for group in result.groups for name in group.members}
+            people |= {name: [who] for who, others in result.other_names.items() for name in names.intersection(others)}
 
         def why(name: str) -> str:
             if name in people:
-                return f"is an alias, which hides nobody; add the name that results show: {' or '.join(people[name])}"
+                return f"is another name, so hides nobody; add the name that results show: {' or '.join(people[name])}"
             if "," in name or " " in name:
                 return "was taken as one name, which is in no group of the latest result; give each name apart"
             return "is in no group of the latest result, so it hides nobody there"

@@ -21,8 +21,8 @@ from numpy.typing import NDArray
 from shoal.records.parse import Parsed, Rejected
 from shoal.records.record import mixed
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.runtime.network import Call, Handlers
-from shoal.windows.keeper import Keeper
+from shoal.runtime.network import Call, Handlers, Network
+from shoal.windows.calendar import Calendar
 
 FLUSH_EVERY_S = 1.0
 SHORTEST_SPAN_S = 150
@@ -57,10 +57,11 @@ def _keys(name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> NDArray[np.
 class Sightings:
     """A file is named SPAN-RUN. Each run of the node has its own, so a torn frame is always a file's last."""
 
-    def __init__(self, keeper: Keeper, folder: Path) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Network, folder: Path) -> None:
         self.handlers: Handlers = {WhoSighted: self._who_sighted}
-        self._keeper, self._folder, self._run = keeper, folder, time.time_ns()
-        self._span_s = max(keeper.calendar.settings.window_s, SHORTEST_SPAN_S)
+        self._name, self._calendar, self._network = name, calendar, network
+        self._folder, self._run = folder, time.time_ns()
+        self._span_s = max(calendar.settings.window_s, SHORTEST_SPAN_S)
         self._unwritten = defaultdict[int, list[bytes]](list)
         self._writing = asyncio.Lock()
 
@@ -86,7 +87,7 @@ class Sightings:
     async def relays_of(self, name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> list[list[str]]:
         """For each name and time, the relays that the nodes which answer know to have sent it."""
         keys, relays = _keys(name_hash, ts).tolist(), defaultdict[int, set[str]](set)
-        call = WhoSighted(Route.everywhere(self._keeper), np.unique(self._spans(ts)).tolist(), keys)
+        call = WhoSighted(Route.from_node(self._name, self._calendar), np.unique(self._spans(ts)).tolist(), keys)
         for key, relay in await self._who_sighted(call) if keys else ():
             relays[key].add(relay)
         return [sorted(relays[key]) for key in keys]
@@ -97,7 +98,7 @@ class Sightings:
             while True:
                 await asyncio.sleep(FLUSH_EVERY_S)
                 await self._flush()
-                page = self._keeper.calendar.page
+                page = self._calendar.page
                 if (first := page.floor * page.settings.window_s // self._span_s) > forgotten_below:
                     await asyncio.to_thread(self._forget, forgotten_below := first)
         finally:
@@ -114,7 +115,7 @@ class Sightings:
         def onward(route: Route) -> WhoSighted:
             return WhoSighted(route, call.spans, call.keys)
 
-        rest = ask_the_rest(self._keeper.network, call.route, onward, self._keeper.calendar.page.away)
+        rest = ask_the_rest(self._network, call.route, onward, self._calendar.page.away)
         mine, theirs = await asyncio.gather(own(), rest)
         return list({*mine, *theirs})
 

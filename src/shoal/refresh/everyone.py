@@ -10,6 +10,7 @@ import msgspec
 from shoal.runtime.grid import Grid
 from shoal.runtime.network import Call, Network, Unavailable
 from shoal.runtime.tasks import together
+from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
 
 T = TypeVar("T")
@@ -44,8 +45,12 @@ class Route(msgspec.Struct, array_like=True):
 
     @classmethod
     def everywhere(cls, keeper: Keeper) -> "Route":
-        layout = keeper.calendar.placement()
-        return cls.from_root(layout.names, layout.seats.get(keeper.name, 0))
+        return cls.from_node(keeper.name, keeper.calendar)
+
+    @classmethod
+    def from_node(cls, name: str, calendar: Calendar) -> "Route":
+        layout = calendar.placement()
+        return cls.from_root(layout.names, layout.seats.get(name, 0))
 
     @property
     def asked(self) -> str:

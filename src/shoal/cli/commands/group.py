@@ -58,6 +58,7 @@ def _describe(report: Report, evidence: Evidence | None, most_members: int | Non
     lines = [
         f"{group.id} in {version}, {moment(report.start)} to {moment(report.end)}",
         f"{counted(len(group.members), 'member')}, score {group.score:,.1f}, {group.pattern}",
+        *(["A conversation is not an accusation."] if group.pattern == "conversation" else []),
         harmless(f"Busiest rooms: {some(group.rooms, 10)}"),
     ]
     yield "\n".join(
@@ -93,7 +94,7 @@ def _samples(evidence: Evidence) -> str:
     rows = [
         [
             moment(each.ts),
-            each.user if each.name == each.user else f"{each.user} (as {each.name})",
+            each.user if (shown := each.nick or each.name) == each.user else f"{each.user} (as {shown})",
             some([each.room], 1),
             some(each.relays, 3) or "not known",
             each.text if len(each.text) <= 200 else each.text[:197] + "...",
