@@ -1,6 +1,6 @@
-"""What Tucker3 and a keyed sum cost a team of one-core machines, at 5,000 users a seat. Every answer is checked.
+"""What a keyed sum costs a team of one-core machines, at 5,000 users a seat. Every answer is checked.
 
-OPENBLAS_NUM_THREADS=1 python -m benchmarks.collectives tucker --seats 25 100 400
+OPENBLAS_NUM_THREADS=1 python -m benchmarks.collectives --seats 25 100 400
 """
 
 import argparse
@@ -11,34 +11,10 @@ import numpy as np
 
 from benchmarks.seats import Cost, run_seats
 from shoal.collectives.team import Team
-from shoal.tucker.decompose import Sparse, decompose, rotate
-from tests.support.tensors import planted, rows_of, split
 
-RANKS = (50, 50, 20)
-KEYWORDS, BINS = 8192, 30
-SCREENED_USERS, SCREENED_PER_USER = 1600, 4
+BINS = 30
 WORDS_SAID, VOCABULARY = 660_000, 1_000_000
 REPEATS = 3
-
-
-def tucker(team: Team, tensor: Sparse) -> float:
-    return decompose(tensor, RANKS, team).fit
-
-
-def rotated(team: Team, tensor: Sparse) -> float:
-    return rotate(decompose(tensor, RANKS, team), team).fit
-
-
-def tucker_load(seats: int) -> tuple[Callable, Callable]:
-    """About 6,500 screened entries a seat. The check is the fit's distance from the central run's."""
-    tensor, _ = planted(seats * SCREENED_USERS, KEYWORDS, groups=28, noise_per_user=SCREENED_PER_USER)
-    shares, central = split(tensor, seats), tucker(Team.solo(), tensor)
-
-    def check(fits: list[float]) -> str:
-        gap = max(abs(fit - central) for fit in fits) / central
-        return f"{'right' if gap <= 1e-4 else 'WRONG'} (fit off by {gap:.0e})"
-
-    return lambda seat: rows_of(tensor, shares[seat]), check
 
 
 def keyed(team: Team, cells: tuple[np.ndarray, np.ndarray]) -> tuple[int, int]:
@@ -96,15 +72,11 @@ def describe(runs: list[list[Cost]], check: Callable) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("job", choices=["tucker", "keyed"])
     parser.add_argument("--seats", type=int, nargs="+", default=[25, 100])
     parser.add_argument("--cores", type=int, default=4)
     flags = parser.parse_args()
     for seats in flags.seats:
-        if flags.job == "tucker":
-            compare({"decompose": tucker, "decompose and rotate": rotated}, tucker_load, seats, flags.cores)
-        else:
-            compare({"keyed sum": keyed}, keyed_load, seats, flags.cores)
+        compare({"keyed sum": keyed}, keyed_load, seats, flags.cores)
 
 
 if __name__ == "__main__":

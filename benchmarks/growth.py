@@ -22,7 +22,7 @@ from shoal.traffic.scenario import Scenario
 
 def sizes_of_groups(team, table):
     index = Index.of(table, QUESTION, team)
-    found, _ = campaigns(index, QUESTION.merge, team)
+    found, _ = campaigns(index, team)
     return tuple(one.verdict.size for one in found + rhythms(index, found, team))
 
 

@@ -1,11 +1,13 @@
 """Small tensors with known groups, and ways to decompose them across a team."""
 
-import dataclasses
-
 import numpy as np
 
 from shoal.collectives.threads import run_team
-from shoal.tucker.decompose import Sparse, decompose, rotate
+from shoal.tucker.decompose import decompose
+from shoal.tucker.hosvd import Block
+from shoal.tucker.tensor import Sparse
+
+LEAST_ENERGY = 0.2003
 
 
 def planted(users, keywords, groups, noise_per_user, seed=0, bins=30):
@@ -50,21 +52,23 @@ def split(tensor, size):
     return [np.flatnonzero(seat == each) for each in range(size)]
 
 
-def model_of(tensor, ranks, shares, merge="rounds"):
-    """The rotated model from a team whose seats hold these shares of the users, with the user factor put together."""
+def model_of(tensor, shares=None, least_energy=LEAST_ENERGY):
+    """The model from a team whose seats hold these shares of the users, or from one seat."""
+    parts = [rows_of(tensor, share) for share in shares] if shares else [tensor]
 
     def work(team):
-        return rotate(decompose(rows_of(tensor, shares[team.seat]), ranks, team, merge), team)
+        return decompose(parts[team.seat], least_energy, team, lambda block: block)
 
-    models = run_team(len(shares), work, root=len(shares) - 1)
-    users = np.zeros((tensor.shape[0], len(models[0].core)))
-    for share, model in zip(shares, models, strict=True):
-        users[share] = model.users
-    return dataclasses.replace(models[0], users=users)
+    model = run_team(len(parts), work, root=len(parts) - 1)[-1]
+    return model._replace(blocks=[Block(*block) for block in model.blocks])
 
 
-def groups_of(model):
-    return [np.flatnonzero(scores > 0.4 * scores.max()) for scores in model.users.T]
+def user_factor(model, tensor):
+    return np.hstack([np.zeros((tensor.shape[0], 0)), *(block.user_factor(tensor) for block in model.blocks)])
+
+
+def groups_of(users):
+    return [np.flatnonzero(scores > 0.4 * scores.max()) for scores in users.T]
 
 
 def best_f1(these, those):

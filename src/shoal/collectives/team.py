@@ -53,6 +53,11 @@ class Team:
         return self._wire.received
 
     @property
+    def helpers(self) -> int:
+        """On the root: itself, and the seats of its row and column."""
+        return 1 + len(self._branch.children)
+
+    @property
     def hops(self) -> int:
         """The longest chain of payloads, each waiting for the last, that has reached this seat."""
         return self._wire.hops
@@ -112,6 +117,17 @@ class Team:
         for child in reversed(self._branch.children):
             self._wire.send(child, payload)
         return cast(T, codec.decode(payload))
+
+    def delegate(self, shares: Sequence[T], work: Callable[[T], R]) -> list[R]:
+        """`work` on each of the root's shares, one for each of its `helpers`, in two hops. Others get nothing."""
+        helpers, is_helper = self._branch.children, self._branch.parent == self.root
+        if self.is_root:
+            own, *theirs = shares
+            self._wire.swap(helpers, theirs, ())
+            return [work(own), *self._wire.swap((), (), helpers)]
+        given = self._wire.swap((), (), [self.root] * is_helper)
+        self._wire.swap([self.root] * is_helper, map(work, given), ())
+        return []
 
     def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> Array:
         """Add values up by key, and return the row that `answer(distinct sorted keys, totals)` gives each of ours.

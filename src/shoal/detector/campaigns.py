@@ -1,4 +1,4 @@
-"""The search for coordinated groups: screen, propose and confirm, then go on with what is left."""
+"""The search for coordinated groups: screen, propose and confirm."""
 
 from dataclasses import dataclass
 from typing import Any
@@ -15,11 +15,6 @@ from shoal.detector.index.tokens import Index
 from shoal.detector.judge.rules import pattern_of
 from shoal.detector.propose import propose
 from shoal.detector.screen.entries import screen
-from shoal.records.question import Merge
-
-RANKS = (48, 48, 20)
-WORTH_ANOTHER_PASS = 5
-"""A later pass that finds fewer groups spent most of its components on noise, so nothing was crowded out."""
 
 
 @dataclass
@@ -40,23 +35,10 @@ class _Campaign:
         return pattern_of(profile)
 
 
-def campaigns(index: Index, merge: Merge, team: Team) -> tuple[list[Found], float]:
-    """The groups, and the fit of the first pass, whose tensor holds all that the screen kept.
-
-    Every other pass favours bursts. A group that changes its words needs a keyword component for each change, and
-    loses them to ordinary habits.
-    """
+def campaigns(index: Index, team: Team) -> tuple[list[Found], float]:
+    """The groups, and the model's fit."""
     with team.phase("screen", "counts"):
         entries, talk = screen(index, team)
-    left = entries
-    found: list[Found] = []
-    fits: list[float] = []
-    while True:
-        seeds, fit = propose(index, left.for_bursts() if len(fits) % 2 else left, RANKS, merge, team)
-        fits.append(fit)
-        with team.phase("confirm", "evidence"):
-            new, examined = confirm(_Campaign(index, talk), entries, seeds, found, team)
-        found += new
-        if len(seeds) < RANKS[0] or (len(fits) > 1 and len(new) < WORTH_ANOTHER_PASS):
-            return found, fits[0]
-        left = left.without(examined)
+    seeds, fit = propose(index, entries, team)
+    with team.phase("confirm", "evidence"):
+        return confirm(_Campaign(index, talk), entries, seeds, [], team)[0], fit

@@ -17,15 +17,11 @@ from shoal.detector.confirm.tally import Tally
 from shoal.detector.index.tokens import Index, message_of, word_of
 from shoal.detector.propose import Seed, propose
 from shoal.detector.screen.entries import FULL_WEIGHT, Entries
-from shoal.records.question import Merge
 
 FEWEST_MEMBERS = 3
 LEAST_SCORE = 6.0
 OWN_RATIO = 6
 """Those who say only what everyone says also differ from the rest, but their words are not this much their own."""
-USERS_PER_COMPONENT = 4
-"""With a component for every user, each would stand for one user."""
-MOST_COMPONENTS, TIME_COMPONENTS = 48, 4
 
 
 @dataclass
@@ -55,24 +51,12 @@ class _Conversation:
         return "conversation" if own and profile.size >= FEWEST_MEMBERS and profile.score >= LEAST_SCORE else None
 
 
-def conversations(index: Index, known: list[Found], merge: Merge, team: Team) -> tuple[list[Found], float]:
-    """The subgroups that are not known already, and the fit of the first pass."""
+def conversations(index: Index, known: list[Found], team: Team) -> tuple[list[Found], float]:
+    """The subgroups that are not known already, and the model's fit."""
     entries = _distinctive(index)
-    found: list[Found] = []
-    fits: list[float] = []
-    while True:
-        left = max(0, index.totals.users - sum(one.verdict.size for one in found))
-        rank = min(MOST_COMPONENTS, left // USERS_PER_COMPONENT + 1)
-        seeds, fit = propose(index, entries, (rank, rank, TIME_COMPONENTS), merge, team)
-        fits.append(fit)
-        with team.phase("confirm", "evidence"):
-            new, _ = confirm(
-                _Conversation(index), entries, [_whole(index, seed) for seed in seeds], known + found, team
-            )
-        found += new
-        if len(new) <= rank // 8:
-            return found, fits[0]
-        entries = entries.without([one.acts for one in new])
+    seeds, fit = propose(index, entries, team)
+    with team.phase("confirm", "evidence"):
+        return confirm(_Conversation(index), entries, [_whole(index, seed) for seed in seeds], known, team)[0], fit
 
 
 def _distinctive(index: Index) -> Entries:

@@ -17,11 +17,11 @@ def detect(table: Table, question: Question, team: Team) -> Findings | None:
         index = Index.of(table, question, team)
     if not len(index.bins):
         return Findings([], 0.0) if team.is_root else None
-    found, fit = campaigns(index, question.merge, team)
+    found, fit = campaigns(index, team)
     with team.phase("rhythm", "factors"):
         found += rhythms(index, found, team)
     if question.rooms is not None:
-        subgroups, fit = conversations(index, found, question.merge, team)
+        subgroups, fit = conversations(index, found, team)
         found += subgroups
     with team.phase("describe", "evidence"):
         groups = describe(index, found, team)

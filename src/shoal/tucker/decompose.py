@@ -1,24 +1,86 @@
 """Tucker3 of a tensor whose users are spread over a team. User factors never leave their seats."""
 
+from collections.abc import Callable, Sequence
+from itertools import chain, pairwise
+from typing import Generic, NamedTuple, TypeVar
+
 import numpy as np
 
+from shoal.arrays import Array
+from shoal.arrays.runs import runs
 from shoal.collectives.team import Team
-from shoal.records.question import Merge
-from shoal.tucker.als import als, seeded_start
-from shoal.tucker.once import merged_once
-from shoal.tucker.tensor import Model, Ranks, Shard, Sparse
-from shoal.tucker.varimax import rotate
+from shoal.tucker.blocks import blocks_of
+from shoal.tucker.hosvd import Block, hosvd
+from shoal.tucker.summary import Summary, compressed, stacked, uncompressed
+from shoal.tucker.tensor import Matrix, Sparse
 
-__all__ = ["Model", "Ranks", "Sparse", "decompose", "rotate"]
+T = TypeVar("T")
+
+BLOCK_COST = 30
+"""A block takes as long to solve as this many more cells would."""
 
 
-def decompose(tensor: Sparse, ranks: Ranks, team: Team, merge: Merge = "rounds") -> Model:
-    """`ranks` are for users, keywords and time. With "rounds", the model does not depend on how users are split."""
-    if min(ranks) < 1:
-        raise ValueError(f"Every rank must be at least 1, not {ranks}.")
-    users, keywords, bins = tensor.shape
-    if not keywords or not bins:
-        by_user, by_keyword, by_bin = (np.zeros((size, 0), np.float32) for size in (users, keywords, bins))
-        return Model(by_user, by_keyword, by_bin, np.zeros((0, 0, 0), np.float32), fit=0.0)
-    shard, start = Shard(tensor), seeded_start(keywords, bins, ranks)
-    return merged_once(shard, start, ranks, team) if merge == "once" else als(shard, start, team)
+class Model(NamedTuple, Generic[T]):
+    """A Tucker3 whose core is block diagonal, and whose factors are its blocks' side by side.
+
+    No two blocks share a keyword. `fit` is the share of the tensor's energy that the model holds.
+    """
+
+    blocks: list[T]
+    fit: float
+
+
+def decompose(
+    tensor: Sparse, least_energy: float, team: Team, read: Callable[[Block], T], stands_for: Array | None = None
+) -> Model[T] | None:
+    """On the root, what `read` makes of each block. Every component with `least_energy` is kept, however many.
+
+    For a sample of the users, `stands_for` says how many each entry stands for, or 0. Summaries climb the tree once,
+    and the root shares the blocks out among its helpers. It compresses nothing, so a team of one solves its own rows.
+    """
+    bins = tensor.shape[2]
+
+    def merge(parts: list[Summary]) -> Summary:
+        return stacked(parts) if team.is_root else compressed(stacked(parts))
+
+    def solve(share: Sequence[Array]) -> list[tuple[int, float, T]]:
+        blocks = _solved(Summary(*share[1:]), share[0], bins, least_energy)
+        return [(int(one.cells[0]), float(np.square(one.core).sum()), read(one)) for one in blocks]
+
+    own = uncompressed(tensor, np.ones(len(tensor.value)) if stands_for is None else stands_for)
+    whole = team.collect(own, merge)
+    shares = [] if whole is None else _shares(whole, blocks_of(whole, bins), least_energy, team.helpers)
+    solved = sorted(chain.from_iterable(team.delegate(shares, solve)), key=lambda one: one[0])
+    if whole is None:
+        return None
+    fit = sum(energy for _, energy, _ in solved) / np.square(whole.core.data).sum() if solved else 0.0
+    return Model([one for _, _, one in solved], min(float(fit), 1.0))
+
+
+def _shares(whole: Summary, block: Array, least_energy: float, count: int) -> list[Sequence[Array]]:
+    """For each share: the cells in each of its blocks, and the summary turned on its side, block after block."""
+    by_cell = whole.core.T.tocsr()
+    energy = np.bincount(block[whole.columns], np.square(whole.core.data))
+    order = np.argsort(block, kind="stable")
+    order = order[energy[block[order]] > least_energy]
+    starts, sizes = runs(block[order])
+    work = np.cumsum(sizes + BLOCK_COST)
+    cuts = np.searchsorted(work, np.arange(count + 1) * (work.max(initial=0) / count), "right")
+    cuts[-1] = len(sizes)
+    edges = np.append(starts, len(order))
+    shares: list[Sequence[Array]] = []
+    for low, high in pairwise(cuts):
+        at = order[edges[low] : edges[high]]
+        shares.append((sizes[low:high], *Summary.of(whole.cells[at], whole.totals[at], by_cell[at])))
+    return shares
+
+
+def _solved(share: Summary, sizes: Array, bins: int, least_energy: float) -> list[Block]:
+    ends = np.cumulative_sum(share.lengths, dtype=np.int32, include_initial=True)
+    values, blocks = share.bits.view(np.float64), []
+    for low, high in pairwise(np.cumulative_sum(sizes, include_initial=True).tolist()):
+        at = slice(ends[low], ends[high])
+        used, row = np.unique(share.columns[at], return_inverse=True)
+        rows = Matrix((values[at], row, ends[low : high + 1] - ends[low]), shape=(high - low, len(used))).T
+        blocks.append(hosvd(rows, share.cells[low:high], share.totals[low:high], bins, least_energy))
+    return [one for one in blocks if one]

@@ -1,71 +1,39 @@
-"""Varimax: turn a model's user components until each loads on few cells, and so stands for one candidate group."""
-
-import dataclasses
+"""Varimax: turn a block's user components until each loads on few cells, and so stands for one candidate group."""
 
 import numpy as np
+import scipy.linalg
 
 from shoal.arrays import Array
-from shoal.collectives.team import Team
-from shoal.tucker.als import SEED, gram
-from shoal.tucker.tensor import Model
+from shoal.records.record import mixed
 
-MAX_CELLS = 2048
-MAX_STEPS = 200
-MOMENTUM = 0.7
-SETTLED = 2e-6
-EVEN = 1e-4
-"""A component whose users' scores are skewed less than this takes its sign from its loadings."""
+STEPS = 10
+"""The start is already close. A fixed number leaves rounding no last step to pick."""
 
 
-def rotate(model: Model, team: Team) -> Model:
-    """The same model, with each component's strongest users positive, and roughly the strongest component first."""
-    if not model.core.size:
-        return model
-    turn = team.broadcast(_turn(model) if team.is_root else None)
-    users = model.users @ turn
-    signs = team.sum((users * users * users).sum(0, np.float64), lambda skew: _signs(skew + EVEN))
-    return dataclasses.replace(model, users=users * signs, core=np.tensordot((turn * signs).T, model.core, 1))
+def tie_breaks(ids: Array) -> Array:
+    """A weight from 1 to 1.01 for each, which tells equal things apart in the same way on every split."""
+    return np.asarray(1 + mixed(~ids.astype(np.uint64)) / 2.0**64 / 100)
 
 
-def _signs(skew: Array) -> Array:
-    return np.where(skew < 0, np.float32(-1), np.float32(1))
+def varimax(loadings: Array, cells: Array) -> Array:
+    """The orthogonal P x P turn for loadings of `cells` x P. It leaves each component's largest loadings positive.
 
-
-def _turn(model: Model) -> Array:
-    """Seeded weights on the cells tell equal groups apart, so that rounding picks neither the start nor the order."""
-    loadings = model.loadings().reshape(-1, len(model.core))
-    draws = 1 - np.random.default_rng(SEED).random(len(loadings), np.float32)
-    cells, weights = _sample(loadings, np.square(model.core).sum((1, 2)), draws)
-    loadings, tie_break = loadings[cells] * weights[:, None], 1 + draws[cells, None] / 4
-    start = np.linalg.eigh(gram(loadings * tie_break))[1].astype(np.float32)
-    turn = _varimax(loadings, start, cells=len(model.keywords) * len(model.time))
-    turned = (loadings * tie_break) @ turn
-    turn = turn * _signs((turned * turned * turned).sum(0))
-    return turn[:, np.argsort(-np.square(turned).sum(0))]
-
-
-def _sample(loadings: Array, energy: Array, draws: Array) -> tuple[Array, Array]:
-    """A priority sample of cells, fair to weak components, and weights that keep sums of fourth powers about right.
-
-    Weights fade to zero at the cut, so it hardly matters which side of it rounding puts a cell.
+    It starts from the cells that pivoted QR picks, so the basis that the loadings come in does not matter.
+    The criterion takes the mean loading as zero, as it is over the whole tensor.
     """
-    leverage = np.einsum("ca,ca,a->c", loadings, loadings, 1 / energy)
-    priority = leverage / draws
-    cut = np.partition(priority, -MAX_CELLS)[-MAX_CELLS] if len(priority) > MAX_CELLS else 0
-    cells = np.flatnonzero(priority > cut)
-    fade = np.minimum(1, 8 * (1 - cut / priority[cells]))
-    return cells, fade * np.maximum(1, cut / leverage[cells]) ** 0.25
+    weighted = loadings * tie_breaks(cells)[:, None]
+    rank = loadings.shape[1]
+    turn = np.eye(rank)
+    if rank > 1:
+        pivots = scipy.linalg.qr(weighted.T, mode="r", pivoting=True, check_finite=False)[1][:rank]
+        turn = _nearest_turn(weighted[pivots].T)
+        for _ in range(STEPS):
+            turned = weighted @ turn
+            turn = _nearest_turn(weighted.T @ (turned * turned * turned))
+    turned = weighted @ turn
+    return np.asarray(turn * np.sign((turned * turned * turned).sum(0)))
 
 
-def _varimax(loadings: Array, turn: Array, cells: int) -> Array:
-    """Runs until the turn itself stands still. The criterion levels off sooner, at a step that rounding would pick."""
-    moved = np.zeros_like(turn)
-    for _ in range(MAX_STEPS):
-        turned = loadings @ (turn + MOMENTUM * moved)
-        turned *= np.square(turned) - np.einsum("ca,ca->a", turned, turned) / cells
-        left, _, right = np.linalg.svd((loadings.T @ turned).astype(np.float64))
-        last, turn = turn, (left @ right).astype(np.float32)
-        moved = turn - last
-        if np.abs(moved).max() < SETTLED:
-            break
-    return turn
+def _nearest_turn(matrix: Array) -> Array:
+    left, _, right = np.linalg.svd(matrix)
+    return np.asarray(left @ right)

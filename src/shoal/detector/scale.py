@@ -1,0 +1,92 @@
+"""From screened entries to the tensor that Tucker3 sees."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.runs import firsts, runs
+from shoal.collectives.keyed_sum import Ask
+from shoal.collectives.team import Team
+from shoal.detector.company import in_company
+from shoal.detector.index.bins import BIN_BITS
+from shoal.detector.index.tokens import Index
+from shoal.detector.screen.entries import FULL_WEIGHT, Entries
+from shoal.detector.screen.marks import FEWEST_USERS
+from shoal.tucker.tensor import Sparse
+
+SPELLS = 4
+"""Entries in no burst go to the first bin of their quarter of the range. A cell to each would link nobody."""
+_ENTRY = 16 * FULL_WEIGHT
+"""The mass of one entry of full weight."""
+USER_FLOOR, CELL_FLOOR = 2 * _ENTRY, 6 * _ENTRY
+"""Added to a user's and a cell's mass before scaling, so that a few stray entries make a weak component."""
+
+MOST_REPEATS = 2
+"""One user's entries in one cell count as at most this many, so that only several users can fill a cell."""
+LEAST_STRENGTH, LEAST_ALONE = 0.015, 0.08
+"""The energy that a keyword's component must promise: with other keywords, and without."""
+FULL_CELL = 256 * _ENTRY
+"""A fuller cell is sampled down to this, by users' names, so that a crowd's size costs nothing."""
+_KEYWORD_BITS = 63 - BIN_BITS
+_UNIT = 1024
+
+
+class Scaled(NamedTuple):
+    """For each of the tensor's entries: its message, and how many entries it stands for in the sample, or 0."""
+
+    tensor: Sparse
+    message: Array
+    stands_for: Array
+
+
+def scaled(index: Index, entries: Entries, team: Team) -> Scaled:
+    """The tensor of the keywords that could make a component, however many those are.
+
+    Dividing by the roots of a user's and a cell's totals gives any tight group a singular value near 1, whatever its
+    size, so large groups do not crowd out small ones.
+    """
+    word, user, bin_ = entries.keyword, index.user[entries.message], index.bin[entries.message]
+    spell = -(-len(index.bins) // SPELLS)
+    bin_ = np.where(entries.timed, bin_, bin_ - bin_ % spell)
+    new_user = firsts(word) | firsts(user)
+    mass = _masses(entries.weight, new_user, bin_)
+    own = np.bincount(user, mass, len(index.activity))[user]
+    pair = np.cumsum(new_user) - 1
+    user_total = own + _ENTRY * np.sqrt(index.activity[user]) + USER_FLOOR
+    weight = entries.weight / FULL_WEIGHT
+    filled = mass * weight**2 / user_total
+    values = np.stack([mass, filled * own, filled * np.bincount(pair, mass)[pair], new_user], 1).astype(np.int32)
+    weighed, accompanied = team.ask(
+        Ask.scrambled(word << np.uint64(BIN_BITS) | bin_, values, _weigh, BIN_BITS),
+        in_company(word, user, entries.timed, entries.weight),
+    )
+    cell_total, strength, alone = weighed.T
+    at = np.flatnonzero((accompanied & (strength > LEAST_STRENGTH)) | (alone > LEAST_ALONE))
+    tensor = Sparse(
+        user=user[at],
+        keyword=word[at],
+        bin=bin_[at],
+        value=(weight[at] * mass[at] / np.sqrt(user_total[at] * cell_total[at])).astype(np.float32),
+        shape=(len(index.activity), 1 << _KEYWORD_BITS, len(index.bins)),
+    )
+    stands_for = np.maximum(1, cell_total[at] / FULL_CELL)
+    return Scaled(tensor, entries.message[at], np.where(index.draw[tensor.user] * stands_for < 1, stands_for, 0))
+
+
+def _masses(weight: Array, new_user: Array, bin_: Array) -> Array:
+    keys = (np.cumsum(new_user) << BIN_BITS) + bin_
+    order = np.argsort(keys)
+    lengths = runs(keys[order])[1]
+    repeats = np.empty(len(keys), np.int32)
+    repeats[order] = np.repeat(lengths, lengths)
+    return np.asarray(_ENTRY // FULL_WEIGHT * np.minimum(repeats, MOST_REPEATS) * weight // repeats + 1)
+
+
+def _weigh(cells: Array, totals: Array) -> Array:
+    """Each cell's total, and about the energy of a component made of words like its word, and of its word alone."""
+    mass, users = totals[:, :1], totals[:, 3:]
+    starts, lengths = runs(cells >> np.uint64(BIN_BITS))
+    filled = np.add.reduceat(totals[:, 1:3] * (_UNIT * mass // (mass + CELL_FLOOR)), starts)
+    energies = filled / np.add.reduceat(mass, starts) / _UNIT * (np.add.reduceat(users, starts) >= FEWEST_USERS - 1)
+    return np.hstack([mass + CELL_FLOOR, np.repeat(energies, lengths, axis=0)]).astype(np.float32)

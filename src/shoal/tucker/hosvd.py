@@ -1,0 +1,99 @@
+"""Tucker3 of one block, by the sequentially truncated higher-order SVD, with ranks that follow the data.
+
+Ranks come from thresholds on energy and never from a count. So equal singular values stay or go together, and
+rounding has nothing to decide.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.tucker.tensor import Matrix, Sparse
+from shoal.tucker.varimax import varimax
+
+DETAIL = 0.0201
+"""A keyword or time component is kept with this share of the energy that a user component needs."""
+SCATTER = 0.3003
+"""A user component needs this share of the energy of the others on its cells. Less is scatter within one group."""
+DIRECT_CELLS = 160
+"""Above this, subspace iteration is faster than a whole eigendecomposition."""
+FIRST_RANK, STEPS = 16, 5
+
+
+class Block(NamedTuple):
+    """The Tucker3 model of the tensor's slices for these sorted `keywords`. All three factors are orthonormal.
+
+    `keyword_factor` is keywords x Q, `time_factor` bins x R, and `core` P x Q x R. The user factor is the users' rows
+    times `projection`, which is `cells` in use x P. `totals` are those cells' sums over users.
+    """
+
+    keywords: Array
+    keyword_factor: Array
+    time_factor: Array
+    core: Array
+    cells: Array
+    projection: Array
+    totals: Array
+
+    def loadings(self) -> Array:
+        """What each user component says, and when: P x keywords x bins."""
+        return np.asarray(self.keyword_factor @ self.core @ self.time_factor.T)
+
+    def user_factor(self, tensor: Sparse) -> Array:
+        """The rows for this tensor's users: users x P."""
+        at = np.flatnonzero(np.isin(tensor.cell, self.cells))
+        entries = tensor.value[at], (tensor.user[at], np.searchsorted(self.cells, tensor.cell[at]))
+        return np.asarray(Matrix(entries, (tensor.shape[0], len(self.cells))) @ self.projection)
+
+
+def hosvd(rows: Matrix, cells: Array, totals: Array, bins: int, least_energy: float) -> Block | None:
+    """`rows` is users x `cells`, or any matrix with its Gram matrix. None if no component has `least_energy`."""
+    energy, axes = _leading(rows, least_energy)
+    if not len(energy):
+        return None
+    by_cell = axes * np.sqrt(energy)
+    turn = _beyond_scatter(energy, axes)
+    turn = turn @ varimax(by_cell @ turn, cells)
+    keywords, keyword = np.unique(cells // bins, return_inverse=True)
+    loadings = np.zeros((turn.shape[1], len(keywords), bins))
+    loadings[:, keyword, cells % bins] = (by_cell @ turn).T
+    by_bin = loadings.reshape(-1, bins)
+    time_factor = _axes(by_bin.T @ by_bin, DETAIL * least_energy)[1]
+    core = loadings @ time_factor
+    keyword_factor, strengths, _ = np.linalg.svd(np.concatenate(core, axis=1), full_matrices=False)
+    keyword_factor = keyword_factor[:, np.square(strengths) > DETAIL * least_energy]
+    if not keyword_factor.size:
+        return None
+    return Block(keywords, keyword_factor, time_factor, keyword_factor.T @ core, cells, by_cell / energy @ turn, totals)
+
+
+def _beyond_scatter(energy: Array, axes: Array) -> Array:
+    """An orthonormal basis, among these components, of those that are strong for their cells."""
+    shares = np.square(axes) * energy
+    usual = shares @ energy / (shares.sum(1) + np.finfo(float).eps)
+    weights = axes * np.sqrt(usual[:, None] / energy)
+    weakness, turn = np.linalg.eigh(weights.T @ weights)
+    return np.asarray(turn[:, weakness * SCATTER < 1])
+
+
+def _leading(rows: Matrix, least_energy: float) -> tuple[Array, Array]:
+    """The squared singular values above `least_energy`, and their right vectors."""
+    cells, rank = rows.shape[1], FIRST_RANK
+    while cells > max(DIRECT_CELLS, rank):
+        basis = np.random.default_rng(0).standard_normal((cells, rank))
+        for _ in range(STEPS):
+            basis = np.linalg.qr(rows.T @ (rows @ basis))[0]
+        scores = rows @ basis
+        energy, axes = _axes(scores.T @ scores, least_energy)
+        if 2 * len(energy) <= rank:
+            return energy, basis @ axes
+        rank *= 4
+    return _axes((rows.T @ rows).toarray(), least_energy)
+
+
+def _axes(gram: Array, least_energy: float) -> tuple[Array, Array]:
+    """The eigenvalues above `least_energy`, largest first, and their vectors."""
+    energy, axes = np.linalg.eigh(gram)
+    kept = np.flatnonzero(energy > least_energy)[::-1]
+    return energy[kept], axes[:, kept]
