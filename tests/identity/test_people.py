@@ -194,6 +194,17 @@ def test_copies_count_once_and_other_messages_under_their_id_count_too(sightings
         assert found == sorted(sightings[place] for place in counting)
 
 
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize("error", [-25, 25])
+@pytest.mark.parametrize("renames_too", [False, True])
+def test_a_wrong_clock_moves_no_message_across_a_rename(seats, error, renames_too):
+    messages = [said("a", 140.0, "1"), said("b", 160.0, "2"), said("a", 165.0, "3")]
+    copies = [said(each.user, each.ts + error, each.id) for each in messages]
+    aliases = renames(150, "a", "b") + renames(150 + error, "a", "b") * renames_too
+    found = sorted(row[:3] for row in rows(count(messages + copies, aliases, seats, clocks=[error])))
+    assert found == [("a", "3", 165), (until("a", 150), "1", 140), (until("a", 150), "2", 160)]
+
+
 def test_copies_under_two_names_count_once_and_both_names_are_known():
     parts = count([said("guest"), said("alice"), said("bob")], [Alias("guest", 100.0, "alice")], seats=4)
     assert (parts[0].messages, parts[0].users) == (2, 2)

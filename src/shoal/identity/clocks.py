@@ -1,5 +1,6 @@
 """Which relays' clocks are wrong, by a vote among the relays that stamped the same messages."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain, groupby
 from operator import attrgetter
@@ -7,7 +8,7 @@ from operator import attrgetter
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.records.record import Stamp
+from shoal.records.record import Alias, Stamp
 
 AGREE_S = 2.0  # times this close differ by rounding and by the way to the relay, not by a wrong clock
 MOST_ERRORS = 64  # they go to every seat, and into the result
@@ -48,5 +49,24 @@ def all_errors(errors: ClockErrors) -> NDArray[np.float64]:
 
 
 def matches(gaps: NDArray[np.float64], errors: NDArray[np.float64]) -> NDArray[np.bool_]:
-    """Which gaps between two times are about as long as one of the sorted `errors`."""
+    """Which of the `gaps` agree with one of the sorted `errors`."""
     return np.asarray(np.searchsorted(errors, gaps - AGREE_S) < np.searchsorted(errors, gaps + AGREE_S, side="right"))
+
+
+def without_mistimed(aliases: list[Alias], clocks: ClockErrors) -> list[Alias]:
+    """Less those that repeat another by a wrong clock. A slow clock's rename stays, since its messages need it."""
+    if not len(errors := all_errors(clocks)):
+        return aliases
+    times = defaultdict[tuple[str, str], set[float]](set)
+    for alias in aliases:
+        times[alias.user, alias.same_as].add(alias.ts)
+    kept = []
+    for (user, same_as), some in times.items():
+        ts = np.array(sorted(some))
+        if len(ts) > 1:
+            mistimed = np.zeros(len(ts), np.bool_)
+            for error in errors if user == same_as else errors[errors > 0]:
+                mistimed |= matches(ts - error, ts) & (abs(error) > AGREE_S)
+            ts = ts if mistimed.all() else ts[~mistimed]
+        kept += [Alias(user, each, same_as) for each in ts.tolist()]
+    return kept

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.identity.clocks import AGREE_S, ClockErrors, all_errors, matches
-from shoal.records.record import decode_message
+from shoal.records.record import decode_message, mixed
 from shoal.records.table import Stack
 
 MOST_LONGER = 8  # texts tried as the whole of one that may be cut, so that one id on everything stays cheap
@@ -39,14 +39,20 @@ def message_keys(user: NDArray[np.int32], id_: NDArray[np.uint64]) -> NDArray[np
 
 def copies_among(stack: Stack, inside: NDArray[np.bool_], nearby: NDArray[np.bool_], clocks: ClockErrors) -> Copies:
     """`inside` marks the rows of the range, and `nearby` those around it that take part."""
-    rows = _repeated(message_keys(stack.user, stack.each(lambda part: part.id)))
+    keys = message_keys(stack.user, stack.each(lambda part: part.id))
+    rows = _repeated(keys)
     rows = rows[inside[rows] | nearby[rows]]
     if not len(rows):
         return Copies(rows, 0, rows)
     errors, ts = all_errors(clocks), stack.at("ts", rows)
-    message, is_cut = _messages(stack, rows, ts, np.unique(np.abs(errors)))
-    order = np.lexsort((ts, message))
-    rows, ts, message, is_cut = rows[order], ts[order], message[order], is_cut[order]
+    under_id = mixed(mixed(keys[rows]) + stack.at("room", rows)) + mixed(stack.user[rows].astype(np.uint64))
+    text = stack.at("text", rows)
+    order = np.lexsort((ts, text, under_id))
+    rows, ts = rows[order], ts[order]
+    message, is_cut = _messages(stack, rows, under_id[order], text[order], np.unique(np.abs(errors)))
+    if is_cut.any():
+        order = np.lexsort((ts, message))
+        rows, ts, message, is_cut = rows[order], ts[order], message[order], is_cut[order]
 
     deciding = _first_on_time(message, ts, np.unique(-errors[errors < 0]))
     own, is_inside = deciding[message], inside[rows]
@@ -61,20 +67,17 @@ def copies_among(stack: Stack, inside: NDArray[np.bool_], nearby: NDArray[np.boo
 
 
 def _messages(
-    stack: Stack, rows: Rows, ts: NDArray[np.float64], errors: NDArray[np.float64]
+    stack: Stack, rows: Rows, under_id: NDArray[np.uint64], text: NDArray[np.uint64], errors: NDArray[np.float64]
 ) -> tuple[Rows, NDArray[np.bool_]]:
-    """For each row, its message's number, counted from 0, and whether its text was cut short."""
-    user, id_, room, text = stack.user[rows], *(stack.at(column, rows) for column in ("id", "room", "text"))
-    order = np.lexsort((ts, text, room, id_, user))
-    new_id = _starts(user[order], id_[order], room[order])
-    new_text = new_id | _starts(text[order])
-    firsts, under_id = order[new_text], np.cumsum(new_id, dtype=np.intp)[new_text]
+    """For each sorted row, its message's number, and whether its text was cut short.
 
-    whole = np.arange(len(firsts))
-    rivals = np.flatnonzero(np.bincount(under_id)[under_id] > 1)
-    whole[rivals] = rivals[_wholes(_records(stack, rows[firsts[rivals]]), under_id[rivals], errors)]
-    wording = np.empty_like(order)
-    wording[order] = np.cumsum(new_text) - 1
+    `under_id` is a hash of the row's person, id and room.
+    """
+    new_id = _starts(under_id)
+    new_text = new_id | _starts(text)
+    wording, ids = np.cumsum(new_text, dtype=np.intp) - 1, np.cumsum(new_id, dtype=np.intp)[new_text]
+    whole, rivals = np.arange(len(ids)), np.flatnonzero(np.bincount(ids)[ids] > 1)
+    whole[rivals] = rivals[_wholes(_records(stack, rows[new_text][rivals]), ids[rivals], errors)]
     return (np.cumsum(whole == np.arange(len(whole))) - 1)[whole[wording]], whole[wording] != wording
 
 
@@ -109,7 +112,7 @@ def _first_on_time(message: Rows, ts: NDArray[np.float64], lags: NDArray[np.floa
 
 def _fullest(stack: Stack, rows: Rows, message: Rows, ts: NDArray[np.float64], is_cut: NDArray[np.bool_]) -> Rows:
     """The place of each message's best row: whole before cut, then the earliest, then by `_wording`."""
-    order = np.lexsort((ts, is_cut, message))
+    order = np.argsort(2 * message + is_cut, kind="stable")  # they come by message and time
     starts = _starts(message[order])
     best, of_row = order[starts], np.cumsum(starts) - 1
     tied = ~starts & (ts[order] == ts[best][of_row]) & (is_cut[order] == is_cut[best][of_row])
@@ -135,10 +138,10 @@ def _records(stack: Stack, rows: Rows) -> list[bytes]:
     return list(map(stack.records(ascending).__getitem__, places.tolist()))
 
 
-def _starts(*columns: NDArray[np.generic]) -> NDArray[np.bool_]:
-    """Which rows differ from the one before, in any column."""
-    starts = np.ones(len(columns[0]), np.bool_)
-    starts[1:] = np.logical_or.reduce([column[1:] != column[:-1] for column in columns])
+def _starts(column: NDArray[np.generic]) -> NDArray[np.bool_]:
+    """Which rows differ from the one before."""
+    starts = np.ones(len(column), np.bool_)
+    starts[1:] = column[1:] != column[:-1]
     return starts
 
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases, Holder
+from shoal.identity.clocks import without_mistimed
 from shoal.identity.copies import copies_among, message_keys, roughly_among
 from shoal.identity.nearby import Nearby, Outside
 from shoal.records.question import Question
@@ -75,9 +76,11 @@ def counted(
         inside = stack.each(lambda part: (part.ts >= question.start) & (part.ts < question.end))
         seat = _Seat(stack, inside, Outside([*map(Stubs.of_table, tables), *nearby.stubs], stack, nearby, question))
         earliest = nearby.since - retain_s
-        known = Aliases((alias for alias in aliases if earliest <= alias.ts < question.end), retain_s)
-        _put_under_people(seat, known, question.end, team)
-        counted_earlier = _drop_copies(seat, nearby)
+        known = without_mistimed([alias for alias in aliases if earliest <= alias.ts < question.end], nearby.clocks)
+        # A wrong time may give a copy to another of its name's holders, so those are dropped first.
+        counted_earlier = _drop_copies(seat, nearby) if any(nearby.clocks.values()) else 0
+        _put_under_people(seat, Aliases(known, retain_s), question.end, team)
+        counted_earlier += _drop_copies(seat, nearby)
         if question.rooms is not None:
             rooms = stable_hashes(question.rooms)
             seat.inside &= stack.each(lambda part: np.isin(part.room, rooms))
