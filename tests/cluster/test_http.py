@@ -19,7 +19,7 @@ def idle():
 def test_a_malformed_line_is_rejected_by_number_and_the_others_are_saved():
     good = [json.dumps(sighting(f"m{index}", START + index)).encode() for index in range(3)]
     no_user = json.dumps({"id": "x", "ts": START, "room": "#a", "text": "hi"}).encode()
-    too_old = json.dumps(sighting("old", START - 3601)).encode()
+    too_old = json.dumps(sighting("old", START - 86_401)).encode()
     body = b"\n".join([good[0], b"{not json", b"", no_user, good[1], b"\xff\xfe", b"[" * 100_000, too_old, good[2]])
     with rig(3, clock=START) as cluster:
         receipt = cluster.call("POST", "/v1/records", body, role="relay").json()

@@ -25,6 +25,10 @@ def _slots(start, end, window_s):
     return range(int(start // window_s) * window_s, int(-(-end // 1)), window_s)
 
 
+def _was_down(window):
+    return window["state"] == "down" and window["records"] == 0
+
+
 def every_window_is_listed_once(history, oracle):
     lanes, window_s = history.settings["lanes"], history.settings["window_s"]
     for call in history.results():
@@ -39,7 +43,7 @@ def every_window_is_listed_once(history, oracle):
             yield f"{describe(call)} answers for {result['from']} to {result['to']}"
         for window in windows:
             kept = window["state"] == "sealed" and window["digest"] and len(set(window["holders"])) >= 2
-            if not kept and window["state"] != "missing":
+            if not kept and window["state"] != "missing" and not _was_down(window):
                 yield f"{describe(call)} lists {window}, which is neither missing nor sealed on two nodes"
 
 

@@ -39,6 +39,9 @@ def run_seed(seed, variant, story):
         "seals": len(history.seals),
         "results": len(history.results),
         "reissues": len(history.results) - len(history.newest),
+        "outages": len(history.page.outages),
+        "queries that read open windows": history.open_queries,
+        "failures": sum(bool(pointer.failure) for pointer in history.pointers.values()),
         "results with missing windows": sum(bool(pointer.missing) for pointer in history.pointers.values()),
     }
 

@@ -6,10 +6,13 @@ import itertools
 import msgspec
 
 from shoal.records.parse import parse
+from shoal.refresh.lead.casualties import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result
 from shoal.windows.save.owner import Save
 from shoal.windows.settings import Window
+
+LONGEST_BACKLOG_S = 200
 
 
 class Clients:
@@ -47,11 +50,12 @@ class Clients:
         async def ask():
             try:
                 return await node.queries.answer(start, end, None, allow_missing)
-            except (NotSealed, NotRetained):
+            except (NotSealed, NotRetained, CannotAnalyse):
                 return None
 
+        before = {window: set(records) for window, records in self._promises.history.acknowledged.items()}
         if result := await self._world.ask(node, ask):
-            self._promises.query_answered(node, result, allow_missing)
+            self._promises.query_answered(node, result, allow_missing, before)
         return result
 
     async def move_clock(self, node, now):
@@ -67,6 +71,13 @@ class Clients:
             if random.random() > (0.2 if saved else 0.7):
                 return
             await asyncio.sleep(random.uniform(0, 3))
+
+    async def backlog_once(self):
+        """What a relay has kept through an outage: some of it about as old as the cluster retains, or older."""
+        random, oldest_s = self._random, min(self._world.settings.retain_s, LONGEST_BACKLOG_S)
+        ages_s = [oldest_s * random.choice([random.random(), random.uniform(0.8, 1.1)]) for _ in range(3)]
+        if nodes := self._world.ready():
+            await self.send(random.choice(nodes), [self.line(self.now() - age_s) for age_s in ages_s])
 
     async def own_once(self):
         """The protocol lets any node act as owner, though routing seldom picks one from outside the crew."""

@@ -1,10 +1,12 @@
 """What a healed cluster must come to, with no operator."""
 
 import asyncio
+import math
 
 from shoal.windows.placement import Placement
 from shoal.windows.settings import Window
 from tests.simulation.history import counted_in
+from tests.simulation.promises import UNCOUNTED
 
 PATIENCE_S = 150
 STUCK = "the healed cluster did not converge"
@@ -80,6 +82,10 @@ def _about_results(history, settings):
             0 < end - start <= settings.horizon_s for end in history.newest
         ):
             yield f"no result covers slot {slot}"
+    if history.head.failed:
+        yield f"{history.head.failed} have not been made again"
+    if uncounted := history.uncounted(math.inf):
+        yield f"{UNCOUNTED}: {uncounted}"
     saved = set().union(*history.acknowledged.values())
     for result in history.newest.values():
         if settings.slot(result.start) < history.page.floor + settings.slot(settings.horizon_s):

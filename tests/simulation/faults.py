@@ -10,7 +10,7 @@ from shoal.windows.settings import CREW_SIZE
 from tests.simulation.disk import Platter
 from tests.simulation.weather import Storm
 
-CALLS = ("Append", "Fence", "Put", "Recall", "Settle", "Save", "Forward", "Get", "Holds", "Probe", "IsLeading")
+CALLS = ("Append", "Fence", "Put", "Recall", "Settle", "Save", "Forward", "Get", "Holds", "Probe", "IsLeading", "Peek")
 HOPS = ("Pool", "Spread")
 MOST_SMALL = 9
 LEDGER = "the ledger"
@@ -86,6 +86,17 @@ class Faults:
     async def blackout(self, _):
         self._promises.faulty.update(machine.name for machine in self._world.listed())
         await asyncio.gather(*map(self.crash, self._world.listed()))
+
+    async def outage(self):
+        """The whole cluster is down, often for longer than it retains, and its nodes come back one by one."""
+        self._world.tell("outage")
+        machines = self._world.listed()
+        self._promises.faulty.update(machine.name for machine in machines)
+        for machine in machines:
+            self._world.stop(machine)
+        await asyncio.sleep(self._random.uniform(5, 120))
+        await self.blackout(None)
+        self._world.tell("end of outage")
 
     async def pause(self, machine):
         if node := machine.node:

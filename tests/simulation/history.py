@@ -22,6 +22,7 @@ class History:
         self.synced = defaultdict(set)  # the names of those who ever synced a (window, record), or a digest
         self.acknowledged = defaultdict(set)  # the records of each window
         self.receipted = set()  # the records that a client was told are saved
+        self.open_queries = 0
         self._contents = {}
 
     def contents(self, window):
@@ -44,6 +45,19 @@ class History:
             each.same_as for each in records if isinstance(each, Alias) and earliest <= each.ts < end
         }
 
+    def uncounted(self, before_slot):
+        """The acknowledged messages of earlier slots that a range holds, and the newest version of none counts."""
+        settings = self.settings
+        messages = (decode(record) for records in self.acknowledged.values() for record in records)
+        due = {
+            each.id
+            for each in messages
+            if isinstance(each, Message)
+            and settings.slot(each.ts) < before_slot
+            and (each.ts // settings.every_s + 1) * settings.every_s - settings.horizon_s <= each.ts
+        }
+        return sorted(due.difference(*map(counted_in, self.newest.values())))
+
     def is_retained(self, copy):
         if copy.kind == "result":
             return copy.serial >= self.head.oldest
@@ -51,4 +65,4 @@ class History:
 
 
 def counted_in(result):
-    return {*result.other_names["messages"], *result.other_names["aliases"]}
+    return {*result.other_names.get("messages", ()), *result.other_names.get("aliases", ())}

@@ -62,6 +62,7 @@ class Node(Process):
         self.archive, self._reader = Archive(keeper), Reader(keeper)
         overload, lead = Overload(keeper, self.archive), Lead(keeper, self.archive, self._count)
         self.queries = Queries(keeper, self.archive, overload, self._count)
+        self.lead = lead
         keeper.repair.catalogs.append(ResultCatalog(self.archive, calendar.settings.lanes))
         self.handlers = keeper.handlers | lead.handlers
         self.calls = tuple(self.handlers)
@@ -78,12 +79,13 @@ class Node(Process):
     async def _load(self, seal):
         return unpack(await self.keeper.objects.fetch(seal.digest, seal.holders, seal.lane)).messages
 
-    async def _count(self, job):
+    async def _count(self, job, _casualties):
         """`other_names` carries what was counted, for the checker."""
         settings, start, end = self.calendar.settings, job.question.start, job.question.end
         scope, load = job.looking_back(self.calendar.page).scope, self._load
         lanes = await together(self._reader.lane(lane, scope, load, load) for lane in range(settings.lanes))
         messages = [decode(record) for lane in lanes for part in lane.parts for record in part]
+        messages += [decode(record) for lane in lanes for late in lane.late for record in late.messages]
         aliases = [alias for lane in lanes for alias in lane.aliases]
         counted = {
             "messages": sorted({message.id for message in messages if start <= message.ts < end}),
@@ -92,6 +94,7 @@ class Node(Process):
         windows = sorted((window for lane in lanes for window in lane.windows), key=lambda w: (w.start, w.lane))
         gaps = sorted(gap for lane in lanes for gap in lane.alias_gaps)
         missing = [(window.lane, window.start) for window in windows if window.state == "missing"]
+        await self.world.poison(self, counted["messages"])
         signature = xxhash.xxh3_64_hexdigest(msgspec.json.encode([counted, missing, gaps]))
         await asyncio.sleep(self.world.random.uniform(0, self.world.analysis_s))
         if signature == job.unless:

@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode
 from shoal.refresh.archive.entries import Head, Pointer
+from shoal.refresh.lead.retention import LONGEST_WAIT_S
+from shoal.refresh.work.reading import listed_in_full
 from shoal.windows.calendar import decode_page
 from shoal.windows.placement import Roster
 from shoal.windows.save.crew import decode_batch
@@ -20,6 +22,8 @@ SEAL_CHANGED = "a seal changed"
 MISCOUNTED = "a result does not count each window once or list it missing"
 MISSING = "one fault made a window missing"
 FORGOT_EARLY = "the floor passed a retained range or its look-back"
+UNCOUNTED = "an acknowledged message is in no range's newest version"
+FAILED = "a range was published as failed, though fewer than two nodes had"
 WENT_BACK = "something went back"
 UNSEALED = "an unsealed window was answered for"
 
@@ -33,6 +37,7 @@ class Promises:
     def __init__(self, world):
         self.history, self.faulty, self.spoiled, self.unlinked = History(world.settings), set(), set(), set()
         self._world, self._settings = world, world.settings
+        self.may_fail, self._ever_faulty = False, set()
 
     def _check(self, holds, promise, *details):
         if not holds:
@@ -115,7 +120,9 @@ class Promises:
             page = self.history.page
             oldest_roster = min([page.roster, *(span.roster for span in page.opened)])
             floors = {"seal": page.alias_floor, "result": self.history.head.oldest, "roster": oldest_roster}
-            self._check(kind == "range" or int(numbers[-1]) < floors[kind], WENT_BACK, key, "was deleted")
+            self._check(
+                kind in ("range", "casualties") or int(numbers[-1]) < floors[kind], WENT_BACK, key, "was deleted"
+            )
         elif kind == "calendar":
             self._world.tell(f"    {key} = {value.decode().partition('},')[2]}")
             self._page_written(decode_page(value))
@@ -134,8 +141,17 @@ class Promises:
         for slot in before.opened_in(page.alias_floor, 1 << 62):
             was, now = before.span(slot), page.span(slot)
             self._check(now and (now.roster, now.away) == (was.roster, was.away), WENT_BACK, "crews changed", slot)
+        if page.floor > before.floor and not self.may_fail:
+            uncounted = history.uncounted(page.floor)
+            self._check(not uncounted or self._has_waited(), UNCOUNTED, uncounted, "and has expired")
         history.page = page
+        self._ever_faulty |= self.faulty
         history.opened |= opened
+
+    def _has_waited(self):
+        """For nodes to come back, as long as the floor ever does."""
+        since, now = self.history.head.held_since, self.history.page.clock or self._world.wall()
+        return since is not None and now >= since + LONGEST_WAIT_S
 
     def _roster_written(self, roster):
         self.history.roster = roster
@@ -174,7 +190,11 @@ class Promises:
     def _published(self, result):
         history = self.history
         self._check(result.version == len(history.results) + 1, WENT_BACK, "version", result.version)
-        self._check_coverage(result, may_miss=len(self.faulty) > 1)
+        if result.failure:
+            by_deaths = "went down" in result.failure and len(self._ever_faulty | self.faulty) > 1
+            self._check(self.may_fail or by_deaths, FAILED, result.failure)
+        else:
+            self._check_coverage(result, may_miss=len(self.faulty) > 1)
         if last := history.newest.get(result.end):
             dropped = self._windows(last, "sealed") - self._windows(result, "sealed")
             self._check(not dropped and counted_in(last) <= counted_in(result), WENT_BACK, "reissue", result.version)
@@ -188,12 +208,15 @@ class Promises:
         if result:
             self._check(result == self.history.results[result.version], WENT_BACK, "a version changed")
 
-    def query_answered(self, node, result, allow_missing):
+    def query_answered(self, node, result, allow_missing, acknowledged_before):
         """`allow_missing` asks for whatever the node can reach, which may be little if its own links have failed."""
         self._check_coverage(result, may_miss=len(self.faulty) > 1 or (allow_missing and node.name in self.unlinked))
-        own = self._settings.slots(result.start, result.end)
-        missing = [window for window in self._windows(result, "missing") if window.slot in own]
-        self._check(allow_missing or not missing, UNSEALED, missing)
+        self._check(allow_missing or not result.coverage.missing, UNSEALED, result.coverage.missing)
+        unread = result.coverage.unread_windows(self._settings)
+        saved = set().union(*(records for window, records in acknowledged_before.items() if window not in unread))
+        omitted = self.history.countable(saved, result.start, result.end) - counted_in(result)
+        self._check(not omitted, MISCOUNTED, "a query omits", sorted(omitted))
+        self.history.open_queries += bool(result.coverage.open_windows)
 
     def _windows(self, result, state):
         slot = self._settings.slot
@@ -203,13 +226,20 @@ class Promises:
         history, settings = self.history, self._settings
         slots, name = settings.slots(result.start, result.read_through), (result.version, result.start, result.end)
         listed = [Window(each.lane, settings.slot(each.start)) for each in result.coverage.windows]
-        expected = [Window(lane, slot) for lane in range(settings.lanes) for slot in slots]
-        self._check(sorted(listed) == expected and result.read_through >= result.end, MISCOUNTED, name, listed)
+        in_full = listed_in_full(result.start, result.end, result.read_through, settings)
+        expected = {Window(lane, slot) for lane in range(settings.lanes) for slot in in_full}
+        self._check(
+            sorted(listed) == sorted(expected.union(listed)) and result.read_through >= result.end,
+            MISCOUNTED,
+            name,
+            listed,
+        )
         self._check(slots[-1] <= history.page.closed, UNSEALED, name)
         gaps = {Window(gap.lane, settings.slot(gap.start)) for gap in result.coverage.alias_gaps}
-        missing = self._windows(result, "missing") | gaps
+        missing = gaps.union(result.coverage.unread_windows(settings))
         self._check(may_miss or not missing, MISSING, name, sorted(missing), "with", sorted(self.faulty), "faulty")
         for window, each in zip(listed, result.coverage.windows, strict=True):
+            self._check(each.state != "down" or window.slot not in history.opened, MISCOUNTED, name, window, "was up")
             if each.state == "sealed" and window.slot in history.opened:
                 seal = history.seals.get(window)
                 self._check(seal and (seal.digest, seal.records) == (each.digest, each.records), UNSEALED, name, window)
@@ -217,5 +247,7 @@ class Promises:
         due = history.countable(set().union(*map(history.acknowledged.get, read)), result.start, result.end)
         sealed = [window for window in history.seals if window.slot < slots.stop and window not in missing]
         exact = history.countable(set().union(*map(history.contents, sealed)), result.start, result.end)
-        counted = counted_in(result)
+        peeked = {Window(each.lane, settings.slot(each.start)) for each in result.coverage.open_windows}
+        waiting = [key[1] for key in history.synced if key[0] in peeked] if peeked else ()
+        counted = counted_in(result) - (history.countable(waiting, result.start, result.end) - exact)
         self._check(due <= counted == exact, MISCOUNTED, name, "differs in", sorted((due - counted) | counted ^ exact))

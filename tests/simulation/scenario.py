@@ -73,8 +73,12 @@ async def play(world):
             if whom == "each in turn"
             else _keep_starting(world, Faults(world, whom == "one node").strike, random.choice([1.5, 3, 6]), for_s),
             _keep_starting(world, clients.relay_once, random.choice([0.4, 1, 3]) / crowd, for_s + 5),
+            _keep_starting(world, clients.backlog_once, random.choice([5, 20]), for_s + 5),
             _keep_starting(world, clients.own_once, random.choice([0.3, 3]), for_s + 5),
             _keep_starting(world, clients.analyse_once, 1.5, for_s + 5),
         )
+        if random.random() < 0.3:
+            await Faults(world, alone=False).outage()
+            await _keep_starting(world, clients.backlog_once, 2, 10)
         world.tell("healed")
         await converge(world)

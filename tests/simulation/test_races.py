@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from shoal.records.parse import parse
+from shoal.refresh.lead import retention
 from shoal.refresh.lead.schedule import turn
 from shoal.windows.save.owner import Save
 from tests.simulation.faults import LEDGER, in_force
@@ -121,7 +122,7 @@ def test_a_ledger_outage_during_a_seal_makes_no_window_missing():
         perform(partial(script, for_s=for_s))
 
 
-def test_aliases_outlive_the_messages_of_a_window_that_expires_unsealed():
+def test_aliases_outlive_the_messages_of_a_window_that_expires_unsealed(monkeypatch):
     async def script(stage):
         assert await stage.save(stage.record(alias=True))
         stage.blame(stage.b, stage.c)
@@ -135,6 +136,7 @@ def test_aliases_outlive_the_messages_of_a_window_that_expires_unsealed():
         await asyncio.gather(stage.restart(stage.b), stage.restart(stage.c), asyncio.sleep(30))
         assert counted_in(stage.history.results[stage.history.head.latest]) == {"r0"}
 
+    monkeypatch.setattr(retention, "LONGEST_WAIT_S", 0)  # or the window would not expire for another hour
     perform(script, retain_s=10, alias_s=100)
 
 

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from tests.simulation import promises
-from tests.simulation.stage import WINDOW, perform
+from tests.simulation.stage import WINDOW, WINDOW_S, perform
 from tests.simulation.variants import VARIANTS
-from tests.simulation.world import Violation
+from tests.simulation.world import EPOCH, Violation
 
 
 async def a_batch_reaches_a_mate_just_after_the_catch_up(stage):
@@ -55,12 +55,38 @@ async def the_power_fails_while_disks_are_syncing(stage):
     await stage.close()
 
 
+async def a_backlog_arrives_for_a_period_that_was_empty(stage):
+    await stage.close(4)
+    await asyncio.sleep(5)
+    assert await stage.clients.send(stage.a.node, [stage.clients.line(EPOCH + 2.5 * WINDOW_S)])
+    await stage.close(5)
+
+
+async def a_backlog_is_as_old_as_the_cluster_retains(stage):
+    await stage.close(10_000)
+    await asyncio.sleep(5)
+    oldest = stage.clients.now() - stage.world.settings.retain_s
+    assert await stage.clients.send(stage.a.node, [stage.clients.line(oldest)])
+    assert stage.history.receipted
+    await stage.close(10_005)
+
+
+async def a_query_follows_a_late_record(stage):
+    await stage.close()
+    assert await stage.clients.send(stage.a.node, [stage.clients.line(EPOCH + 1.0)])
+    assert await stage.clients.query(stage.b.node, EPOCH, EPOCH + WINDOW_S, allow_missing=False)
+    await stage.close(2)
+
+
 RACES = [
     ("catch-up-without-epoch", a_batch_reaches_a_mate_just_after_the_catch_up, promises.NOT_IN_SEAL),
     ("vouch-once-closed", a_disk_is_lost_between_the_close_and_the_seal, promises.NOT_IN_SEAL),
     ("store-in-place", a_rival_stores_a_larger_union_and_its_record_is_sent_again, promises.TOO_FEW_COPIES),
     ("fenced-member-confirms", a_rival_stores_a_larger_union_and_its_record_is_sent_again, promises.NOT_IN_SEAL),
     ("acknowledge-before-sync", the_power_fails_while_disks_are_syncing, promises.NOT_SYNCED),
+    ("reissue-only-the-published", a_backlog_arrives_for_a_period_that_was_empty, promises.UNCOUNTED),
+    ("expire-on-time", a_backlog_is_as_old_as_the_cluster_retains, promises.UNCOUNTED),
+    ("query-only-the-closed", a_query_follows_a_late_record, promises.MISCOUNTED),
 ]
 
 

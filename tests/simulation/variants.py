@@ -4,6 +4,8 @@ from functools import partial
 from unittest.mock import patch
 
 from shoal.records.record import encode
+from shoal.refresh.lead import retention, review
+from shoal.windows.calendar import Page
 from shoal.windows.save.crew import CrewMember, decode_batch
 from shoal.windows.seal.contents import unpack
 from shoal.windows.store.objects import Objects
@@ -58,4 +60,9 @@ VARIANTS = {
     "store-in-place": partial(patch.object, Objects, "_put", _put_in_place),
     "fenced-member-confirms": partial(patch.object, CrewMember, "append", _confirm_what_is_held),
     "acknowledge-before-sync": partial(patch.object, CrewMember, "append", _confirm_before_sync),
+    "reissue-only-the-published": partial(patch.object, review, "_owed", lambda *_: ()),
+    "expire-on-time": partial(
+        patch.object, retention, "floor", lambda head, page, _: page.settings.floor_at(head.done)
+    ),
+    "query-only-the-closed": partial(patch.object, Page, "open_to_late_records", lambda _: ()),
 }

@@ -7,8 +7,10 @@ import traceback
 import warnings
 from collections import Counter
 from random import Random
+from unittest.mock import patch
 
 from shoal.refresh.archive.versions import Replaced
+from shoal.refresh.work import reading
 from shoal.runtime.tasks import PASSING
 from tests.simulation.ledger import Database
 from tests.simulation.loop import CURRENT, VirtualLoop, settle
@@ -17,6 +19,7 @@ from tests.simulation.promises import Promises
 from tests.simulation.weather import Weather
 
 EPOCH = 1_767_225_600
+LISTED_FOR_S = 10  # so that short runs reach the windows that a result lists only if it needs them
 
 
 class Violation(AssertionError):
@@ -46,7 +49,7 @@ class World:
                 await asyncio.sleep(0.1)
             return await script(self)
 
-        with warnings.catch_warnings():
+        with warnings.catch_warnings(), patch.object(reading, "LISTED_FOR_S", LISTED_FOR_S):
             warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # what killed processes leave
             logging.getLogger("shoal").addHandler(storyteller := _Storyteller(self))
             gc.disable()  # finalizers must not run at moments that the seed does not choose
@@ -85,6 +88,9 @@ class World:
     def _loop_error(self, context):
         if (error := context.get("exception")) and not isinstance(error, (*PASSING, Replaced)):
             self.crashed(error)
+
+    async def poison(self, node, labels):
+        """A script replaces this, to make the analysis of some messages fail."""
 
     def wall(self):
         return EPOCH + self.loop.now

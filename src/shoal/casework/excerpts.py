@@ -24,6 +24,7 @@ from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import first_answer, together
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.contents import messages_among, unpack
+from shoal.windows.seal.open_windows import OpenSlots
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
 
@@ -85,13 +86,18 @@ class Excerpts:
 
     async def _ask(self, names: Iterable[str], result: Result, *, with_messages: bool) -> list[Excerpt]:
         settings = self._keeper.calendar.settings
-        scope = Scope(result.start, result.end, result.read_through, result.since)
         by_lane, unread = defaultdict[int, list[str]](list), defaultdict[int, list[int]](list)
         for name in names:
             by_lane[stable_hash(name) % settings.lanes].append(name)
         for window in result.coverage.unread_windows(settings):
             unread[window.lane].append(window.slot)
-        calls = (ReadNames(lane, scope, unread[lane], some, with_messages) for lane, some in by_lane.items())
+
+        def scope(lane: int) -> Scope:
+            peeked = (each for each in result.coverage.open_windows if each.lane == lane and each.state == "open")
+            slots = OpenSlots(tuple(settings.slot(each.start) for each in peeked), self._keeper.calendar.page.roster)
+            return Scope(result.start, result.end, result.read_through, result.since, slots)
+
+        calls = (ReadNames(lane, scope(lane), unread[lane], some, with_messages) for lane, some in by_lane.items())
         return await together(map(self._ask_crew, calls))
 
     async def _ask_crew(self, call: ReadNames) -> Excerpt:
@@ -105,8 +111,11 @@ class Excerpts:
         own = settings.slots(scope.since, look_ahead(scope.end, scope.read_through, settings))
         seals, names = await self._seals(call), set(call.names)
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
-        holding = [seal for seal in seals if seal.records and (seal.slot in own or not set(seal.late).isdisjoint(own))]
+        holding = [seal for seal in seals if seal.records and (seal.slot in own or seal.holds_late(own))]
         runs = await together(self._messages(seal, names) for seal in holding if call.with_messages)
+        for late in await together(self._reader.late(Window(call.lane, slot), scope) for slot in scope.open.slots):
+            aliases.append(late.aliases)
+            runs += (messages_among(late.messages, name) for name in names if call.with_messages)
         return Excerpt(
             [record for run in runs for record in run],
             [alias for some in aliases for alias in some if alias.user in names],

@@ -9,26 +9,35 @@ from shoal.casework.search import Search, Term
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.runtime.tasks import or_none
+from shoal.windows.calendar import Outage
 
 PAGE_VERSIONS = 2000
 FIRST_PAGE_VERSIONS = 20
 
 
 class Version(msgspec.Struct):
-    """`superseded_by` is the newest version of the same range, if this is not it. `missing` counts windows."""
+    """`superseded_by` is the newest version of the same range, if this is not it. `missing` counts windows.
+
+    `failure` says why the range could not be analysed.
+    """
 
     version: int
     start: int = msgspec.field(name="from")
     end: int = msgspec.field(name="to")
     missing: int
     superseded_by: int | None
+    failure: str | None = None
 
 
 class Versions(msgspec.Struct):
-    """Newest first. Pass `next` as `before` for older ones; it is null on the last page."""
+    """Newest first. Pass `next` as `before` for older ones; it is null on the last page.
+
+    `outages` are the stretches in which the cluster was down. Their periods have a version only if a backlog came.
+    """
 
     versions: list[Version]
     next: int | None
+    outages: list[Outage] = []
 
 
 class Match(msgspec.Struct):
@@ -66,7 +75,7 @@ class History:
 
     async def versions(self, before: int | None, limit: int) -> Versions:
         page, following = await self._page(before, limit)
-        return Versions([version for _, version in page], following)
+        return Versions([version for _, version in page], following, list(self._archive.outages))
 
     async def look_up(self, term: Term, before: int | None = None, limit: int = PAGE_VERSIONS) -> Matches:
         page, following = await self._page(before, limit)
@@ -101,6 +110,7 @@ class History:
         def described(pointer: Pointer) -> Version:
             later = newest.get(pointer.end, 0)
             superseded_by = later if later > pointer.version else None
-            return Version(pointer.version, pointer.start, pointer.end, len(pointer.missing), superseded_by)
+            missing = len(pointer.missing) + pointer.more_missing
+            return Version(pointer.version, pointer.start, pointer.end, missing, superseded_by, pointer.failure)
 
         return [(pointer, described(pointer)) for pointer in pointers], first if first > head.oldest else None

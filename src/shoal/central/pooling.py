@@ -21,7 +21,7 @@ from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.records.workers import Parcel, Workers
 from shoal.refresh.result import Result
-from shoal.refresh.work.reading import look_ahead
+from shoal.refresh.work.reading import listed_in_full, look_ahead
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import moment, progress
 from shoal.windows.seal.contents import digest_of, unpack
@@ -44,18 +44,22 @@ class _Seal(msgspec.Struct):
     digest: str
     aliases: str | None
     holders: list[str]
+    late: list[int] = []
 
 
 async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -> list[SavedObject]:
     """The result's windows, its look-back, and every alias that could apply, but for what it could not read."""
     windows = result.coverage.windows
     listed = sorted((window.start, window.lane) for window in windows)
-    slots = settings.slots(result.start, result.read_through)
-    if listed != [(slot * settings.window_s, lane) for slot in slots for lane in range(settings.lanes)]:
-        raise CommandError(f"version {result.version} does not list each window of its range exactly once")
-
+    slots = listed_in_full(result.start, result.end, result.read_through, settings)
     earliest = max(0, settings.slot(result.since - settings.alias_life_s) * settings.window_s)
     seals = await cluster.get("/v1/seals", list[_Seal], {"from": earliest, "to": result.read_through})
+    owed = {(slot * settings.window_s, lane) for slot in slots for lane in range(settings.lanes)}
+    own = range(slots.start * settings.window_s, result.end)
+    owed.update((seal.start, seal.lane) for seal in seals if any(start in own for start in seal.late))
+    if listed != sorted(owed.union(listed)):
+        raise CommandError(f"version {result.version} does not list each window of its range exactly once")
+
     unread, before = set(result.coverage.unread), range(settings.slot(result.since), slots.start)
     seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
     return [

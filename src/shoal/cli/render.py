@@ -4,7 +4,7 @@ import argparse
 import re
 import sys
 import textwrap
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
@@ -13,6 +13,7 @@ from shoal.cli import annotations, options
 from shoal.detector.findings import Group
 from shoal.refresh.result import Coverage, Result
 from shoal.runtime.terminal import counted, harmless, moment, some, table
+from shoal.windows.calendar import Outage
 
 # JSON leaves DEL and the C1 controls as they are, and terminals obey them.
 _RAW_CONTROLS = re.compile(rb"\x7f|\xc2[\x80-\x9f]")
@@ -39,15 +40,27 @@ def print_result(encoded: bytes, arguments: argparse.Namespace) -> None:
 
 
 def describe(result: Result, *, full: bool = False) -> str:
+    if result.failure and not result.messages:
+        return f"{headline(result)}\n\n{_failure(result)}"
     if not result.groups:
         body = "No coordinated groups." if result.messages else "No data: no message of this range was read."
     elif full:
         body = "\n\n".join(_in_full(group, result) for group in result.groups)
     else:
         body = _groups_table(result)
+    if result.failure:
+        body = f"{_failure(result)} This is what its last version found.\n\n{body}"
     return "\n".join(
         [headline(result), "", body, "", *annotations.hidden_lines(result), *coverage_lines(result.coverage)]
     )
+
+
+def _failure(result: Result) -> str:
+    return harmless(f"FAILED: this range could not be analysed ({result.failure}).")
+
+
+def outage_lines(outages: Iterable[Outage]) -> Iterator[str]:
+    return (f"The cluster was DOWN from {moment(each.start)} to {moment(each.end)}." for each in outages)
 
 
 def headline(result: Result) -> str:
@@ -59,10 +72,13 @@ def headline(result: Result) -> str:
 
 
 def coverage_lines(coverage: Coverage) -> Iterator[str]:
-    missing = [window for window in coverage.windows if window.state == "missing"]
-    yield f"Coverage: {len(coverage.windows) - len(missing):,} of {counted(len(coverage.windows), 'window')} sealed."
-    for start in sorted({window.start for window in missing}):
-        lanes = [str(window.lane) for window in missing if window.start == start]
+    yield f"Coverage: {coverage.sealed:,} of {counted(len(coverage.windows), 'window')} sealed."
+    yield from (f"  {line}" for line in outage_lines(coverage.outages))
+    if late := sum(window.records for window in coverage.open_windows):
+        yield f"  {counted(late, 'late record')} read from windows that are still open."
+    missing = coverage.missing
+    for start in sorted({start for _, start in missing}):
+        lanes = [str(lane) for lane, its_start in missing if its_start == start]
         yield f"  MISSING at {moment(start)}: lanes {some(lanes, 16)}"
     if silent := sorted({relay for slot in coverage.relays for relay in slot.silent}):
         yield harmless(f"  {counted(len(silent), 'relay')} silent in at least one slot: {some(silent, 10)}")

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from shoal.node.status import NodeStatus, Trouble
+from shoal.node.status import FailedRange, NodeStatus, Trouble
 from shoal.refresh.overload import OVERDUE_AFTER_S
 from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page
@@ -25,6 +25,7 @@ class Signs(NamedTuple):
     ledger_full: bool = False
     unclosed_since: int | None = None
     silent_since: int | None = None
+    failed: Sequence[FailedRange] = ()
 
 
 def unclosed_since(page: Page, now: float) -> int | None:
@@ -75,6 +76,11 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("refresh_failing", f"the refresh is failing ({failure})")
     if signs.overdue_s > OVERDUE_AFTER_S:
         yield Trouble("refresh_overdue", f"the refresh is {signs.overdue_s:,.0f} s overdue")
+    if failed := signs.failed:
+        newest = max(failed, key=lambda each: each.end)
+        others = f" and {len(failed) - 1:,} before it" if failed[1:] else ""
+        text = f"the range that ends at {moment(newest.end)}{others} could not be analysed ({harmless(newest.reason)})"
+        yield Trouble("periods_failed", text)
     if missing := signs.missing_windows:
         yield Trouble("windows_missing", f"{_count(missing, 'window', 'windows')} missing from published results")
     if short := sum(node.copies_short for node in nodes):

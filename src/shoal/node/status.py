@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings
 
 Cause = Literal[
@@ -17,6 +18,7 @@ Cause = Literal[
     "relays_untimely",
     "refresh_failing",
     "refresh_overdue",
+    "periods_failed",
     "windows_missing",
     "copies_short",
 ]
@@ -64,6 +66,13 @@ class Slot(msgspec.Struct):
     unsealed: list[int]
 
 
+class FailedRange(msgspec.Struct):
+    """A retained range whose newest version is a failure."""
+
+    end: int = msgspec.field(name="to")
+    reason: str
+
+
 class Status(msgspec.Struct, kw_only=True):
     """`missing_windows` counts those that the newest version of any retained range could not read."""
 
@@ -75,6 +84,8 @@ class Status(msgspec.Struct, kw_only=True):
     latest_version: int | None
     next_refresh: int
     missing_windows: int
+    failed: list[FailedRange] = []
+    outages: list[Outage] = []
     slots: list[Slot]
     settings: Settings
     nodes: list[NodeStatus]

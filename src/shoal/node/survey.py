@@ -11,7 +11,7 @@ from shoal import __version__
 from shoal.ledger.interface import Ledger
 from shoal.node.health import Signs, silent_since, summary, troubles, unclosed_since
 from shoal.node.parts import Parts
-from shoal.node.status import NodeStatus, Slot, Status
+from shoal.node.status import FailedRange, NodeStatus, Slot, Status
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.lead import schedule
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
@@ -42,6 +42,7 @@ def own_status(parts: Parts) -> NodeStatus:
         url=keeper.me.url,
         state="draining" if keeper.name in keeper.calendar.placement().roster.draining else "up",
         release=__version__,
+        refresh_failure=parts.refresher.lead.setback,
         disk_full=keeper.disk.is_full(),
         shedding=keeper.is_shedding,
         copies_short=keeper.repair.copies_short,
@@ -75,7 +76,7 @@ async def missing_windows(parts: Parts) -> int:
         return 0
     newest = await archive.newest_versions(min(gapped), max(gapped))
     pointers = await together(archive.pointer(version) for end, version in newest.items() if end in gapped)
-    return len({window for pointer in pointers if pointer for window in pointer.missing})
+    return len({window for pointer in pointers if pointer for window in await archive.missing(pointer)})
 
 
 async def _is_full(ledger: Ledger) -> bool:
@@ -106,7 +107,9 @@ async def cluster_status(parts: Parts) -> Status:
         return Slot(slot * settings.window_s, slot > page.closed, [n for n in lanes if (n, slot) not in sealed])
 
     missing = await missing_windows(parts)
+    failed = [FailedRange(failure.end, failure.reason) for failure in head.failed]
     signs = Signs(
+        failed=failed,
         missing_windows=missing,
         overdue_s=parts.refresher.overload.overdue_s,
         ledger_full=ledger_full,
@@ -123,6 +126,8 @@ async def cluster_status(parts: Parts) -> Status:
         latest_version=head.latest or None,
         next_refresh=schedule.due(head.done, page) or (closed_through // settings.every_s + 1) * settings.every_s,
         missing_windows=missing,
+        failed=failed,
+        outages=list(page.outages),
         slots=list(map(described, slots)),
         settings=settings,
         nodes=nodes,

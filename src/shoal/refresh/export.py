@@ -48,7 +48,7 @@ async def lines(
 
     async def read(lane: Reading[Seal, Seal]) -> list[Contents]:
         blobs = [await keeper.objects.fetch(seal.digest, seal.holders, seal.lane) for seal in lane.nearby + lane.parts]
-        return await asyncio.to_thread(lambda: list(map(unpack, blobs)))
+        return await asyncio.to_thread(lambda: [*map(unpack, blobs), *lane.late])
 
     async def outvoted(lane: Reading[Seal, Seal]) -> clocks.ClockErrors:
         return clocks.outvoted((stamp for each in await read(lane) for stamp in each.stamps), scope.since, until)

@@ -2,15 +2,18 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
 
 from shoal.records.question import Question
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
+from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.reading import Scope, doubt_gaps, look_back_retained
+from shoal.runtime.terminal import counted, moment
 from shoal.windows.keeper import Keeper
+from shoal.windows.seal.open_windows import OpenSlots
 
 MISSING_RETRY_S = 5
 
@@ -26,38 +29,47 @@ class NotRetained(Exception):
 
 
 class Queries:
-    def __init__(
-        self, keeper: Keeper, archive: Archive, overload: Overload, run_job: Callable[[Job], Awaitable[Result | None]]
-    ) -> None:
+    def __init__(self, keeper: Keeper, archive: Archive, overload: Overload, run_job: RunJob) -> None:
         self._keeper, self._archive, self._overload, self._run_job = keeper, archive, overload, run_job
 
     async def answer(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
-        question = Question(start, end, rooms, self._keeper.calendar.settings.merge)
-        result = await self._run_job(Job(question, scope.read_through, is_query=True))
+        settings = self._keeper.calendar.settings
+        for failure in self._archive.head.deadly_within(start, end, settings.horizon_s):
+            span = f"{moment(failure.end - settings.horizon_s)} to {moment(failure.end)}"
+            raise CannotAnalyse(f"it overlaps {span}, which failed: {failure.reason}")
+        job = Job(Question(start, end, rooms, settings.merge), scope.read_through, is_query=True, open=scope.open)
+        result = await self._run_job(job, Casualties(self._keeper))
         assert result is not None
-        missing = sum(window_start < end for _, window_start in result.coverage.missing)
-        await self.confirm(scope, 0 if allow_missing else missing)
+        coverage = result.coverage
         if not allow_missing:
-            doubt_gaps(self._keeper, result.coverage, started)
+            doubt_gaps(self._keeper, coverage, started)
+        await self.confirm(scope, 0 if allow_missing else len(coverage.missing))
+        coverage.open_windows = [window for window in coverage.windows if window.start >= scope.read_through]
+        coverage.windows = [window for window in coverage.windows if window.start < scope.read_through]
+        coverage.outages = self._keeper.calendar.page.outages_in(start, end)
         (await self._archive.memory(await self._archive.fresh_head())).apply_to(result)
         return result
 
     async def scope(self, start: int, end: int) -> Scope:
-        """Reads on as far as a closed window could hold a late record of the range."""
+        """Every window, closed or open, that may hold a record of the range that has been acknowledged by now."""
         self._overload.admit_query()
         page = await self._keeper.calendar.refresh()
         settings = page.settings
-        slots = settings.slots(start, end)
+        slots, closed_through = settings.slots(start, end), (page.closed + 1) * settings.window_s
         kept_from = max(page.floor, page.closed + 1 - len(settings.slots(0, settings.retain_s)))
         if slots[-1] > page.closed:
             closes_at = slots.stop * settings.window_s + settings.grace_s
             wait_s = math.ceil(closes_at - self._keeper.liveness.now()) if settings.clock is None else 1
-            raise NotSealed(f"the range is not sealed: its last window closes at {closes_at:.0f}", max(wait_s, 1))
+            raise NotSealed(
+                f"the range is not sealed: its last window closes at {moment(closes_at)}; "
+                f"ask again then, or end the range by {moment(closed_through)}",
+                max(wait_s, 1),
+            )
         if slots.start < kept_from:
-            raise NotRetained(f"messages from before {kept_from * settings.window_s} are no longer retained")
-        read_through = (page.closed + 1) * settings.window_s
-        return Scope(start, end, read_through, look_back_retained(start, page))
+            raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
+        open_slots = OpenSlots(page.open_to_late_records(), page.roster)
+        return Scope(start, end, closed_through, look_back_retained(start, page), open_slots)
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""
@@ -66,6 +78,7 @@ class Queries:
             raise NotRetained("the range expired while it was being read")
         if missing:
             raise NotSealed(
-                f"{missing} windows that the range needs are missing; allow_missing answers without them",
+                f"{counted(missing, 'window')} that may hold records of the range {'is' if missing == 1 else 'are'} "
+                "missing; ask again later, or allow missing windows",
                 MISSING_RETRY_S,
             )

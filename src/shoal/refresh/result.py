@@ -6,15 +6,19 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from shoal.detector.findings import Group
+from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings, Window
 
 
 class CoveredWindow(msgspec.Struct, frozen=True, gc=False):
-    """`records` counts the window's distinct messages and aliases. A missing window has no digest."""
+    """`records` counts the window's distinct messages and aliases. A missing window has no digest.
+
+    A window is `down` if it is empty because the cluster was. Of an `open` one, only the late records are counted.
+    """
 
     lane: int
     start: int
-    state: Literal["sealed", "missing"]
+    state: Literal["sealed", "missing", "down", "open"]
     owner: str | None
     holders: list[str]
     records: int
@@ -39,6 +43,9 @@ class Coverage(msgspec.Struct):
 
     `relays_capped` says that more relays were heard than can be listed. `wrong_clocks` has each relay whose times the
     others outvoted, and the seconds by which it was ahead of them.
+
+    `outages` are the stretches of the range in which the cluster was down. `open_windows` lie after `read_through`, and
+    are those from which a query took late records, or could not.
     """
 
     windows: list[CoveredWindow]
@@ -48,11 +55,19 @@ class Coverage(msgspec.Struct):
     counted_earlier: int = 0
     relays_capped: bool = False
     wrong_clocks: dict[str, list[int]] = {}
+    outages: list[Outage] = []
+    open_windows: list[CoveredWindow] = []
+
+    @property
+    def sealed(self) -> int:
+        return sum(window.state == "sealed" for window in self.windows)
 
     @property
     def missing(self) -> list[tuple[int, int]]:
         """The lane and start of each listed window that is missing."""
-        return [(window.lane, window.start) for window in self.windows if window.state == "missing"]
+        return [
+            (window.lane, window.start) for window in (*self.windows, *self.open_windows) if window.state == "missing"
+        ]
 
     @property
     def unread(self) -> list[tuple[int, int]]:
@@ -96,6 +111,9 @@ class Result(msgspec.Struct, kw_only=True):
 
     `signature` is a hash of the counted messages, the relays heard and the windows missed. Only a query
     inside some rooms has `rooms`: the messages in each that was asked for.
+
+    `failure` says why the range could not be analysed. The rest is then its last version's; without one, every window
+    is missing.
     """
 
     version: int | None
@@ -114,6 +132,7 @@ class Result(msgspec.Struct, kw_only=True):
     coverage: Coverage
     signature: str = ""
     cost: Cost | None = None
+    failure: str | None = None
 
     @property
     def since(self) -> int:

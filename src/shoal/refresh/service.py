@@ -23,10 +23,8 @@ class Refresher:
         self.overload, pace = Overload(keeper, self.archive), Pace(keeper.network)
         attempts = Attempts(keeper, pace)
         self.queries = Queries(keeper, self.archive, self.overload, attempts.run)
-        self._lead = Lead(keeper, self.archive, attempts.run)
-        self.handlers: Handlers = (
-            self._lead.handlers | pace.handlers | Worker(keeper, self.reader, self.tables).handlers
-        )
+        self.lead = Lead(keeper, self.archive, attempts.run)
+        self.handlers: Handlers = self.lead.handlers | pace.handlers | Worker(keeper, self.reader, self.tables).handlers
         keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
@@ -34,6 +32,6 @@ class Refresher:
             self.archive.follow(),
             self.tables.keep_ready(),
             self.tables.start_early(),
-            self._lead.run(),
+            self.lead.run(),
             self.overload.watch(),
         ]

@@ -11,3 +11,8 @@ class LedgerUnavailable(Exception):
 
 class LedgerFull(LedgerUnavailable):
     """The ledger has no room, and refuses writes until it has made some."""
+
+
+def described(error: BaseException) -> str:
+    """An error that nobody expected, for someone who will not see its traceback."""
+    return f"{type(error).__name__}: {error}" if str(error) else type(error).__name__

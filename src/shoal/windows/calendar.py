@@ -83,12 +83,16 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         """It never falls, since a slot is opened with the newest."""
         return min((span.roster for span in self.opened), default=self.roster)
 
+    def retains(self, end: int) -> bool:
+        """Whether the range that ends then can still be made, with its whole look-back."""
+        return self.settings.slot(end - self.settings.horizon_s) >= self.range_floor
+
     def oldest_taken(self, now: float) -> float:
         """The oldest `ts` that can be saved now, and then counted in a range that has its whole look-back."""
         settings = self.settings
         oldest = max(now, (self.closed + 1) * settings.window_s) - settings.retain_s
         end = settings.last_range_with(oldest)
-        if end is not None and settings.slot(end - settings.horizon_s) < self.range_floor:
+        if end is not None and not self.retains(end):
             return end - settings.horizon_s + settings.every_s  # an earlier release kept up to a period less
         return oldest
 

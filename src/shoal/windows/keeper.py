@@ -15,6 +15,7 @@ from shoal.windows.save.crew import CrewMember
 from shoal.windows.save.intake import Intake
 from shoal.windows.save.owner import Owner
 from shoal.windows.save.routing import Router
+from shoal.windows.seal.open_windows import OpenWindows
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.second_opinion import SecondOpinion
@@ -49,12 +50,24 @@ class Keeper:
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall)
         self.intake = Intake(calendar, self.router, self.liveness.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
-        self.second_opinion = SecondOpinion(calendar, network, self.liveness, self.sealer, self.objects)
+        self.open_windows = OpenWindows(calendar, network, self.member, self.seals)
+        self.second_opinion = SecondOpinion(
+            calendar, network, self.liveness, self.sealer, self.objects, self.open_windows
+        )
         self.repair = Repair(
             me.name, calendar, ledger, network, disk, self.objects, self.seals, lambda: self.is_shedding
         )
         self._leaving = Leaving(me.name, calendar, disk, self.seals, self.repair.catalogs)
-        roles = (self.member, self.objects, self.liveness, self.owner, self.router, self.sealer, self.second_opinion)
+        roles = (
+            self.member,
+            self.objects,
+            self.liveness,
+            self.owner,
+            self.router,
+            self.sealer,
+            self.second_opinion,
+            self.open_windows,
+        )
         self.handlers: Handlers = {
             call: partial(self._while_listed, handler) for role in roles for call, handler in role.handlers.items()
         }

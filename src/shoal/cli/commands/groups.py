@@ -22,8 +22,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    render.print_result(asyncio.run(_read(arguments)), arguments)
-    return 0
+    render.print_result(encoded := asyncio.run(_read(arguments)), arguments)
+    return int(msgspec.json.decode(encoded, type=Result).failure is not None)
 
 
 async def _read(arguments: argparse.Namespace) -> bytes:

@@ -9,13 +9,14 @@ from pathlib import Path
 import msgspec
 
 from shoal.cli import options
-from shoal.cli.render import print_json
+from shoal.cli.render import outage_lines, print_json
 from shoal.client.cluster import Cluster
 from shoal.node.status import NodeStatus, Status
 from shoal.runtime.terminal import harmless, moment, size, table
 
 PATIENCE_S = 8.0
 MOST_REASONS = 5
+MOST_OUTAGES = 3
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -50,6 +51,7 @@ def describe(status: Status) -> str:
             f"Time      {moment(status.now)} ({clock}); windows are closed through {moment(status.closed_through)}",
             f"Results   {f'version {status.latest_version} is the latest' if status.latest_version else 'none yet'}; "
             f"the next refresh is at {moment(status.next_refresh)}",
+            *(f"{'':10}{line}" for line in outage_lines(status.outages[-MOST_OUTAGES:])),
             *_records(status.nodes),
             f"Settings  {settings.lanes} lanes, {settings.window_s} s windows, a result every {settings.every_s} s "
             f"over {settings.horizon_s} s, data kept {settings.retain_s} s",

@@ -84,6 +84,8 @@ def run(arguments: argparse.Namespace) -> int:
 async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
     async with Cluster.open(directory) as cluster:
         result = msgspec.json.decode(await published(cluster, version, wait_s=0), type=Result)
+        if result.failure:
+            raise CommandError(harmless(f"version {result.version} could not be analysed: {result.failure}"))
         settings = (await cluster.get("/v1/status", _Status)).settings
         newest = result.end if version is None else (await cluster.get("/v1/results/latest", _Range)).to
         if settings.slot(result.since) < settings.floor_at(newest):
@@ -103,7 +105,7 @@ def _report(result: Result, people: Counted, central: Findings) -> Report:
         start=result.start,
         end=result.end,
         tolerance={"member_f1": LEAST_F1, "fit": FIT_TOLERANCE},
-        sealed_windows=len(result.coverage.windows) - missing,
+        sealed_windows=result.coverage.sealed,
         missing_windows=missing,
         result=Totals(result.messages, result.users, len(result.groups), result.fit),
         central=Totals(people.messages, people.users, len(central.groups), central.fit),

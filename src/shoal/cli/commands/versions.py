@@ -7,9 +7,9 @@ from pathlib import Path
 
 from shoal.casework.history import Version, Versions
 from shoal.cli import options
-from shoal.cli.render import print_json
+from shoal.cli.render import outage_lines, print_json
 from shoal.client.cluster import Cluster
-from shoal.runtime.terminal import counted, moment, table
+from shoal.runtime.terminal import counted, harmless, moment, table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -18,24 +18,29 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    versions = asyncio.run(_read(arguments.cluster))
+    pages = asyncio.run(_read(arguments.cluster))
+    versions = [version for page in pages for version in page.versions]
     rows: list[list[str | int]] = [[v.version, moment(v.start), moment(v.end), "; ".join(remarks(v))] for v in versions]
     if arguments.json:
         print_json(versions)
     else:
         print(table(["VERSION", "FROM", "TO", "REMARKS"], rows) if rows else "No result has been published yet.")
+        for line in outage_lines(pages[0].outages[::-1]):
+            print(line)
     return 0
 
 
-async def _read(directory: Path) -> list[Version]:
+async def _read(directory: Path) -> list[Versions]:
     async with Cluster.open(directory) as cluster:
         pages = [await cluster.get("/v1/results", Versions)]
         while before := pages[-1].next:
             pages.append(await cluster.get("/v1/results", Versions, {"before": before}))
-        return [version for page in pages for version in page.versions]
+        return pages
 
 
 def remarks(version: Version) -> Iterator[str]:
+    if version.failure:
+        yield harmless(f"FAILED: {version.failure}")
     if version.missing:
         yield f"{counted(version.missing, 'window')} missing"
     if version.superseded_by:

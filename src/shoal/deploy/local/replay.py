@@ -14,6 +14,7 @@ from shoal.node.status import Cause, Status
 from shoal.refresh.result import Result
 from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import first_done
+from shoal.runtime.terminal import harmless
 from shoal.windows.settings import Settings
 
 T = TypeVar("T")
@@ -59,6 +60,8 @@ async def whole_result(cluster: Cluster, settings: Settings, start: int, end: in
     await cluster.request("POST", "/v1/clock", json={"now": end + settings.grace_s}, patience_s=math.inf)
     if is_one_refresh(settings, start, end):
         result = msgspec.json.decode(await published(cluster, 1, math.inf), type=Result)
+        if result.failure:
+            raise CommandError(harmless(f"the range could not be analysed: {result.failure}"))
         if all(window.state == "sealed" for window in result.coverage.windows):
             return result
     result = msgspec.json.decode(await queried(cluster, {"from": start, "to": end}, math.inf), type=Result)

@@ -100,7 +100,7 @@ async def list_seals(request: web.Request) -> web.Response:
                 "digest": seal.digest,
                 "aliases": seal.aliases,
                 "holders": seal.holders,
-                "late": [slot * settings.window_s for slot in seal.late],
+                "late": [slot * settings.window_s for run in seal.late_runs for slot in run],
             }
             for seals in lanes
             for seal in seals

@@ -1,14 +1,32 @@
 """What is stored of results: the ledger's head, a pointer for each version, and the object that it points to."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.windows.seal.seals import Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
 
 HEAD = "head"
+
+# With these, a head and a pointer fit in one write to the ledger, whatever has failed.
+MOST_UNSEALED = 20_000
+MOST_QUEUED = 4_096
+MOST_FAILED = 128
+MOST_MISSING = 256
+
+
+class Failure(msgspec.Struct, frozen=True):
+    """A range whose newest version is a failure. It is tried again once a refresh has reached `retry_at`."""
+
+    end: int
+    reason: str
+    casualties: tuple[str, ...]
+    tries: int
+    retry_at: int
 
 
 class Head(msgspec.Struct, frozen=True, kw_only=True):
@@ -17,6 +35,10 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     Ranges are named by their end. `done` is the newest published, and `latest` its newest version. Late records in
     windows before `reviewed` have been looked at, except in the `unsealed` ones. `stale` ranges are due to be made
     again now, in that order, and `deferred` ones after the next refresh; `gapped` ones have missing windows.
+
+    What does not fit in a list is kept as its first and last, and everything between those is gone through:
+    `unsealed_slots` for windows, and `overflow` for ranges. `held_since` is when the floor began to wait for something
+    that could not be read or analysed.
     """
 
     format: Literal[1] = 1
@@ -32,10 +54,42 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     stale: tuple[int, ...] = ()
     deferred: tuple[int, ...] = ()
     gapped: tuple[int, ...] = ()
+    failed: tuple[Failure, ...] = ()
+    unsealed_slots: tuple[int, int] | None = None
+    overflow: tuple[int, int] | None = None
+    held_since: int | None = None
+
+    def failure_of(self, end: int) -> Failure | None:
+        return next((failure for failure in self.failed if failure.end == end), None)
+
+    def deadly_within(self, start: int, end: int, horizon_s: int) -> list[Failure]:
+        """The ranges that overlap this one, and that nodes died on."""
+        return [each for each in self.failed if each.casualties and each.end - horizon_s < end and start < each.end]
+
+    def without(self, end: int) -> "Head":
+        """With nothing left to do for this range."""
+        return replace(
+            self,
+            stale=tuple(other for other in self.stale if other != end),
+            gapped=tuple(other for other in self.gapped if other != end),
+            failed=tuple(failure for failure in self.failed if failure.end != end),
+        )
+
+    def with_gap(self, end: int) -> "Head":
+        gapped = sorted({*self.gapped, end})
+        return replace(self, gapped=tuple(gapped[-MOST_QUEUED:])).with_overflow(gapped[:-MOST_QUEUED])
+
+    def with_overflow(self, ends: Sequence[int]) -> "Head":
+        """These ranges, and any between them, join the queue at the next review."""
+        ends = [*ends, *(self.overflow or ())]
+        return replace(self, overflow=(min(ends), max(ends)) if ends else None)
 
 
 class Pointer(Stored, frozen=True, kw_only=True):
-    """`missing` includes the windows before the range whose aliases could not be read."""
+    """`missing` includes the windows before the range whose aliases could not be read.
+
+    It lists only the newest. `more_missing` counts the rest, which the result itself lists.
+    """
 
     version: int
     start: int
@@ -44,6 +98,8 @@ class Pointer(Stored, frozen=True, kw_only=True):
     digest: str
     signature: str
     missing: tuple[Window, ...] = ()
+    more_missing: int = 0
+    failure: str | None = None
 
     @property
     def key(self) -> str:
@@ -68,6 +124,10 @@ class Published(msgspec.Struct):
 
 def pointer_key(version: int) -> str:
     return f"result/{version:012}"
+
+
+def casualties_key(end: int) -> str:
+    return f"casualties/{max(end, 0):012}"
 
 
 def range_key(end: int) -> str:

@@ -9,6 +9,7 @@ import msgspec
 from shoal.ledger.interface import Ledger
 
 RESTORED = "restored/"
+IDS_AN_ENTRY = 2_048
 
 
 class Restored(msgspec.Struct):
@@ -45,8 +46,13 @@ class RestoredIds:
         self._ledger = ledger
 
     async def note(self, version: int, ids: Mapping[str, str]) -> None:
-        key = f"{RESTORED}{version:012}"
-        while ids:
+        pairs = sorted(ids.items())
+        for first in range(0, len(pairs), IDS_AN_ENTRY):
+            key = f"{RESTORED}{version:012}" + (f"/{first:08}" if first else "")
+            await self._add(key, dict(pairs[first : first + IDS_AN_ENTRY]))
+
+    async def _add(self, key: str, ids: Mapping[str, str]) -> None:
+        while True:
             entry = await self._ledger.get(key)
             noted = msgspec.json.decode(entry.value, type=Restored).ids if entry else {}
             value = msgspec.json.encode(Restored({**noted, **ids}))

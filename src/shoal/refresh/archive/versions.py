@@ -13,10 +13,13 @@ from shoal.ledger.interface import Entry
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import RestoredIds
+from shoal.refresh.result import Result
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
+from shoal.windows.calendar import Outage
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.second_opinion import CanFetch
+from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Holds
 
@@ -39,6 +42,10 @@ class Archive:
         self._keeper, self._ledger, self._revision = keeper, keeper.ledger, 0
         self._cache = OrderedDict[int, Published]()
         self._reading = Once[int, Published]()
+
+    @property
+    def outages(self) -> Sequence[Outage]:
+        return self._keeper.calendar.page.outages
 
     async def follow(self) -> None:
         while True:
@@ -82,6 +89,18 @@ class Archive:
             return self._cache[version]
         pointer = await self.pointer(version)  # outside the shared run, which may have begun before it was published
         return await self._reading.run(version, lambda: self._fetch(pointer)) if pointer else None
+
+    async def result(self, version: int) -> Result | None:
+        """None if it cannot be read just now."""
+        if (published := await or_none(self.read(version))) is None:
+            return None
+        return await asyncio.to_thread(msgspec.json.decode, published.result, type=Result)
+
+    async def missing(self, pointer: Pointer) -> tuple[Window, ...]:
+        """All that the version could not read; or only the pointer's list, while the version cannot be read."""
+        if pointer.more_missing and (result := await self.result(pointer.version)):
+            return result.coverage.unread_windows(self._keeper.calendar.settings)
+        return pointer.missing
 
     async def latest(self) -> Published | None:
         """Read from the ledger every time, so it never goes back. None only if nothing has been published."""

@@ -9,15 +9,19 @@ from collections.abc import Awaitable
 from msgspec.structs import replace
 
 from shoal.refresh.everyone import Route
+from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
 from shoal.refresh.lead.pace import Pace
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job, Plan
 from shoal.refresh.work.tables import TooLarge
 from shoal.refresh.work.worker import Outcome, RollCall, Work
 from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import spawn
+from shoal.runtime.terminal import moment
 from shoal.windows.keeper import Keeper
 
 MOST_ATTEMPTS = 5
+MOST_ERRORS = 2  # the first may be the node's own fault
 
 log = logging.getLogger(__name__)
 
@@ -27,16 +31,19 @@ class Attempts:
         self._keeper, self._pace = keeper, pace
         self._ids = (f"{keeper.name}-{time.time_ns()}-{number}" for number in itertools.count())
 
-    async def run(self, job: Job) -> Result | None:
+    async def run(self, job: Job, casualties: Casualties) -> Result | None:
         """None only if the result would have the signature that the job excepts."""
         name, network, calendar = self._keeper.name, self._keeper.network, self._keeper.calendar
         layout = calendar.placement()
         if name not in layout.seats:
             raise Unavailable(f"{name} has left the cluster")
         route = Route.everywhere(self._keeper)
-        absent, blamed = set(calendar.page.away), set[str]()
+        absent, blamed = set(calendar.page.away), set(casualties.names)
+        errors = 0
         for number in range(1, MOST_ATTEMPTS + 1):
             plan = Plan.made(next(self._ids), job, layout, name, absent | blamed)
+            # Only a node that was alive when an attempt began can have died of it.
+            alive = spawn(network.call(name, RollCall(route))) if casualties.has_suspects else None
             working = network.call(name, Work(plan, route.seats))
             outcome = await (self._unless_slow(plan, working) if number == 1 else working)
             if outcome.too_large:
@@ -48,9 +55,16 @@ class Attempts:
                     result.read_through = job.read_through
                     result.cost = replace(result.cost, lead=name, attempts=number)
                 return result
-            log.warning("%s failed attempt %d at the range that ends at %d.", outcome.blamed, number, job.question.end)
-            if outcome.blamed == name:
+            end = moment(job.question.end)
+            log.warning("%s failed attempt %d at the range that ends at %s.", outcome.blamed, number, end)
+            if outcome.error:
+                if (errors := errors + 1) == MOST_ERRORS:
+                    raise CannotAnalyse(outcome.error)
+            elif outcome.blamed == name:
                 break
+            elif alive is None or outcome.blamed in await alive:
+                casualties.suspect(outcome.blamed)
+                await casualties.check()
             blamed.add(outcome.blamed)
             if number > 1:  # one failure is the usual case, and needs no roll call
                 absent = set(layout.names).difference(await network.call(name, RollCall(route)))

@@ -6,44 +6,59 @@ then steps in unless the lead says that it is still at work.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable
+from typing import Literal
 
 from msgspec.structs import replace
 
-from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive, Replaced
-from shoal.refresh.lead import schedule
+from shoal.refresh.lead import retention, schedule
+from shoal.refresh.lead.casualties import Casualties
 from shoal.refresh.lead.publishing import Publisher
+from shoal.refresh.lead.ranges import Ranges, RunJob
 from shoal.refresh.lead.review import Review
-from shoal.refresh.result import Result
-from shoal.refresh.work.plan import Job
-from shoal.refresh.work.reading import doubt_gaps
 from shoal.runtime.network import Call, Handlers
-from shoal.runtime.tasks import PASSING, first_done, or_none, together
+from shoal.runtime.tasks import PASSING, first_done, keep_trying, or_none, together
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES
 
 TURN_S = 0.5
+WITNESSES_FIRST_S = 2.0
 RECOVERY_POLL_S = 1.0
 LONGEST_REST_S = 10.0
 
 log = logging.getLogger(__name__)
 
 
-class IsLeading(Call[bool]):
+Fate = Literal["leading", "stood back", "restarted"]
+
+
+class IsLeading(Call[Fate]):
     term: int
 
 
 class Lead:
-    def __init__(self, keeper: Keeper, archive: Archive, run_job: Callable[[Job], Awaitable[Result | None]]) -> None:
+    def __init__(self, keeper: Keeper, archive: Archive, run_job: RunJob) -> None:
         self.handlers: Handlers = {IsLeading: self._is_leading}
-        self._keeper, self._calendar, self._archive, self._run_job = keeper, keeper.calendar, archive, run_job
+        self._keeper, self._calendar, self._archive = keeper, keeper.calendar, archive
         self._review, self._publisher = Review(keeper, archive), Publisher(keeper, archive)
+        self._ranges = Ranges(keeper, archive, self._review, self._publisher, run_job)
         self._term: int | None = None
+        self._last_term = self._term_at_start = 0
+        self._setback: tuple[object, str] | None = None
 
-    async def _is_leading(self, call: IsLeading) -> bool:
-        return call.term == self._term
+    @property
+    def setback(self) -> str | None:
+        """Why this node last stood back, if no lead has got any further since."""
+        head = self._archive.head
+        is_waiting = head.stale or head.reviewed < head.done or schedule.due(head.done, self._calendar.page)
+        return self._setback[1] if self._setback and self._setback[0] == _progress(head) and is_waiting else None
+
+    async def _is_leading(self, call: IsLeading) -> Fate:
+        if call.term == self._term:
+            return "leading"
+        return "stood back" if self._last_term >= call.term else "restarted"
 
     def _duty(self, head: Head) -> int | None:
         """The end of the range whose lead has work to do."""
@@ -51,15 +66,18 @@ class Lead:
         return schedule.due(head.done, self._calendar.page) or (head.done if tidying else None)
 
     async def run(self) -> None:
+        self._term_at_start = (await keep_trying(self._archive.fresh_head, "read the results")).term
         rest_s = 0.0
         while True:
             try:
                 if (duty := self._duty(self._archive.head)) is None:
                     rest_s = 0.0
                     await self._any_change()
-                elif head := await self._claim(duty):
-                    await self._while_lead(head)
+                elif claimed := await self._claim(duty):
+                    await self._while_lead(*claimed)
             except (*PASSING, Replaced) as error:
+                if not isinstance(error, Replaced):
+                    self._setback = _progress(self._archive.head), str(error)
                 if not isinstance(error, Replaced) or self._duty(self._archive.head) == duty:
                     log.warning("This node stands back from leading: %s", str(error) or "another has taken over")
                     rest_s = min(2 * rest_s + TURN_S, LONGEST_REST_S)
@@ -69,87 +87,92 @@ class Lead:
         signals = self._calendar.changed, self._archive.changed
         return first_done(*(signal.after(signal.count) for signal in signals), timeout_s=timeout_s)
 
-    async def _claim(self, duty: int) -> Head | None:
+    async def _claim(self, duty: int) -> tuple[Head, Casualties | None] | None:
+        """The head, and who has died on the first range to be made, if this node takes that over from another."""
         keeper, loop = self._keeper, asyncio.get_running_loop()
         names, away = self._calendar.placement().names, self._calendar.page.away
         candidates = [name for name in names if name not in away] or names
         until = loop.time() + TURN_S * schedule.turn(keeper.name, candidates, duty // self._calendar.settings.every_s)
+        if self._archive.head.claimed_for == duty and self._archive.head.term <= self._term_at_start:
+            until += WITNESSES_FIRST_S  # only a node that saw the last lead begin can tell that it died at its work
         while loop.time() < until and self._duty(self._archive.head) == duty:
             await self._any_change(until - loop.time())
         if self._duty(self._archive.head) != duty or self._duty(head := await self._archive.fresh_head()) != duty:
             return None
-        if not keeper.liveness.has_company or (
-            head.claimed_for == duty and await or_none(keeper.network.call(head.lead, IsLeading(head.term)))
-        ):
+        must_ask = head.claimed_for == duty or retention.is_starved(head, self._calendar.page)
+        fate = await or_none(keeper.network.call(head.lead, IsLeading(head.term))) if must_ask else "stood back"
+        if fate == "leading" or not keeper.liveness.has_company:
             await asyncio.sleep(TURN_S)
             return None
-        self._term = head.term + 1  # set first, since a stand-in may ask before the swap's answer arrives
+        self._term = self._last_term = head.term + 1  # set first: a stand-in may ask before the swap's answer arrives
         try:
-            return await self._archive.advance(head, replace(head, lead=keeper.name, term=self._term, claimed_for=duty))
+            claimed = replace(head, lead=keeper.name, term=self._term, claimed_for=duty)
+            if head.claimed_for != duty or (end := _in_hand(head)) is None:
+                return await self._archive.advance(head, claimed), None
+            casualties = self._ranges.casualties(head, end)
+            await together([self._archive.advance(head, claimed), casualties.recall()])
         except BaseException:
             self._term = None
             raise
+        was_witness = head.term > self._term_at_start or len(names) == 1  # or else the whole cluster may have stopped
+        if fate != "stood back" and was_witness:
+            casualties.suspect(head.lead, has_restarted=fate == "restarted")
+        return claimed, casualties
 
-    async def _while_lead(self, head: Head) -> None:
+    async def _while_lead(self, head: Head, casualties: Casualties | None) -> None:
         async def until_replaced() -> None:
             while self._archive.head.term == head.term:
                 await self._archive.changed.after(self._archive.changed.count)
             raise Replaced
 
         try:
-            await first_done(self._lead(head), until_replaced())
+            await first_done(self._lead(head, casualties), until_replaced())
         finally:
             self._term = None
 
-    async def _lead(self, head: Head) -> None:
-        """A newer refresh has a lead of its own, which takes over whatever is left here."""
+    async def _lead(self, head: Head, casualties: Casualties | None) -> None:
+        """A newer refresh has a lead of its own, which takes over whatever is left here.
+
+        If reissues are starved, each lead makes one before it gives way.
+        """
         if head.claimed_for > head.done:
-            head = await self._refresh(head, head.claimed_for)
-        while self._duty(head) == head.claimed_for:
+            head, casualties = await self._ranges.refresh(head, head.claimed_for, casualties), None
+        must_reissue = retention.is_starved(head, self._calendar.page)
+        while self._duty(head) == head.claimed_for or (must_reissue and (head.reviewed < head.done or head.stale)):
             if head.reviewed < head.done:
-                head = await self._archive.advance(head, await self._review.after_refresh(head))
+                head = await self._let_go(await self._archive.advance(head, await self._review.after_refresh(head)))
             elif head.stale:
-                head = await self._reissue(head, head.stale[0])
+                head = await self._let_go(await self._ranges.reissue(head, head.stale[0], casualties))
+                must_reissue, casualties = False, None
             else:
                 head = await self._await_recovery(head)
 
-    async def _examine(self, end: int, read_through: int, unless: str | None = None) -> Result | None:
-        settings, started = self._calendar.settings, asyncio.get_running_loop().time()
-        question = Question(end - settings.horizon_s, end, merge=settings.merge)
-        result = await self._run_job(Job(question, read_through, unless=unless))
-        if result:
-            doubt_gaps(self._keeper, result.coverage, started)
-        return result
-
-    async def _refresh(self, head: Head, end: int) -> Head:
-        settings, remembering = self._calendar.settings, asyncio.ensure_future(self._archive.memory_to_build_on(head))
-        result, *_ = await together([self._examine(end, end), remembering])
-        assert isinstance(result, Result)
-        head = await self._publisher.publish(head, result, remembering.result())
-        log.info("Published version %d, for the range that ends at %d.", head.version, end)
-        await self._calendar.forget_below(settings.floor_at(end))
-        return await self._publisher.expire(head, end - RESULTS_OUTLIVE_MESSAGES * settings.retain_s)
-
-    async def _reissue(self, head: Head, end: int) -> Head:
-        """Publishes the range again only if it has changed, and counts every window that it counted before."""
-        settings, rest = self._calendar.settings, replace(head, stale=tuple(e for e in head.stale if e != end))
-        last = await self._review.newest(end)
-        result = await self._examine(end, head.done, last.signature) if last else None
-        if last is None or result is None or settings.slot(last.start) < (await self._calendar.refresh()).range_floor:
-            return await self._archive.advance(head, rest)
-        newly_missing = set(result.coverage.unread_windows(settings)).difference(last.missing)
-        if any(window.slot < settings.slot(last.read_through) for window in newly_missing):
-            return await self._archive.advance(head, replace(rest, deferred=tuple({*head.deferred, end})))
-        head = await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head))
-        log.info("Reissued the range that ends at %d as version %d.", end, head.version)
-        return head
+    async def _let_go(self, head: Head) -> Head:
+        """Expires the messages that no range needs any more, and the results that have outlived theirs."""
+        page, settings = self._calendar.page, self._calendar.settings
+        if (floor := retention.floor(head, page, self._keeper.liveness.now())) <= page.floor:
+            return head
+        await self._calendar.forget_below(floor)
+        before = min(head.done - RESULTS_OUTLIVE_MESSAGES * settings.retain_s, floor * settings.window_s)
+        return await self._publisher.expire(head, before)
 
     async def _await_recovery(self, head: Head) -> Head:
         """A range whose missing windows have all come back does not wait for the next refresh."""
         await asyncio.sleep(RECOVERY_POLL_S)
-        for end in head.gapped:
+        for end in reversed(head.gapped):
             lanes = await self._review.recovered(end)
             if lanes and all(lanes):
-                head = await self._reissue(head, end)
+                head = await self._ranges.reissue(head, end)
             await asyncio.sleep(RECOVERY_POLL_S * len(lanes) / 100 if end in head.gapped else 0)
         return head
+
+
+def _in_hand(head: Head) -> int | None:
+    """The end of the range that the head's lead is making."""
+    if head.claimed_for > head.done:
+        return head.claimed_for
+    return head.stale[0] if head.stale and head.reviewed == head.done else None
+
+
+def _progress(head: Head) -> object:
+    return head.version, head.reviewed, head.stale

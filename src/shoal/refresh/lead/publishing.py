@@ -4,7 +4,7 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from shoal.refresh.archive.entries import Head, Pointer, Published, pointer_key, range_key
+from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, casualties_key, pointer_key, range_key
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
@@ -19,13 +19,17 @@ class Publisher:
     def __init__(self, keeper: Keeper, archive: Archive) -> None:
         self._keeper, self._archive = keeper, archive
 
-    async def publish(self, head: Head, result: Result, memory: Memory) -> Head:
-        """Stores the result as the next version, then moves the head in the same write that adds its pointer."""
+    async def publish(self, head: Head, result: Result, memory: Memory, after: Head | None = None) -> Head:
+        """Stores the result as the next version, then moves the head in the same write that adds its pointer.
+
+        `after` is what the head becomes, if the range is to stay on one of its lists.
+        """
         settings, version, end = self._keeper.calendar.settings, head.version + 1, result.end
         result.version = version
         memory = memory.after(result, settings)
         published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(msgspec.json.encode(memory)))
         blob = zstandard.compress(msgspec.json.encode(published), 1)
+        missing = result.coverage.unread_windows(settings)
         pointer = Pointer(
             lane=version % settings.lanes,
             holders=(),
@@ -34,18 +38,22 @@ class Publisher:
             end=end,
             read_through=result.read_through,
             digest=digest_of(blob),
-            signature=result.signature,
-            missing=result.coverage.unread_windows(settings),
+            signature="" if result.failure else result.signature,
+            missing=missing[-MOST_MISSING:],
+            more_missing=len(missing[:-MOST_MISSING]),
+            failure=result.failure,
         )
         pointer = replace(pointer, holders=await self._store(pointer, blob))
         after = replace(
-            head,
+            after or (head.without(end).with_gap(end) if missing else head.without(end)),
             version=version,
             latest=version if end >= head.done else head.latest,
             done=max(head.done, end),
-            stale=tuple(other for other in head.stale if other != end),
-            gapped=tuple(sorted({*head.gapped, end} if pointer.missing else {*head.gapped} - {end})),
         )
+        if not result.failure and any(min(errors) < 0 for errors in result.coverage.wrong_clocks.values()):
+            # Earlier ranges may have counted a slow clock's copies of this one's messages.
+            first = end - (settings.horizon_s + settings.every_s - 1) // settings.every_s * settings.every_s
+            after = after.with_overflow([first, end - settings.every_s])
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
         return await self._archive.advance(head, after, also)
 
@@ -78,4 +86,5 @@ class Publisher:
         head = await self._archive.advance(head, replace(head, oldest=oldest))
         await self._keeper.ledger.delete(pointer_key(0), pointer_key(oldest))
         await self._keeper.ledger.delete(range_key(0), range_key(before))
+        await self._keeper.ledger.delete(casualties_key(0), casualties_key(before))
         return head

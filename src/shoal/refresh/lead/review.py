@@ -1,19 +1,23 @@
-"""Finds the published ranges that late records or recovered windows may change."""
+"""Finds the ranges that late records or recovered windows give a first version, or may change."""
 
-from collections.abc import Iterable
+import bisect
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from shoal.refresh.archive.entries import Head, Pointer
+from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Failure, Head, Pointer
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead import retention
 from shoal.refresh.work.reading import look_back
 from shoal.runtime.tasks import or_none, together
+from shoal.windows.calendar import Page
 from shoal.windows.keeper import Keeper
+from shoal.windows.liveness import Probe
 from shoal.windows.seal.seals import Seal
-from shoal.windows.settings import Window
+from shoal.windows.settings import Settings, Window
 
 LANES_AT_ONCE = 32
-MOST_UNSEALED = 20_000
 
 
 class Review:
@@ -25,26 +29,48 @@ class Review:
         page = await self._keeper.calendar.refresh()  # a lead that was paused may have a newer head than page
         settings = page.settings
         slots = list(page.opened_in(max(settings.slot(head.reviewed), page.floor), settings.slot(head.done)))
+        if head.unsealed_slots:
+            slots += page.opened_in(max(head.unsealed_slots[0], page.floor), head.unsealed_slots[1] + 1)
         windows = {Window(lane, slot) for slot in slots for lane in range(settings.lanes)}
         windows.update(window for window in head.unsealed if window.slot >= page.floor)
         seals = await self._seals_of(windows)
-
-        def retained(ends: Iterable[int]) -> tuple[int, ...]:
-            kept = {end for end in ends if settings.slot(end - settings.horizon_s) >= page.range_floor}
-            return tuple(sorted(kept, reverse=True))
-
-        gapped = retained(head.gapped)
-        mending = [end for end in gapped if any(await self.recovered(end))]
-        stale = retained([*head.stale, *head.deferred, *mending, *await self._touched_by(seals, head)])
-        unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: window.slot)
+        unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
+        unlisted = unsealed[MOST_UNSEALED:]
+        head = replace(
+            head,
+            unsealed=tuple(unsealed[:MOST_UNSEALED]),
+            unsealed_slots=(unlisted[0].slot, unlisted[-1].slot) if unlisted else None,
+            gapped=tuple(end for end in head.gapped if page.retains(end)),
+            deferred=tuple(end for end in head.deferred if page.retains(end)),
+            failed=tuple(failure for failure in head.failed if page.retains(failure.end)),
+        )
+        queue = await self._queue(head, page, await self._touched_by(seals, head, page))
+        is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
+        held_since = int(self._keeper.liveness.now()) if head.held_since is None else head.held_since
         return replace(
             head,
             reviewed=head.done,
-            unsealed=tuple(unsealed[-MOST_UNSEALED:]),
-            stale=tuple(sorted(stale, key=lambda end: end not in mending)),  # a gap matters more than late records
+            stale=tuple(queue[:MOST_QUEUED]),
+            overflow=(min(rest), max(rest)) if (rest := queue[MOST_QUEUED:]) else None,
             deferred=(),
-            gapped=gapped,
+            held_since=held_since if is_holding else None,
         )
+
+    async def _queue(self, head: Head, page: Page, touched: Iterable[int]) -> list[int]:
+        """A gap matters more than late records. The rest are served as they came, so that none can be starved."""
+        mending = [end for end in reversed(head.gapped) if any(await self.recovered(end))]
+        overflow = range(head.overflow[0], head.overflow[1] + 1, page.settings.every_s) if head.overflow else ()
+        retries = [failure.end for failure in head.failed if await self._may_retry(failure, head)]
+        resting = {failure.end for failure in head.failed}.difference(retries)
+        queue = dict.fromkeys([*mending, *head.stale, *head.deferred, *overflow, *touched, *retries])
+        return [end for end in queue if page.retains(end) and end not in resting]
+
+    async def _may_retry(self, failure: Failure, head: Head) -> bool:
+        """A try may cost another node, so those that died on the range must be back."""
+        if head.done < failure.retry_at:
+            return False
+        listed = (name for name in failure.casualties if name in self._keeper.calendar.urls)
+        return None not in await together(or_none(self._keeper.network.call(name, Probe())) for name in listed)
 
     async def _seals_of(self, windows: set[Window]) -> list[Seal]:
         spans: dict[int, range] = {}
@@ -56,20 +82,28 @@ class Review:
             seals += [seal for found in await together(scans) for seal in found if seal.window in windows]
         return seals
 
-    async def _touched_by(self, seals: list[Seal], head: Head) -> list[int]:
-        """A late record also touches the ranges that look back to it, since it may be an earlier copy."""
-        settings = self._keeper.calendar.settings
-        late = [seal for seal in seals if seal.late or seal.late_alias is not None]
-        if not late:
+    async def _touched_by(self, seals: list[Seal], head: Head, page: Page) -> list[int]:
+        """Newest first. A late record also touches the ranges that look back to it, since it may be an earlier copy."""
+        settings, runs, saved_in = page.settings, defaultdict[int, set[range]](set), dict[int, int]()
+        for seal in seals:
+            runs[seal.slot].update(seal.late_runs)
+        for slot in sorted(runs):
+            saved_in |= {own: slot for run in runs[slot] for own in run}
+        late = sorted(saved_in)
+        aliases = {(seal.late_alias, seal.slot) for seal in seals if seal.late_alias is not None}
+        if not (late or aliases):
             return []
-        earliest = min(slot for seal in late for slot in (*seal.late, seal.late_alias) if slot is not None)
-        ranges = {
-            end: settings.slots(look_back(end - settings.horizon_s, settings), end)
-            for end in await self._archive.newest_versions(earliest * settings.window_s, head.done)
-        }
-        return [
-            end for end, slots in ranges.items() if any(s.slot >= slots.stop and s.has_late_for(slots) for s in late)
-        ]
+
+        def is_touched(end: int) -> bool:
+            slots = settings.slots(look_back(end - settings.horizon_s, settings), end)
+            inside = late[bisect.bisect_left(late, slots.start) : bisect.bisect_left(late, slots.stop)]
+            return any(saved_in[own] >= slots.stop for own in inside) or any(a < slots.stop <= s for a, s in aliases)
+
+        earliest = min([*late[:1], *(own for own, _ in aliases)])
+        published = list(await self._archive.newest_versions(earliest * settings.window_s, head.done))
+        safe_from = max(page.floor, retention.needed_floor(head, page))  # a lead of the past may yet raise the floor
+        lasting = [end for end in published if settings.slot(end - 2 * settings.horizon_s) >= safe_from]
+        return sorted({*filter(is_touched, published), *_owed(late, lasting, head.done, settings)}, reverse=True)
 
     async def newest(self, end: int) -> Pointer | None:
         version = (await self._archive.newest_versions(end, end)).get(end)
@@ -78,8 +112,8 @@ class Review:
     async def recovered(self, end: int) -> list[bool]:
         """For each lane that a range is missing, whether its newest missing window can now be read."""
         pointer = await self.newest(end)
-        floor = self._keeper.calendar.page.alias_floor
-        newest = dict(sorted(window for window in (pointer.missing if pointer else ()) if window.slot >= floor))
+        missing, floor = await self._archive.missing(pointer) if pointer else (), self._keeper.calendar.page.alias_floor
+        newest = dict(sorted(window for window in missing if window.slot >= floor))
         return await together(self._is_readable(Window(lane, slot)) for lane, slot in newest.items())
 
     async def _is_readable(self, window: Window) -> bool:
@@ -88,3 +122,16 @@ class Review:
         floor, locate = self._keeper.calendar.page.floor, self._keeper.objects.locate
         kept = [copy for copy in seal.copies if copy.kind == "aliases" or seal.slot >= floor]
         return all([await or_none(locate(copy.digest, seal.holders, seal.lane)) for copy in kept])
+
+
+def _owed(late: list[int], published: list[int], done: int, settings: Settings) -> Iterator[int]:
+    """A range for each of these slots that no published one holds, as when its period was empty when it fell due.
+
+    Both lists ascend.
+    """
+    covered_to = 0
+    for start in (slot * settings.window_s for slot in late):
+        place = bisect.bisect_right(published, start)
+        is_covered = start < covered_to or (place < len(published) and published[place] - settings.horizon_s <= start)
+        if not is_covered and (end := settings.last_range_with(start)) is not None:
+            yield (covered_to := min(end, done))

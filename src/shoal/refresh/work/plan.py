@@ -10,16 +10,18 @@ from shoal.records.question import Question
 from shoal.refresh.work.reading import Scope, look_back_retained
 from shoal.windows.calendar import Page
 from shoal.windows.placement import Placement
+from shoal.windows.seal.open_windows import OpenSlots
 
 
 class Job(msgspec.Struct, frozen=True):
-    """`unless` is the signature of a result that need not be made again. `since` is as in `Scope`."""
+    """`unless` is the signature of a result that need not be made again. `since` and `open` are as in `Scope`."""
 
     question: Question
     read_through: int
     is_query: bool = False
     unless: str | None = None
     since: int | None = None
+    open: OpenSlots = OpenSlots()
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""
@@ -28,7 +30,9 @@ class Job(msgspec.Struct, frozen=True):
     @property
     def scope(self) -> Scope:
         start = self.question.start
-        return Scope(start, self.question.end, self.read_through, start if self.since is None else self.since)
+        return Scope(
+            start, self.question.end, self.read_through, start if self.since is None else self.since, self.open
+        )
 
 
 class Plan(msgspec.Struct, frozen=True):

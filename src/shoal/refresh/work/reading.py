@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.records.record import Alias
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
@@ -14,10 +15,11 @@ from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Page
 from shoal.windows.keeper import Keeper
-from shoal.windows.seal.contents import unpack
+from shoal.windows.seal.contents import Contents, unpack
+from shoal.windows.seal.open_windows import OpenSlots, Peek, late_among
 from shoal.windows.seal.seals import Seal
-from shoal.windows.seal.second_opinion import CanRead
-from shoal.windows.settings import Settings, Window
+from shoal.windows.seal.second_opinion import CanPeek, CanRead
+from shoal.windows.settings import MOST_SKIPPED, Settings, Window
 
 T = TypeVar("T")
 E = TypeVar("E")
@@ -27,15 +29,26 @@ GAP_AFTER_S = 1.0
 RETRY_PAUSE_S = 0.25
 WARM_UP_S = 6.0
 MOST_AT_ONCE = 16
+LISTED_FOR_S = 3_600
 
 
 class Scope(msgspec.Struct, frozen=True):
-    """The range of `ts` to count, the end of the last slot to read, and how far back earlier copies are sought."""
+    """The range of `ts` to count, the end of the last slot to read, and how far back earlier copies are sought.
+
+    A query also takes the late records of the `open` slots.
+    """
 
     start: int
     end: int
     read_through: int
     since: int
+    open: OpenSlots = OpenSlots()
+
+
+def listed_in_full(start: int, end: int, read_through: int, settings: Settings) -> range:
+    """The slots of which a result lists every window. Of later ones, it lists those that it needed."""
+    beyond_s = max(LISTED_FOR_S + MOST_SKIPPED * settings.window_s, settings.horizon_s)
+    return settings.slots(start, min(read_through, end + beyond_s))
 
 
 def look_back(start: int, settings: Settings) -> int:
@@ -57,11 +70,13 @@ def look_back_retained(start: int, page: Page) -> int:
 class Reading(Generic[T, E]):
     """`parts` has what `load` made of each window that may hold messages of the range.
 
-    `nearby` has what `load_nearby` made of each other window that may hold copies from before or after it.
+    `nearby` has what `load_nearby` made of each other window that may hold copies from before or after it. `late` has
+    the records of either kind that wait in open windows.
     """
 
     parts: list[T] = field(default_factory=list)
     nearby: list[E] = field(default_factory=list)
+    late: list[Contents] = field(default_factory=list)
     aliases: list[Alias] = field(default_factory=list)
     windows: list[CoveredWindow] = field(default_factory=list)
     alias_gaps: list[AliasGap] = field(default_factory=list)
@@ -74,6 +89,10 @@ def doubt_gaps(keeper: Keeper, coverage: Coverage, started: float) -> None:
     """
     if coverage.unread and keeper.liveness.company_s < asyncio.get_running_loop().time() - started + WARM_UP_S:
         raise Unavailable("windows are missing, but this node has only just started or been cut off")
+
+
+def _name_of(window: Window) -> str:
+    return f"lane {window.lane} of slot {window.slot}"
 
 
 class Reader:
@@ -92,21 +111,23 @@ class Reader:
     ) -> Reading[T, E]:
         calendar, known = self._keeper.calendar, self._keeper.seals.known
         settings = calendar.settings
-        own, listed = settings.slots(scope.start, scope.end), settings.slots(scope.start, scope.read_through)
+        own, closed = settings.slots(scope.start, scope.end), settings.slots(scope.start, scope.read_through)
+        listed = listed_in_full(scope.start, scope.end, scope.read_through, settings)
         before = range(settings.slot(scope.since), own.start)
         around = settings.slots(scope.since, look_ahead(scope.end, scope.read_through, settings))
-        await calendar.require(lambda page: page.closed >= listed[-1], "the range is not closed")
+        await calendar.require(lambda page: page.closed >= closed[-1], "the range is not closed")
         earlier = list(calendar.page.opened_in(settings.slot(scope.since - settings.alias_life_s), own.start))
-        await self._keeper.seals.catch_up(lane, [*earlier, *calendar.page.opened_in(listed.start, listed.stop - 1)])
+        later = list(calendar.page.opened_in(listed.stop, closed.stop))
+        await self._keeper.seals.catch_up(lane, [*earlier, *calendar.page.opened_in(closed.start, closed.stop - 1)])
         reading, room = Reading[T, E](), asyncio.Semaphore(MOST_AT_ONCE)
 
         async def read(slot: int) -> Seal:
             async with room:
                 seal = await self._keeper.sealer.settled(Window(lane, slot))
-                aliases = await self.aliases(seal) if slot < own.stop or seal.late_alias is not None else []
-                if seal.records and (slot in own or (slot in listed and seal.has_late_for(own))):
+                aliases = await self.aliases(seal) if slot < own.stop or seal.has_late_for(own) else []
+                if seal.records and (slot in own or (slot in closed and seal.has_late_for(own))):
                     reading.parts.append(await load(seal))
-                elif seal.records and (slot in around or any(late in around for late in seal.late)):
+                elif seal.records and (slot in around or seal.holds_late(around)):
                     reading.nearby.append(await load_nearby(seal))
                 reading.aliases += aliases
                 return seal
@@ -115,7 +136,19 @@ class Reader:
             seal = await self._within(MISSING_AFTER_S, lambda: read(slot))
             if seal is None:
                 await self._doubt_loss(Window(lane, slot), with_messages=True)
-            reading.windows.append(self._covered(Window(lane, slot), seal))
+            if slot in listed or seal is None or seal.has_late_for(around):
+                reading.windows.append(self._covered(Window(lane, slot), seal))
+
+        async def read_open(slot: int) -> None:
+            window = Window(lane, slot)
+            if (late := await self._within(MISSING_AFTER_S, lambda: self.late(window, scope))) is None:
+                await self._keeper.second_opinion.confirm_loss(CanPeek(self._peek(window, scope)), _name_of(window))
+                reading.windows.append(self._covered(window, None))
+            elif any(late):
+                reading.late.append(late)
+                reading.aliases += late.aliases
+                records = len(late.messages) + len(late.aliases)
+                reading.windows.append(replace(self._covered(window, None), state="open", records=records))
 
         async def read_earlier(slot: int) -> None:
             if await self._within(GAP_AFTER_S, lambda: read(slot)) is None:
@@ -125,8 +158,31 @@ class Reader:
         def matters(slot: int) -> bool:
             return slot in before or (seal := known.get(Window(lane, slot))) is None or seal.aliases is not None
 
-        await together([*map(read_listed, listed), *map(read_earlier, filter(matters, earlier))])
+        def may_hold_late(slot: int) -> bool:
+            return (seal := known.get(Window(lane, slot))) is None or seal.has_late_for(around)
+
+        await together(
+            [
+                *map(read_listed, (*listed, *filter(may_hold_late, later))),
+                *map(read_earlier, filter(matters, earlier)),
+                *map(read_open, scope.open.slots),
+            ]
+        )
         return reading
+
+    async def late(self, window: Window, scope: Scope) -> Contents:
+        """The scope's records in a window that was open when it was asked for, and may have closed since."""
+        keeper, peek = self._keeper, self._peek(window, scope)
+        if (late := await keeper.open_windows.read(peek)) is not None:
+            return late
+        seal, blobs = await keeper.sealer.settled(window), list[bytes]()
+        if seal.has_late_for(keeper.calendar.settings.slots(peek.since, peek.end)):
+            blobs = [await keeper.objects.fetch(copy.digest, seal.holders, seal.lane) for copy in seal.copies]
+        return await asyncio.to_thread(late_among, blobs, peek)
+
+    def _peek(self, window: Window, scope: Scope) -> Peek:
+        until = look_ahead(scope.end, scope.read_through, self._keeper.calendar.settings)
+        return Peek(window, scope.open.roster, scope.since, until)
 
     async def _within(self, patience_s: float, attempt: Callable[[], Awaitable[T]]) -> T | None:
         """A ledger that is out fails the whole reading: it says nothing about a window's crew."""
@@ -140,8 +196,7 @@ class Reader:
         return await or_none(attempt())
 
     async def _doubt_loss(self, window: Window, with_messages: bool) -> None:
-        what = f"lane {window.lane} of slot {window.slot}"
-        await self._keeper.second_opinion.confirm_loss(CanRead(window, with_messages), what)
+        await self._keeper.second_opinion.confirm_loss(CanRead(window, with_messages), _name_of(window))
 
     async def aliases(self, seal: Seal) -> list[Alias]:
         if seal.aliases is None:
@@ -160,4 +215,15 @@ class Reader:
             return CoveredWindow(
                 window.lane, start, "missing", calendar.placement(window.slot).owners(window)[0], [], 0, None
             )
-        return CoveredWindow(window.lane, start, "sealed", seal.owner, sorted(seal.holders), seal.records, seal.digest)
+        was_down = not calendar.page.span(window.slot) and calendar.page.outages_in(
+            start, start + calendar.settings.window_s
+        )
+        return CoveredWindow(
+            window.lane,
+            start,
+            "down" if was_down else "sealed",
+            seal.owner,
+            sorted(seal.holders),
+            seal.records,
+            seal.digest,
+        )

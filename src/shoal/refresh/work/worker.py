@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from shoal.collectives.team import Team
 from shoal.identity.nearby import Nearby
+from shoal.records.table import Table
 from shoal.refresh.everyone import Route, ask_the_rest, branches
 from shoal.refresh.result import Result
 from shoal.refresh.work.examine import Holdings, examine
@@ -21,7 +22,8 @@ from shoal.refresh.work.mail import Mail, SeatPost
 from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.reading import Reader, look_ahead
 from shoal.refresh.work.right_of_way import RightOfWay
-from shoal.refresh.work.tables import Tables, TooLarge
+from shoal.refresh.work.tables import Loaded, Tables, TooLarge
+from shoal.runtime.errors import described
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import PASSING, or_none, together
 from shoal.windows.keeper import Keeper
@@ -32,13 +34,14 @@ log = logging.getLogger(__name__)
 class Outcome(msgspec.Struct):
     """`blamed` is a node that failed the attempt, and `busy` one that has no room for another query.
 
-    `too_large` says why the query does not fit in a node's memory.
+    `too_large` says why the query does not fit in a node's memory, and `error` what the blamed node's analysis raised.
     """
 
     result: Result | None = None
     blamed: str | None = None
     busy: str | None = None
     too_large: str | None = None
+    error: str | None = None
 
 
 class Work(Call[Outcome]):
@@ -98,7 +101,7 @@ class Worker:
             return Outcome(too_large=f"{self._keeper.name} {error}")
         except Exception as error:
             log.warning("Seat %d failed: %s", seat, error, exc_info=not isinstance(error, PASSING))
-            return Outcome(blamed=self._keeper.name)
+            return Outcome(blamed=self._keeper.name, error=None if isinstance(error, PASSING) else described(error))
         if seat != plan.root:
             await asyncio.Future()  # its last payload may yet be lost, and only the root can know that it was not
         return Outcome(result)
@@ -109,11 +112,14 @@ class Worker:
         load = self._tables.load_within_memory() if job.is_query else self._tables.load
         readings = await together(self._reader.lane(lane, job.scope, load, self._tables.stubs) for lane in lanes)
         until = look_ahead(job.scope.end, job.read_through, self._keeper.calendar.settings)
+        parts = [part for reading in readings for part in reading.parts]
+        for late in (late for reading in readings for late in reading.late):
+            parts.append(Loaded(await asyncio.to_thread(Table.of, late.messages), late.heard, late.stamps))
         holdings = Holdings(
-            tables=[part.table for reading in readings for part in reading.parts],
+            tables=[part.table for part in parts],
             aliases=[alias for reading in readings for alias in reading.aliases],
-            heard=[heard for reading in readings for part in reading.parts for heard in part.heard],
-            stamps=[stamp for reading in readings for part in reading.parts for stamp in part.stamps],
+            heard=[heard for part in parts for heard in part.heard],
+            stamps=[stamp for part in parts for stamp in part.stamps],
             nearby=Nearby(job.scope.since, until, [stubs for reading in readings for stubs in reading.nearby]),
             windows=[window for reading in readings for window in reading.windows],
             alias_gaps=[gap for reading in readings for gap in reading.alias_gaps],

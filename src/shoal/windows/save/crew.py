@@ -74,14 +74,19 @@ class CrewMember:
 
     async def fence(self, call: Fence) -> Testimony:
         await self._calendar.require(lambda page: call.window.slot <= page.closed, "the slot is not closed")
-        recalled = self._caught_up.get(call.window)
-        batches, whole = await self._disk.read(call.window)
+        testimony = await self.testify(call.window)
         if call.window.slot < self._calendar.page.alias_floor:
             raise Unavailable("the window is not retained")  # its batches may have been dropped unsealed
-        news = [batch for batch in batches if digest_of(batch) not in call.known] if call.known else batches
+        if call.known:
+            testimony.batches = [batch for batch in testimony.batches if digest_of(batch) not in call.known]
+        return testimony
+
+    async def testify(self, window: Window) -> Testimony:
+        recalled = self._caught_up.get(window)
+        batches, whole = await self._disk.read(window)
         if recalled is not None:
-            return Testimony(news, whole and recalled <= set(map(hash, batches)))
-        return Testimony(news, whole and self.was_present_for(call.window.slot))
+            return Testimony(batches, whole and recalled <= set(map(hash, batches)))
+        return Testimony(batches, whole and self.was_present_for(window.slot))
 
     async def recall(self, call: Recall) -> list[bytes]:
         await self._calendar.require(lambda page: page.epoch >= call.epoch, "the epoch has not begun")

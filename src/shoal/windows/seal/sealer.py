@@ -16,7 +16,7 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.save.crew import Fence, Testimony, decode_batch
 from shoal.windows.seal.contents import digest_of, pack
-from shoal.windows.seal.seals import Seal, Seals
+from shoal.windows.seal.seals import Seal, Seals, as_runs
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Objects
@@ -143,6 +143,6 @@ class Sealer:
             records=packed.records,
             digest=copies["messages"].digest,
             aliases=copies["aliases"].digest if packed.aliases else None,
-            late=packed.late,
+            late=as_runs(packed.late),
             late_alias=packed.late_alias,
         )

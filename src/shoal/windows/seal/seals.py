@@ -13,6 +13,8 @@ from shoal.windows.seal.contents import digest_of, pack
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
 
+MOST_LATE_RUNS = 64
+
 
 class Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Something that a lane's crew keeps. A node is a holder only after it has synced its copies."""
@@ -37,14 +39,17 @@ S = TypeVar("S", bound=Stored)
 
 
 class Seal(Stored, frozen=True, kw_only=True):
-    """`owner` is the node that sealed the window. An empty window has a digest but no object."""
+    """`owner` is the node that sealed the window. An empty window has a digest but no object.
+
+    `late` has the earlier slots that its messages may belong to: each alone, or the first and last of a run.
+    """
 
     slot: int
     owner: str
     records: int
     digest: str
     aliases: str | None = None
-    late: tuple[int, ...] = ()
+    late: tuple[int | tuple[int, int], ...] = ()
     late_alias: int | None = None
 
     @property
@@ -64,11 +69,25 @@ class Seal(Stored, frozen=True, kw_only=True):
         objects = (("messages", self.digest if self.records else None), ("aliases", self.aliases))
         return [Copy(kind, self.lane, self.slot, digest) for kind, digest in objects if digest]
 
+    @property
+    def late_runs(self) -> list[range]:
+        return [range(run, run + 1) if isinstance(run, int) else range(run[0], run[1] + 1) for run in self.late]
+
+    def holds_late(self, slots: range) -> bool:
+        """Whether it may hold a message of those slots."""
+        return any(max(run.start, slots.start) < min(run.stop, slots.stop) for run in self.late_runs)
+
     def has_late_for(self, slots: range) -> bool:
         """Whether this later window holds a record that a result over those slots must read."""
-        return any(slot in slots for slot in self.late) or (
-            self.late_alias is not None and self.late_alias < slots.stop
-        )
+        return self.holds_late(slots) or (self.late_alias is not None and self.late_alias < slots.stop)
+
+
+def as_runs(slots: Sequence[int]) -> tuple[int | tuple[int, int], ...]:
+    """Ascending slots, for `Seal.late`. The narrowest gaps are filled if need be, which only costs needless reading."""
+    gaps = [place for place in range(1, len(slots)) if slots[place] > slots[place - 1] + 1]
+    widest = sorted(gaps, key=lambda place: slots[place - 1] - slots[place])[: MOST_LATE_RUNS - 1]
+    edges = itertools.pairwise([0, *sorted(widest), len(slots)] if slots else ())
+    return tuple(slots[first] if stop == first + 1 else (slots[first], slots[stop - 1]) for first, stop in edges)
 
 
 def _key(lane: int, slot: int) -> str:

@@ -6,7 +6,8 @@ from functools import partial
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
 from shoal.runtime.tasks import first_answer, or_none
 from shoal.windows.calendar import Calendar
-from shoal.windows.liveness import Liveness
+from shoal.windows.liveness import Liveness, Probe
+from shoal.windows.seal.open_windows import OpenWindows, Peek
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.settings import Window
 from shoal.windows.store.objects import Objects
@@ -27,15 +28,34 @@ class CanRead(Call[bool]):
     with_messages: bool
 
 
+class CanPeek(Call[bool]):
+    peek: Peek
+
+
+class CanReach(Call[bool]):
+    name: str
+
+
 class SecondOpinion:
     def __init__(
-        self, calendar: Calendar, network: Network, liveness: Liveness, sealer: Sealer, objects: Objects
+        self,
+        calendar: Calendar,
+        network: Network,
+        liveness: Liveness,
+        sealer: Sealer,
+        objects: Objects,
+        open_windows: OpenWindows,
     ) -> None:
-        self.handlers: Handlers = {CanFetch: self._can_fetch, CanRead: self._can_read}
+        self.handlers: Handlers = {
+            CanFetch: self._can_fetch,
+            CanRead: self._can_read,
+            CanPeek: self._can_peek,
+            CanReach: self._can_reach,
+        }
         self._calendar, self._network, self._liveness = calendar, network, liveness
-        self._sealer, self._objects = sealer, objects
+        self._sealer, self._objects, self._open_windows = sealer, objects, open_windows
 
-    async def confirm_loss(self, question: CanFetch | CanRead, what: str) -> bool:
+    async def confirm_loss(self, question: CanFetch | CanRead | CanPeek, what: str) -> bool:
         """Raises Unavailable unless a mate fails at it too. False if this node has no company to ask."""
         if not (mates := self._liveness.company):
             return self._liveness.has_company
@@ -43,6 +63,24 @@ class SecondOpinion:
         if await first_answer(asks, WITNESS_PATIENCE_S):
             raise Unavailable(f"another node can read {what}, but this one cannot")
         return True
+
+    async def is_gone(self, name: str) -> bool | None:
+        """Whether a mate cannot reach that node either. None if no mate answers."""
+        asks = (partial(self._network.call, mate, CanReach(name)) for mate in self._liveness.company if mate != name)
+        if await self._can_reach(CanReach(name)):
+            return False
+        reached = await or_none(first_answer(asks, WITNESS_PATIENCE_S))
+        return None if reached is None else not reached
+
+    async def _can_reach(self, call: CanReach) -> bool:
+        return await or_none(self._network.call(call.name, Probe())) is not None
+
+    async def _can_peek(self, call: CanPeek) -> bool:
+        try:
+            late = await self._open_windows.read(call.peek)
+        except Unavailable:
+            return False
+        return late is not None or await self._can_read(CanRead(call.peek.window, with_messages=True))
 
     async def _can_fetch(self, call: CanFetch) -> bool:
         return await or_none(self._objects.fetch(call.digest, call.holders, call.lane)) is not None

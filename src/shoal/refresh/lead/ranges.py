@@ -1,0 +1,109 @@
+"""Takes one range to its next version: a first result, a reissue, or as a last resort a failure."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from shoal.records.question import Question
+from shoal.refresh.archive.entries import Head, Pointer
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
+from shoal.refresh.lead.failures import errors_as_failure, uncounted, with_failure
+from shoal.refresh.lead.publishing import Publisher
+from shoal.refresh.lead.review import Review
+from shoal.refresh.result import Result
+from shoal.refresh.work.plan import Job
+from shoal.refresh.work.reading import doubt_gaps
+from shoal.runtime.tasks import together
+from shoal.runtime.terminal import moment
+from shoal.windows.keeper import Keeper
+
+RunJob = Callable[[Job, Casualties], Awaitable[Result | None]]
+
+log = logging.getLogger(__name__)
+
+
+class Ranges:
+    def __init__(self, keeper: Keeper, archive: Archive, review: Review, publisher: Publisher, run_job: RunJob) -> None:
+        self._keeper, self._calendar, self._archive = keeper, keeper.calendar, archive
+        self._review, self._publisher, self._run_job = review, publisher, run_job
+
+    def casualties(self, head: Head, end: int) -> Casualties:
+        horizon_s = self._calendar.settings.horizon_s
+        return Casualties(self._keeper, end, on_probation=bool(head.deadly_within(end - horizon_s, end, horizon_s)))
+
+    async def refresh(self, head: Head, end: int, casualties: Casualties | None = None) -> Head:
+        casualties = casualties or self.casualties(head, end)
+        try:
+            with errors_as_failure():
+                remembering = asyncio.ensure_future(self._archive.memory_to_build_on(head))
+                result, *_ = await together([self._examine(head, end, end, casualties), remembering])
+                assert isinstance(result, Result)
+                head = await self._publisher.publish(head, result, remembering.result())
+            log.info("Published version %d, for the range that ends at %s.", head.version, moment(end))
+        except CannotAnalyse as error:
+            head = await self._fail(head, end, None, error)
+        await casualties.forget()
+        return head
+
+    async def reissue(self, head: Head, end: int, casualties: Casualties | None = None) -> Head:
+        if casualties is None:
+            await (casualties := self.casualties(head, end)).recall()
+        last = await self._review.newest(end)
+        try:
+            with errors_as_failure():
+                result = await self._examine(head, end, head.done, casualties, last.signature if last else None)
+                head = await self._publish_if_better(head, end, last, result)
+        except CannotAnalyse as error:
+            head = await self._fail(head, end, last, error)
+        await casualties.forget()
+        return head
+
+    async def _examine(
+        self, head: Head, end: int, read_through: int, casualties: Casualties, unless: str | None = None
+    ) -> Result | None:
+        settings, started = self._calendar.settings, asyncio.get_running_loop().time()
+        question = Question(end - settings.horizon_s, end, merge=settings.merge)
+        for failure in head.deadly_within(question.start, end, settings.horizon_s):
+            if failure.end != end and any(name in self._calendar.page.away for name in failure.casualties):
+                raise CannotAnalyse(f"it overlaps the range that ends at {moment(failure.end)}: {failure.reason}")
+        await casualties.check()
+        if result := await self._run_job(Job(question, read_through, unless=unless), casualties):
+            doubt_gaps(self._keeper, result.coverage, started)
+            result.coverage.outages = self._calendar.page.outages_in(result.start, end)
+        return result
+
+    async def _publish_if_better(self, head: Head, end: int, last: Pointer | None, result: Result | None) -> Head:
+        """Only if the range has changed, and the result counts every window that the last one did."""
+        settings = self._calendar.settings
+        is_empty = result and not (last or result.messages or result.coverage.unread)
+        if result is None or is_empty or not (await self._calendar.refresh()).retains(end):
+            return await self._pass_over(head, end)
+        if last and (missing := set(result.coverage.unread_windows(settings))):
+            missing.difference_update(await self._archive.missing(last))
+            if any(window.slot < settings.slot(last.read_through) for window in missing):
+                return await self._pass_over(head, end, for_now=True)
+        head = await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head))
+        log.info("Published version %d, for the earlier range that ends at %s.", head.version, moment(end))
+        return head
+
+    async def _pass_over(self, head: Head, end: int, *, for_now: bool = False) -> Head:
+        deferred = tuple(sorted({*head.deferred, end})) if for_now else head.deferred
+        after = replace(head, stale=tuple(other for other in head.stale if other != end), deferred=deferred)
+        return await self._archive.advance(head, after)
+
+    async def _fail(self, head: Head, end: int, last: Pointer | None, error: CannotAnalyse) -> Head:
+        """A range that has a version keeps what that found, so a failure only says that it lacks the latest records."""
+        settings = self._calendar.settings
+        log.error("The range that ends at %s could not be analysed: %s.", moment(end), error)
+        after = with_failure(head, end, error, settings)
+        if last and last.failure:
+            return await self._archive.advance(head, after)
+        result = await self._archive.result(last.version) if last else uncounted(end, settings)
+        if result is None:
+            return await self._archive.advance(head, after)
+        result.failure = str(error)
+        result.coverage.outages = self._calendar.page.outages_in(result.start, end)
+        return await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head), after)

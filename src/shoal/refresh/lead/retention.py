@@ -1,0 +1,42 @@
+"""How far the floor may rise. A message expires only once a published version has counted it."""
+
+from shoal.refresh.archive.entries import Head
+from shoal.windows.calendar import Page
+
+LONGEST_WAIT_S = 3_600
+"""How long the floor waits for nodes to come back, and for reissues before they may hold up a refresh."""
+
+
+def _floor_for(end: int, page: Page) -> int:
+    return page.settings.slot(end - 2 * page.settings.horizon_s)
+
+
+def needed_floor(head: Head, page: Page) -> int:
+    """For the late records that have not been looked at yet, and the ranges that wait to be made again."""
+    reviewed = max(head.reviewed, page.first * page.settings.window_s)
+    waiting = (*head.stale, *(head.overflow or ()))
+    return min([page.settings.floor_at(reviewed), *(_floor_for(end, page) for end in waiting)])
+
+
+def wanted_floor(head: Head, page: Page) -> int:
+    """For what could not be read or analysed. It may never be, so it holds the floor only for a while."""
+    settings = page.settings
+    ends = (*head.deferred, *head.gapped, *(failure.end for failure in head.failed))
+    slots = (*(window.slot for window in head.unsealed[:1]), *(head.unsealed_slots or ()))
+    return min(
+        [
+            settings.floor_at(head.done),
+            *(_floor_for(end, page) for end in ends),
+            *(settings.floor_at(settings.period_of(slot)) for slot in slots),
+        ]
+    )
+
+
+def floor(head: Head, page: Page, now: float) -> int:
+    has_given_up = head.held_since is not None and now >= head.held_since + LONGEST_WAIT_S
+    return needed_floor(head, page) if has_given_up else min(needed_floor(head, page), wanted_floor(head, page))
+
+
+def is_starved(head: Head, page: Page) -> bool:
+    """Whether refreshes have left so little time for reissues that messages are staying on well past their time."""
+    return needed_floor(head, page) < page.settings.floor_at(head.done - LONGEST_WAIT_S)

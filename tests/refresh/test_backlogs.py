@@ -1,0 +1,191 @@
+"""Every acknowledged message reaches a result and a query, on the simulator's cluster, whose checker watches too."""
+
+import asyncio
+import itertools
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from shoal.ledger.calls import MOST_BYTES
+from shoal.refresh.archive import entries
+from shoal.refresh.archive.entries import Failure, Head
+from shoal.refresh.archive.memory import Memory
+from shoal.refresh.lead import retention, review
+from shoal.refresh.lead.failures import uncounted
+from shoal.refresh.lead.publishing import Publisher
+from shoal.refresh.queries import NotSealed
+from shoal.windows.seal.seals import MOST_LATE_RUNS, Seal, as_runs
+from shoal.windows.settings import Settings, Window
+from tests.simulation.clients import Clients
+from tests.simulation.convergence import converge
+from tests.simulation.history import counted_in
+from tests.simulation.stage import WINDOW_S, perform
+from tests.simulation.world import EPOCH, World
+
+
+async def send(stage, *times):
+    assert await stage.clients.send(stage.a.node, [stage.clients.line(EPOCH + float(ts)) for ts in times])
+
+
+def counts(history):
+    return {end - EPOCH: result.messages for end, result in history.newest.items() if result.messages}
+
+
+def test_a_backlog_from_before_the_cluster_was_made_is_published_and_older_records_are_refused():
+    async def script(stage):
+        await send(stage, -101, -100, -35, -31, 1)
+        await stage.close()
+        await asyncio.sleep(20)
+        assert counts(stage.history) == {-90: 1, -30: 2, 10: 1}
+        assert len(stage.history.receipted) == 4
+
+    perform(script, retain_s=100)
+
+
+def test_a_day_old_record_is_counted_without_listing_the_windows_since():
+    async def script(stage):
+        for slot in range(0, 200, 2):
+            await stage.on(stage.a, lambda node, slot=slot: node.calendar.open([EPOCH // WINDOW_S + slot]))
+        await stage.close(8_639)
+        await asyncio.sleep(60)
+        await send(stage, 1)
+        await stage.close(8_640)
+        await asyncio.sleep(20)
+        result = stage.history.newest[EPOCH + 10]
+        assert result.messages == 1
+        assert [window.start - EPOCH for window in result.coverage.windows] == [0, 10, 20, 30, 40, 86_390]
+
+    perform(script)
+
+
+def test_a_queue_that_overflows_loses_no_range(monkeypatch):
+    async def script(stage):
+        await send(stage, *range(-200, 0, 20))
+        for slots in range(1, 9):
+            await stage.close(slots)
+            await asyncio.sleep(10)
+        assert counts(stage.history) == dict.fromkeys(range(-190, 0, 20), 1)
+
+    monkeypatch.setattr(review, "MOST_QUEUED", 3)
+    perform(script, retain_s=200)
+
+
+def test_reissues_get_their_turn_when_refreshes_leave_no_time(monkeypatch):
+    async def script(stage):
+        await send(stage, -20, -10)
+        stage.world.analysis_s = 20.0
+        for slots in range(1, 60):
+            await send(stage, (slots - 1) * WINDOW_S)
+            await stage.close(slots)
+            await asyncio.sleep(5)
+        assert counts(stage.history).keys() >= {-10, 0}
+        assert stage.history.page.floor > EPOCH // WINDOW_S
+        stage.world.analysis_s = 0.1
+
+    monkeypatch.setattr(retention, "LONGEST_WAIT_S", 50)
+    perform(script, retain_s=20)
+
+
+def test_an_outage_shows_and_its_backlog_is_counted():
+    async def script(world):
+        clients, machines = Clients(world), list(world.machines.values())
+        await asyncio.sleep(31)
+        world.promises.faulty.update(machine.name for machine in machines)
+        for machine in machines:
+            world.stop(machine)
+        await asyncio.sleep(300)
+        for machine in machines:
+            world.start(machine)
+        await asyncio.sleep(10)
+        assert await clients.send(machines[0].node, [clients.line(EPOCH + 105.0)])
+        await converge(world)
+        result = world.promises.history.newest[EPOCH + 120]
+        assert [(each.start - EPOCH, each.end - EPOCH) for each in result.coverage.outages] == [(100, 120)]
+        assert (result.messages, {each.state for each in result.coverage.windows if each.start < result.end}) == (
+            1,
+            {"down"},
+        )
+        before = await clients.query(machines[1].node, EPOCH, EPOCH + 20, allow_missing=False)
+        assert (before.coverage.outages, before.coverage.windows[0].state) == ([], "sealed")
+
+    World(0, Settings(lanes=2, window_s=10, every_s=20, horizon_s=20, grace_s=0), 3).run(script)
+
+
+def test_a_trickle_of_late_records_delays_no_query_even_with_a_node_down():
+    async def script(stage):
+        await stage.close()
+        with stage.cut_off(stage.c):
+            for sent in range(1, 6):
+                await send(stage, sent)
+                result = await stage.clients.query(stage.b.node, EPOCH, EPOCH + 10, allow_missing=False)
+                assert result.messages == sent
+        assert [(each.state, each.records) for each in result.coverage.open_windows] == [("open", 5)]
+        await stage.close(2)
+
+    perform(script)
+
+
+def test_a_query_counts_a_late_record_whose_window_seals_under_it():
+    async def script(stage):
+        await stage.close()
+        await send(stage, 1)
+        with stage.delayed(None, "Peek", 1.5):
+            asking = asyncio.create_task(stage.clients.query(stage.b.node, EPOCH, EPOCH + 10, allow_missing=False))
+            await asyncio.sleep(0.2)
+            await stage.close(2)
+            assert counted_in(await asking) == {"r0"}
+
+    perform(script)
+
+
+def test_a_query_is_refused_while_an_open_window_cannot_be_read():
+    async def script(stage):
+        async def ask(node):
+            with pytest.raises(NotSealed, match="1 window that may hold records of the range is missing"):
+                await node.queries.answer(EPOCH, EPOCH + 10, None, allow_missing=False)
+            return True
+
+        await stage.close()
+        await send(stage, 1)
+        await asyncio.sleep(5)
+        stage.blame(stage.b, stage.c)
+        with stage.lost(stage.b, "Peek"), stage.lost(stage.c, "Peek"), stage.lost(None, "Peek"):
+            assert await stage.on(stage.a, ask)
+        await stage.close(2)
+
+    perform(script)
+
+
+def test_a_result_that_misses_a_day_of_1000_lanes_fits_in_the_ledger():
+    async def script(stage):
+        async def publish(node):
+            result = uncounted(EPOCH + 10, replace(node.calendar.settings, lanes=1000, horizon_s=1000))
+            head = await Publisher(node.keeper, node.archive).publish(await node.archive.fresh_head(), result, Memory())
+            pointer = await node.archive.pointer(head.version)
+            return len(pointer.missing), len(await node.archive.missing(pointer))
+
+        stage.world.book.observers.clear()
+        assert await stage.on(stage.a, publish) == (entries.MOST_MISSING, 100_000)
+        raise StopAsyncIteration  # the result is made up, so the cluster cannot converge on it
+
+    with pytest.raises(StopAsyncIteration):
+        perform(script)
+
+
+def test_the_fullest_head_fits_in_the_ledger():
+    ends = tuple(range(EPOCH, EPOCH + entries.MOST_QUEUED))
+    failure = Failure(EPOCH, "\0" * 200, ("n" * 200,) * 8, 1, EPOCH)
+    unsealed = (Window(99_999, EPOCH),) * entries.MOST_UNSEALED
+    head = Head(unsealed=unsealed, stale=ends, deferred=ends * 2, gapped=ends, failed=(failure,) * entries.MOST_FAILED)
+    assert len(head.with_gap(2 * EPOCH).gapped) == entries.MOST_QUEUED
+    assert len(msgspec.json.encode(head)) < MOST_BYTES * 2 / 3
+
+
+def test_a_seal_names_every_late_slot_in_a_few_runs():
+    assert (as_runs([]), as_runs([3, 5, 6, 7, 9])) == ((), (3, (5, 7), 9))
+    slots = list(itertools.accumulate(1 + step % 7 for step in range(50_000)))
+    seal = Seal(lane=0, slot=10**6, owner="a", holders=(), records=1, digest="", late=as_runs(slots))
+    runs = msgspec.json.decode(msgspec.json.encode(seal), type=Seal).late_runs
+    assert len(runs) == MOST_LATE_RUNS
+    assert set(slots) <= set(itertools.chain(*runs))

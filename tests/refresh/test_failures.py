@@ -1,0 +1,100 @@
+"""Ranges that cannot be analysed, on the simulator's cluster."""
+
+import asyncio
+
+import pytest
+
+from shoal.refresh.lead.casualties import CannotAnalyse
+from tests.simulation.history import counted_in
+from tests.simulation.stage import perform
+from tests.simulation.world import EPOCH
+
+
+async def period(stage, slots, *times):
+    lines = [stage.clients.line(EPOCH + float(ts)) for ts in times]
+    assert await stage.clients.send(stage.world.ready()[0], lines)
+    await stage.close(slots, through=stage.world.ready()[0].machine)
+    await asyncio.sleep(30)
+
+
+def raising(stage, label):
+    async def poison(_, labels):
+        if label in labels:
+            raise ZeroDivisionError("no room")
+
+    stage.world.poison, stage.world.promises.may_fail = poison, True
+
+
+def cure(stage):
+    del stage.world.poison
+
+
+def test_a_range_that_raises_is_published_as_failed_once_and_made_again_later():
+    async def script(stage):
+        raising(stage, "r0")
+        await period(stage, 1, 1)
+        failed = stage.history.results[1]
+        assert (failed.failure, failed.coverage.missing) == ("ZeroDivisionError: no room", [(0, EPOCH)])
+        await period(stage, 2, 11)
+        assert (stage.history.head.version, counted_in(stage.history.results[2])) == (2, {"r1"})
+        assert [failure.tries for failure in stage.history.head.failed] == [2]
+        cure(stage)
+        await period(stage, 10, 21)
+        assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
+
+    perform(script, retain_s=20)
+
+
+def test_a_reissue_that_fails_keeps_what_the_range_had():
+    async def script(stage):
+        raising(stage, "r1")
+        await period(stage, 1, 1)
+        await period(stage, 2, 2)
+        newest = stage.history.newest[EPOCH + 10]
+        assert (newest.version, newest.failure, counted_in(newest)) == (3, "ZeroDivisionError: no room", {"r0"})
+        cure(stage)
+        await period(stage, 3, 21)
+
+    perform(script)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_range_that_kills_its_leads_is_given_up_and_refuses_queries(restarts):
+    async def script(stage):
+        world, dead = stage.world, []
+
+        async def poison(node, labels):
+            if "r0" in labels:
+                await asyncio.sleep(0.5)
+                dead.append(node.machine)
+                stage.blame(node.machine)
+                world.loop.outside.start(fall(node.machine))
+                await asyncio.sleep(60)
+
+        async def fall(machine):
+            world.stop(machine)
+            if restarts:
+                await asyncio.sleep(0.2)
+                world.start(machine)
+
+        async def ask(node):
+            with pytest.raises(CannotAnalyse, match="went down"):
+                await node.queries.answer(EPOCH + 5, EPOCH + 20, None, allow_missing=True)
+            return True
+
+        world.poison, world.promises.may_fail = poison, True
+        await period(stage, 1, 1)
+        assert "went down while analysing it" in stage.history.results[1].failure
+        assert len(set(dead)) in (2, 3)
+        died = len(dead)
+        await period(stage, 2, 11)
+        assert not stage.history.results[2].failure
+        assert len(dead) == died + restarts, "it is tried again only once they are back, and only until one dies"
+        assert await world.ask(node := world.ready()[0], lambda: ask(node))
+        cure(stage)
+        for machine in dead:
+            world.start(machine)
+        await asyncio.sleep(10)
+        await period(stage, 11, 21)
+
+    perform(script, nodes=8)
