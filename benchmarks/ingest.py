@@ -71,9 +71,7 @@ def cluster_with_tls(nodes, **fields):
             write_private(layout.config_file(config.name), secure)
             children.start(layout.argv(config.name), layout.log(config.name))
         listed = [ListedNode(member.name, member.url) for member in founders]
-        write_private(
-            layout.directory / FILE_NAME, Manifest(token=configs[0].tokens["admin"], ca=FILES.ca, nodes=listed)
-        )
+        write_private(layout.directory / FILE_NAME, Manifest(token=layout.tokens()["admin"], ca=FILES.ca, nodes=listed))
         asyncio.run(until_all_up(layout.directory))
         yield layout
 

@@ -15,6 +15,7 @@ LAYERS = [
     "windows",
     "refresh",
     "casework",
+    "access",
     "node",
     "client",
     "deploy",

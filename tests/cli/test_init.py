@@ -48,7 +48,10 @@ def test_each_folder_holds_only_the_secrets_that_it_needs(tmp_path):
     manifest, node = read(made / "cluster.json"), read(made / "hosts/d/node.json")
     assert manifest["nodes"][3] == {"name": "n3", "url": "https://d:7400"}
     assert manifest["token"] == manifest["tokens"]["admin"]
-    assert len({*manifest["tokens"].values(), node["peer_token"]}) == 4
+    assert len(set(manifest["tokens"].values())) == 4
+    for path in [*made.glob("hosts/*/*"), made / "deployment.json"]:
+        assert not any(token in path.read_text() for token in manifest["tokens"].values()), path
+    assert not node["peer_token"]
     assert (node["dir"], node["settings"]["window_s"], node["founders"][3]["zone"]) == ("/srv/shoal/n3", 10, "west")
     assert node["ledger"] == ["https://a:7401", "https://d:7401", "https://b:7401"]
     assert not (made / "hosts/c/etcd.json").exists()
@@ -57,7 +60,7 @@ def test_each_folder_holds_only_the_secrets_that_it_needs(tmp_path):
     assert list(made.rglob("ca-key.pem")) == [made / "ca-key.pem"]
     secrets = [*made.rglob("*.json"), *made.rglob("*key.pem")]
     assert {path.stat().st_mode & 0o777 for path in secrets} == {0o600}
-    assert len({path.read_text() for path in made.glob("hosts/*/key.pem")}) == 4
+    assert len({path.read_text() for path in made.glob("hosts/*/*key.pem")}) == 7
 
 
 def test_etcd_may_have_hosts_of_its_own_and_takes_no_nodes_port(tmp_path):

@@ -82,7 +82,7 @@ async def test_a_node_outlives_bad_frames_and_still_counts_right():
         async with aiohttp.ClientSession(headers=headers) as session:
             for _ in frames:
                 links_used += 1
-                async with session.ws_connect(f"{cluster.url('n0')}{PATH}?to=n0") as socket:
+                async with session.ws_connect(f"{cluster.url('n0')}{PATH}?from=n0&to=n0") as socket:
                     for _ in frames:
                         await socket.send_bytes(bad_frame(chance))
                         if not await still_linked(socket):

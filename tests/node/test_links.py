@@ -8,11 +8,13 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
-from shoal.node.http import cluster as api_cluster
-from shoal.node.http.web import TOKENS, errors_as_json, runner_of
+from shoal.access.gate import Gate
+from shoal.node.http import peers as api_peers
+from shoal.node.http.web import errors_as_json, runner_of
 from shoal.node.parts import READINESS, Readiness
 from shoal.node.rpc import links
 from shoal.node.rpc.channel import PIECE_BYTES
+from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.runtime.network import Call, Unavailable
 
@@ -25,6 +27,11 @@ class Echo(Call[bytes]):
 
 class Act(Call[int]):
     how: str
+
+
+class OpenGate(Gate):
+    async def require(self, lease_s):
+        pass
 
 
 class Peer:
@@ -72,9 +79,12 @@ class Peer:
 @pytest.fixture
 async def peer():
     peer, app = Peer(), web.Application(middlewares=[errors_as_json])
-    app[TOKENS] = {"peer": "secret", "admin": "admin"}
-    app[READINESS] = Readiness(SimpleNamespace(keeper=SimpleNamespace(name="b"), dispatcher=peer.dispatcher))
-    app.add_routes(api_cluster.routes)
+    app[api_peers.PEER_TOKEN] = "secret"
+    keeper = SimpleNamespace(name="b", calendar=SimpleNamespace(urls={"a": "http://a"}))
+    app[READINESS] = Readiness(
+        SimpleNamespace(keeper=keeper, dispatcher=peer.dispatcher, access=SimpleNamespace(gate=OpenGate(None)))
+    )
+    app.add_routes(api_peers.routes)
     await (runner := runner_of(app)).setup()
     await web.TCPSite(runner, "127.0.0.1", 0).start()
     peer.address = runner.addresses[0]
@@ -90,8 +100,10 @@ async def peer():
 async def connect(peer):
     watches = []
 
-    def connect(token="secret"):
-        network = links.Links("a", {"b": peer.url, "c": peer.url}.get, Dispatcher(), token, None)
+    def connect(token="secret", name="a"):
+        network = links.Links(
+            {"b": peer.url, "c": peer.url}.get, Dispatcher(), Dialler(name, token, None, OpenGate(None))
+        )
         watches.append(asyncio.create_task(network.watch()))
         return network
 
@@ -200,10 +212,13 @@ async def test_only_the_answer_to_a_ping_vouches_for_a_note(connect, peer):
     assert await lost == "b"
 
 
-@pytest.mark.parametrize(("token", "node", "status"), [("wrong", "b", 401), ("admin", "b", 403), ("secret", "c", 404)])
-async def test_a_wrong_token_or_name_reaches_no_handler(connect, peer, token, node, status):
+@pytest.mark.parametrize(
+    ("token", "name", "node", "status"),
+    [("wrong", "a", "b", 401), ("secret", "gone", "b", 403), ("secret", "a", "c", 404)],
+)
+async def test_a_wrong_token_or_name_reaches_no_handler(connect, peer, token, name, node, status):
     with pytest.raises(Unavailable, match=f"\\({status}"):
-        await connect(token).call(node, Echo(b""))
+        await connect(token, name).call(node, Echo(b""))
     assert not peer.dispatcher.received
 
 
@@ -226,7 +241,7 @@ async def test_a_peer_with_another_wire_version_is_named_in_the_log_even_if_it_w
 ):
     network = connect()
     await network.call("b", Echo(b"first"))
-    monkeypatch.setattr(links, "PATH", "/peer/0")
+    monkeypatch.setattr("shoal.node.rpc.dialler.PATH", "/peer/0")
     peer.cut()
     while "another release" not in caplog.text:
         await asyncio.sleep(0.02)

@@ -16,6 +16,7 @@ from shoal.node.config import Tls
 from shoal.runtime.errors import CommandError
 
 FILES = Tls(ca="ca.pem", cert="cert.pem", key="key.pem")
+MEMBER_FILES = Tls(ca=FILES.ca, cert="etcd-cert.pem", key="etcd-key.pem")
 AUTHORITY_KEY = "ca-key.pem"
 LIFETIME = timedelta(days=3653)
 CLOCK_SKEW = timedelta(days=1)
@@ -51,8 +52,8 @@ class Authority:
     def publish(self, folder: Path) -> None:
         (folder / FILES.ca).write_bytes(self.certificate.public_bytes(PEM))
 
-    def issue(self, folder: Path, host: str) -> None:
-        """Writes FILES for one host. Its certificate serves for both ends of a connection."""
+    def issue(self, folder: Path, host: str, files: Tls = FILES) -> None:
+        """Writes the files for one node or member. Its certificate serves for both ends of a connection."""
         key = ec.generate_private_key(ec.SECP256R1())
         uses = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         certificate = (
@@ -63,8 +64,8 @@ class Authority:
             .sign(self.key, hashes.SHA256())
         )
         self.publish(folder)
-        (folder / FILES.cert).write_bytes(certificate.public_bytes(PEM))
-        _write_key(folder / FILES.key, key)
+        (folder / files.cert).write_bytes(certificate.public_bytes(PEM))
+        _write_key(folder / files.key, key)
 
 
 def located(tls: Tls, folder: Path) -> Tls:

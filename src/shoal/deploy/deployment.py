@@ -1,16 +1,22 @@
 """The operator's folder for a cluster on real machines: its secrets, and a folder to copy to each host."""
 
+import contextlib
+import fcntl
 import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
-from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, write_private
-from shoal.deploy.certificates import FILES, Authority
+from shoal.access.table import Role, Token, first_tokens
+from shoal.client.manifest import ListedNode, write_private
+from shoal.deploy.certificates import FILES, MEMBER_FILES, Authority
+from shoal.deploy.clients import list_nodes
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
 from shoal.deploy.hosts import NODE_PORT, Host
-from shoal.node.config import NodeConfig, Role
+from shoal.node.config import NodeConfig, Tls
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 from shoal.windows.settings import Member, Settings
@@ -18,21 +24,33 @@ from shoal.windows.settings import Member, Settings
 DEPLOYMENT_FILE = "deployment.json"
 NODE_FILE = "node.json"
 ETCD_FILE = "etcd.json"
-CLIENT_ROLES: tuple[Role, ...] = ("relay", "analyst")
+HOSTS = "hosts"
 
 
 class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    """All that a new host's folder is made from. `nodes` are today's, and `names_used` counts every one ever made."""
+    """All that a new host's folder is made from. `nodes` are today's, and `names_used` counts every one ever made.
+
+    Release 0.1.0 wrote `tokens` and `peer_token` in place of `first_tokens`.
+    """
 
     format: Literal[1] = 1
     data: str
-    tokens: dict[Role, str]
-    peer_token: str
+    first_tokens: list[Token] = []
+    tokens: dict[Role, str] | UnsetType = UNSET
+    peer_token: str | UnsetType = UNSET
     settings: Settings
     etcd: list[EtcdMember]
     founders: list[Member]
     nodes: list[Member]
     names_used: int
+
+    def __post_init__(self) -> None:
+        if self.tokens:
+            self.first_tokens, self.tokens, self.peer_token = first_tokens(self.tokens, exposed=True), UNSET, UNSET
+
+    @property
+    def listed(self) -> list[ListedNode]:
+        return [ListedNode(node.name, node.url) for node in self.nodes]
 
     @classmethod
     def read(cls, directory: Path) -> "Deployment":
@@ -42,19 +60,10 @@ class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         except FileNotFoundError:
             raise CommandError(f"{path} does not exist; this needs the folder that `shoal init` wrote") from None
 
-    def write(self, directory: Path, authority: Authority) -> None:
-        """Writes this, the operator's cluster.json, and one for each lesser role that holds only its own token."""
+    def write(self, directory: Path) -> None:
         write_private(directory / DEPLOYMENT_FILE, self)
-        nodes = [ListedNode(node.name, node.url) for node in self.nodes]
-        tokens = {str(role): token for role, token in self.tokens.items()}
-        write_private(directory / FILE_NAME, Manifest(token=tokens["admin"], tokens=tokens, ca=FILES.ca, nodes=nodes))
-        for role in CLIENT_ROLES:
-            folder = directory / "clients" / role
-            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            authority.publish(folder)
-            write_private(folder / FILE_NAME, Manifest(token=tokens[role], ca=FILES.ca, nodes=nodes))
 
-    def write_node(self, folder: Path, name: str, host: Host) -> None:
+    def write_node(self, directory: Path, name: str, host: Host, authority: Authority) -> None:
         config = NodeConfig(
             name=name,
             url=host.url(),
@@ -63,24 +72,36 @@ class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             port=host.port or NODE_PORT,
             ledger=[member.client_url for member in self.etcd],
             tls=FILES,
-            tokens=self.tokens,
-            peer_token=self.peer_token,
+            first_tokens=self.first_tokens,
             settings=self.settings,
             founders=self.founders,
         )
-        _write_unsynced(folder / NODE_FILE, config)
+        _write_unsynced(_host_folder(directory, host, authority, FILES) / NODE_FILE, config)
 
-    def write_member(self, folder: Path, name: str, host: Host) -> None:
-        config = EtcdConfig(name=name, dir=f"{self.data}/{name}", listen=host.listen, tls=FILES, members=self.etcd)
-        _write_unsynced(folder / ETCD_FILE, config)
+    def write_member(self, directory: Path, name: str, host: Host, authority: Authority) -> None:
+        """A member has a certificate of its own, so that its host's node can lose the other."""
+        data = f"{self.data}/{name}"
+        config = EtcdConfig(name=name, dir=data, listen=host.listen, tls=MEMBER_FILES, members=self.etcd)
+        _write_unsynced(_host_folder(directory, host, authority, MEMBER_FILES) / ETCD_FILE, config)
 
 
-def host_folder(directory: Path, host: Host, authority: Authority) -> Path:
-    """Made, with its certificate, if it is not there yet."""
-    folder = directory / "hosts" / host.folder
+@contextlib.contextmanager
+def editing(directory: Path) -> Iterator[tuple[Deployment, Authority]]:
+    """One command at a time, so that several can run at once."""
+    with (directory / FILES.ca).open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        deployment, authority = Deployment.read(directory), Authority.load(directory)
+        yield deployment, authority
+        deployment.write(directory)
+        list_nodes(directory, deployment.listed)
+
+
+def _host_folder(directory: Path, host: Host, authority: Authority, files: Tls) -> Path:
+    """Made, with that certificate, if it is not there yet."""
+    folder = directory / HOSTS / host.folder
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if not (folder / FILES.key).exists():
-        authority.issue(folder, host.address)
+    if not (folder / files.key).exists():
+        authority.issue(folder, host.address, files)
     return folder
 
 

@@ -49,6 +49,10 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return next(member for member in self.members if member.name == self.name)
 
     @property
+    def revocation_list(self) -> Path:
+        return Path(self.dir, "revoked.crl")
+
+    @property
     def others(self) -> list[EtcdMember]:
         return [member for member in self.members if member.name != self.name]
 
@@ -96,6 +100,8 @@ def etcd_argv(
         "pre-vote": "true",  # a member that was cut off does not unseat the leader when it returns
         "strict-reconfig-check": "false",  # it refuses to take a member back while any other is down
         _current_name("peer-skip-client-san-verification"): "true",  # a host may dial out from another address
+        "client-crl-file": config.revocation_list,
+        "peer-crl-file": config.revocation_list,
         "logger": "zap",
         "log-level": "error",
     }

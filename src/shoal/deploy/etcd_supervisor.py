@@ -10,6 +10,7 @@ from pathlib import Path
 
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, etcd_argv, etcd_program
 from shoal.deploy.etcd_peers import TROUBLE, Peers, reporting
+from shoal.deploy.etcd_revocations import Revocations
 from shoal.deploy.etcd_space import Space
 from shoal.ledger.etcd.restart import Report, Step, Waiting, all_blank, without_quorum
 from shoal.ledger.etcd.wal import log_position
@@ -17,6 +18,7 @@ from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS
+from shoal.runtime.tasks import first_done
 
 POLL_S = 0.1
 RESTART_S = 1.0
@@ -60,8 +62,12 @@ class Supervisor:
         self._state = Waiting(None)
         self._said = ""
         self._space = Space(config, peers)
+        self._revocations = Revocations(config, peers)
 
     async def supervise(self) -> None:
+        await first_done(self._keep_running(), self._revocations.follow())
+
+    async def _keep_running(self) -> None:
         failures = 0
         while True:
             self._state = Waiting(log_position(Path(self._config.dir)), failures)
@@ -69,23 +75,32 @@ class Supervisor:
                 while not (argv := await self._prepare()):
                     await asyncio.sleep(POLL_S)
             self._trust_disk = False
-            process = self._children.start(argv, None)
-            served = await self._outlast(process)
+            process, served = await self._run(argv)
             failures = 0 if served else failures + (process.returncode >= 0)  # a signal says nothing of the disk
             self._say(f"etcd stopped with status {process.returncode}")
             await asyncio.sleep(RESTART_S)
 
-    async def _outlast(self, process: subprocess.Popen[bytes]) -> bool:
+    async def _run(self, argv: list[str]) -> tuple[subprocess.Popen[bytes], bool]:
         """Waits for etcd to end, and says whether it ever served."""
-        served = False
+        process, served = self._start(argv), False
         while process not in self._children.reap():
             if not served and await self._peers.has_quorum(self._config.me):
                 served = True
                 self._say(f"serving at {self._config.me.client_url}")
             if served and not await self._space.tend():
                 process.terminate()
+            elif served and await self._revocations.needs_restart():
+                self._say("starting again on the same disk, to drop any connection with a revoked certificate")
+                process.terminate()
+                while process not in self._children.reap():
+                    await asyncio.sleep(POLL_S)
+                process, served = self._start(argv), False
             await asyncio.sleep(POLL_S)
-        return served
+        return process, served
+
+    def _start(self, argv: list[str]) -> subprocess.Popen[bytes]:
+        self._revocations.starting()
+        return self._children.start(argv, None)
 
     async def _prepare(self) -> list[str] | None:
         """Readies the disk and gives etcd's command line, or None if it may not start yet."""
@@ -115,6 +130,7 @@ class Supervisor:
 
     async def _join(self, through: EtcdMember) -> list[str] | None:
         self._say("starting: the others have a quorum, so this member joins them afresh, with an empty disk")
+        await self._revocations.learn([through])
         try:
             await self._peers.remove_me(through)
             self._wipe()

@@ -2,6 +2,8 @@
 
 import ipaddress
 import re
+from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -67,6 +69,12 @@ def read_hosts(path: Path) -> list[Host]:
             except CommandError as error:
                 raise CommandError(f"{path}, line {number}: {error}") from None
     return hosts
+
+
+def require_distinct(hosts: Sequence[Host]) -> None:
+    folder, count = Counter(host.folder for host in hosts).most_common(1)[0]
+    if count > 1:
+        raise CommandError(f"{folder} is listed {count} times")
 
 
 def _address(text: str) -> str:

@@ -4,9 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from shoal.access.table import Role, Token
 from shoal.windows.settings import Member, Settings
-
-Role = Literal["relay", "analyst", "admin"]
 
 
 class Tls(msgspec.Struct, frozen=True):
@@ -21,8 +20,10 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """`ledger` is the path of a SQLite file, or the client URLs of etcd's members, reached with `ledger_tls` or
     else `tls`. Relative paths start at this file's folder.
 
-    `settings` and `founders` make the cluster the first time that any node starts; after that the ledger rules.
+    `settings`, `founders` and `first_tokens` make the cluster when the first node starts; then the ledger rules.
     A node that is not a founder needs its own `url`, and joins through `POST /v1/nodes`.
+
+    `peer_token` serves only without `tls`. Release 0.1.0 wrote `tokens`, in the clear, in place of `first_tokens`.
     """
 
     format: Literal[1] = 1
@@ -34,7 +35,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ledger: str | list[str]
     tls: Tls | None = None
     ledger_tls: Tls | None = None
-    tokens: dict[Role, str]
-    peer_token: str
+    first_tokens: list[Token] = []
+    tokens: dict[Role, str] | msgspec.UnsetType = msgspec.UNSET
+    peer_token: str = ""
     settings: Settings
     founders: list[Member]

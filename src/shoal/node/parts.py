@@ -4,7 +4,9 @@ from dataclasses import dataclass, field
 
 from aiohttp import web
 
+from shoal.access.service import Access
 from shoal.casework.service import Casework
+from shoal.casework.webhooks import Webhooks
 from shoal.node.gauges import Gauges
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.turns import Turns
@@ -20,6 +22,8 @@ class Parts:
     dispatcher: Dispatcher
     gauges: Gauges
     casework: Casework
+    access: Access
+    webhooks: Webhooks
     parsing: Turns = field(default_factory=Turns)
 
 

@@ -9,23 +9,34 @@ from pathlib import Path
 
 from aiohttp import web
 
+from shoal.access.audit import Audit
+from shoal.access.gate import Gate
+from shoal.access.leavers import note_use
+from shoal.access.service import Access
+from shoal.access.table import first_tokens, found_table
 from shoal.casework.service import Casework
+from shoal.casework.webhooks import Webhooks
 from shoal.ledger.interface import Ledger
 from shoal.ledger.opening import open_ledger
 from shoal.node import metrics, survey
 from shoal.node.config import NodeConfig
 from shoal.node.gauges import Gauges
+from shoal.node.http import access as api_access
 from shoal.node.http import casework as api_casework
 from shoal.node.http import cluster as api_cluster
 from shoal.node.http import console as api_console
+from shoal.node.http import peers as api_peers
 from shoal.node.http import records as api_records
 from shoal.node.http import results as api_results
-from shoal.node.http.web import TOKENS, errors_as_json, runner_of
+from shoal.node.http import webhooks as api_webhooks
+from shoal.node.http.auditing import audit_answer
+from shoal.node.http.web import errors_as_json, runner_of
 from shoal.node.locks import sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
+from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.links import Links
-from shoal.node.tls import client_context, server_context
+from shoal.node.tls import client_context, serial_of, server_context
 from shoal.refresh.service import Refresher
 from shoal.runtime.tasks import first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
@@ -57,34 +68,51 @@ async def run(config: NodeConfig, me: Member) -> None:
         stack.push_async_callback(runner.cleanup)
         tls = server_context(config.tls) if config.tls else None
         await web.TCPSite(runner, config.host, config.port, ssl_context=tls, backlog=2048).start()
-        await first_done(stop.wait(), _live(config, me, ledger, store, readiness))
+        async with Audit(ledger).writing() as audit:
+            await first_done(stop.wait(), _live(config, me, ledger, store, audit, readiness))
 
 
 def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
     app = web.Application(middlewares=[errors_as_json])
     app[READINESS] = readiness
-    app[TOKENS] = {"peer": config.peer_token} | {str(role): token for role, token in config.tokens.items()}
-    for api in (api_records, api_results, api_cluster, api_casework, api_console):
+    app[api_peers.PEER_TOKEN] = config.peer_token
+    for api in (api_records, api_results, api_cluster, api_peers, api_access, api_casework, api_webhooks, api_console):
         app.add_routes(api.routes)
-    app.on_response_prepare.append(api_console.add_guards)
+    app.on_response_prepare.extend([api_console.add_guards, audit_answer])
     return app
 
 
-async def _live(config: NodeConfig, me: Member, ledger: Ledger, store: Store, readiness: Readiness) -> None:
+async def _live(
+    config: NodeConfig, me: Member, ledger: Ledger, store: Store, audit: Audit, readiness: Readiness
+) -> None:
     calendar = Calendar(ledger)
     await keep_trying(lambda: calendar.join(config.settings, config.founders, time.time()), "read the ledger")
     while calendar.urls.get(me.name) != me.url:
         readiness.waiting_for = f"the roster to list {me.name} at {me.url}"
         await asyncio.sleep(0.5)
         await keep_trying(calendar.refresh, "read the ledger")
+    gate = await keep_trying(lambda: _open_gate(config, me, ledger, calendar), "read the tokens")
 
     dispatcher, tls = Dispatcher(), client_context(config.tls) if config.tls else None
-    links = Links(me.name, lambda name: calendar.urls.get(name), dispatcher, config.peer_token, tls)
+    links = Links(lambda name: calendar.urls.get(name), dispatcher, Dialler(me.name, config.peer_token, tls, gate))
     keeper = Keeper(me, calendar, ledger, links, store, time.time)
     refresher = Refresher(keeper)
-    parts = Parts(keeper, refresher, dispatcher, Gauges(), Casework(keeper, refresher, Path(config.dir), time.time))
+    casework = Casework(keeper, refresher, Path(config.dir), time.time)
+    webhooks = Webhooks(ledger, refresher.archive, casework.report)
+    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, Access(keeper, gate, audit), webhooks)
     dispatcher.open(keeper.handlers | refresher.handlers | parts.casework.handlers | survey.handlers(parts))
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
-    own_duties = links.watch(), metrics.time_refreshes(parts), *parts.casework.duties()
-    await first_done(keeper.until_retired(), together([*own_duties, *keeper.duties(), *refresher.duties()]))
+    own_duties = links.watch(), metrics.time_refreshes(parts), webhooks.keep_sending(me.name, calendar)
+    duties = *own_duties, *casework.duties(), *parts.access.duties(), *keeper.duties(), *refresher.duties()
+    await first_done(keeper.until_retired(), together(duties))
+
+
+async def _open_gate(config: NodeConfig, me: Member, ledger: Ledger, calendar: Calendar) -> Gate:
+    await found_table(ledger, first_tokens(config.tokens, exposed=True) if config.tokens else config.first_tokens)
+    await (gate := Gate(ledger)).require(0)
+    if config.tls:
+        if gate.has_revoked(serial := serial_of(config.tls.cert)):
+            raise OSError(f"{config.tls.cert} has been revoked; copy this host's folder from the operator's again")
+        await note_use(ledger, calendar.roster, me, serial)
+    return gate

@@ -1,8 +1,35 @@
 """TLS contexts for a node. Only the cluster's own authority is trusted."""
 
+import ipaddress
 import ssl
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from cryptography import x509
+from yarl import URL
 
 from shoal.node.config import Tls
+
+
+class Shown(NamedTuple):
+    """A certificate that the other end has proved to be its own. `serial` is in hexadecimal."""
+
+    serial: str
+    hosts: frozenset[str]
+
+    @classmethod
+    def of(cls, certificate: dict[str, Any]) -> "Shown":
+        """From `getpeercert`."""
+        names = certificate.get("subjectAltName", ())
+        hosts = (str(ipaddress.ip_address(name.strip())) if kind == "IP Address" else name for kind, name in names)
+        return cls(f"{int(certificate['serialNumber'], 16):x}", frozenset(hosts))
+
+    def is_for(self, url: str) -> bool:
+        return URL(url).raw_host in self.hosts
+
+
+def serial_of(certificate: str | Path) -> str:
+    return f"{x509.load_pem_x509_certificate(Path(certificate).read_bytes()).serial_number:x}"
 
 
 def server_context(tls: Tls) -> ssl.SSLContext:

@@ -1,48 +1,10 @@
 """`shoal host`: everything that one machine runs, from the folder that `shoal init` wrote for it."""
 
 import argparse
-import contextlib
-import subprocess
-import sys
-import time
-from dataclasses import dataclass
 from pathlib import Path
 
 from shoal.cli.commands.etcd import add_trust_disk
-from shoal.deploy.deployment import ETCD_FILE, NODE_FILE
-from shoal.deploy.etcd_config import etcd_program
-from shoal.runtime.children import Children, raise_open_file_limit
-from shoal.runtime.errors import CommandError
-from shoal.runtime.signals import Stopped, stop_on_signals
-from shoal.runtime.terminal import note
-
-FIRST_PAUSE_S = 1.0
-LONGEST_PAUSE_S = 30.0
-STOP_GRACE_S = 10.0
-
-
-@dataclass
-class Service:
-    """`once` holds flags for its first start only."""
-
-    command: str
-    config: Path
-    once: tuple[str, ...] = ()
-    process: subprocess.Popen[bytes] | None = None
-    start_at: float = 0.0
-    pause_s: float = FIRST_PAUSE_S
-
-    def start(self, children: Children) -> None:
-        argv = [sys.executable, "-P", "-m", "shoal", self.command, "--config", str(self.config), *self.once]
-        self.process, self.start_at, self.once = children.start(argv, None), time.monotonic(), ()
-
-    def stopped(self, status: int) -> None:
-        """The pause doubles for as long as it keeps stopping soon after it starts."""
-        if time.monotonic() - self.start_at > LONGEST_PAUSE_S:
-            self.pause_s = FIRST_PAUSE_S
-        note(f"shoal {self.command} stopped with status {status}; starting it again in {self.pause_s:.0f} s")
-        self.process, self.start_at = None, time.monotonic() + self.pause_s
-        self.pause_s = min(2 * self.pause_s, LONGEST_PAUSE_S)
+from shoal.deploy.host_supervisor import run_host
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -51,32 +13,5 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    folder = arguments.folder.resolve()
-    etcd = Service("etcd", folder / ETCD_FILE, ("--trust-disk",) if arguments.trust_disk else ())
-    services = [service for service in (etcd, Service("node", folder / NODE_FILE)) if service.config.exists()]
-    if not services:
-        raise CommandError(f"{folder} has no {NODE_FILE} or {ETCD_FILE}; give one of the folders under hosts/")
-    if etcd in services:
-        etcd_program()
-    raise_open_file_limit()
-    stop_on_signals()
-    children = Children()
-    try:
-        with contextlib.suppress(Stopped):
-            _keep_running(services, children)
-    finally:
-        children.close(STOP_GRACE_S)
+    run_host(arguments.folder.resolve(), arguments.trust_disk)
     return 0
-
-
-def _keep_running(services: list[Service], children: Children) -> None:
-    """A service that ends with status 0, as a drained node does, has finished."""
-    while services:
-        ended = children.reap()
-        services = [each for each in services if not (each.process and each.process.returncode == 0)]
-        for service in services:
-            if service.process and service.process in ended:
-                service.stopped(service.process.returncode)
-            elif not service.process and time.monotonic() >= service.start_at:
-                service.start(children)
-        time.sleep(0.1)

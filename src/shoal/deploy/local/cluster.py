@@ -38,7 +38,7 @@ class LocalCluster:
         self.configs = {config.name: config for config in configs}
         self.etcd = {member.name: member for member in etcd}
         self.settings = configs[0].settings
-        self.tokens = configs[0].tokens
+        self.tokens = layout.tokens()
         self.ports = ports
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._children = children
@@ -63,7 +63,7 @@ class LocalCluster:
     def _await_ready(self, name: str, starting: Sequence[str], deadline: float) -> None:
         """A node that has been drained would wait for ever to be listed again, so it is left out."""
         ask_at = time.monotonic() + ROSTER_POLL_S
-        while _get(self.configs[name], "/healthz") is None:
+        while _get(self.configs[name], "/healthz", "") is None:
             if time.monotonic() > ask_at:
                 if self._has_left(name):
                     note(f"{name} has left the cluster, so it stays stopped")
@@ -77,7 +77,7 @@ class LocalCluster:
             time.sleep(0.05)
 
     def _has_left(self, name: str) -> bool:
-        status = _get(random.choice(list(self.configs.values())), "/v1/status")
+        status = _get(random.choice(list(self.configs.values())), "/v1/status", self.tokens["admin"])
         return status is not None and name not in [node["name"] for node in json.loads(status)["nodes"]]
 
     def require_alive(self, *names: str) -> None:
@@ -99,7 +99,7 @@ class LocalCluster:
             ListedNode(name, url, self.processes[name].pid, folder, argv)
             for name, url, folder, argv in self.etcd.values()
         ]
-        tokens = {str(role): token for role, token in self.tokens.items()}
+        tokens = {str(role): token for role, token in self.layout.tokens().items()}
         return Manifest(token=tokens["admin"], tokens=tokens, nodes=nodes, etcd=etcd)
 
     def _last_words(self, name: str) -> str:
@@ -127,6 +127,8 @@ def running(
         if configs := layout.read():
             _require_same(configs, nodes, given, etcd)
             members = _resume(layout, configs, ports)
+            layout.take_tokens_from(configs)
+            configs = layout.read()
         else:
             configs, members = _make(layout, nodes or DEFAULT_NODES, given, etcd, ports)
         manifest = layout.directory / FILE_NAME  # left alone until now, for nodes that were started from it
@@ -180,11 +182,11 @@ def _resume(layout: LocalFolder, configs: list[NodeConfig], ports: Ports) -> lis
     return local_members(layout.etcd, etcd_ports) if etcd_ports else []
 
 
-def _get(node: NodeConfig, path: str) -> bytes | None:
+def _get(node: NodeConfig, path: str, token: str) -> bytes | None:
     """One try at one node; None unless it succeeds."""
     with contextlib.closing(http.client.HTTPConnection(HOST, node.port, timeout=5)) as connection:
         try:
-            connection.request("GET", path, headers={"Authorization": f"Bearer {node.tokens['admin']}"})
+            connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
             response = connection.getresponse()
             return response.read() if response.status == 200 else None
         except (OSError, http.client.HTTPException):

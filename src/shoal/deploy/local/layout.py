@@ -1,18 +1,18 @@
-"""A local cluster's folder: `config/NAME.json`, `logs/NAME.log` and `NAME/` for each node, and the ledger."""
+"""A local cluster's folder: `config/NAME.json`, `logs/NAME.log` and `NAME/` for each node; tokens; the ledger."""
 
-import secrets
 import shutil
 import sys
 from collections.abc import Sequence
 from pathlib import Path
-from typing import get_args
 
-import msgspec
+from msgspec import UNSET
+from msgspec.structs import replace
 
+from shoal.access.table import Role, first_secrets, first_tokens, new_secret
 from shoal.client.manifest import write_private
 from shoal.deploy.certificates import FILES, located
 from shoal.deploy.local.ports import HOST
-from shoal.node.config import NodeConfig, Role
+from shoal.node.config import NodeConfig
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 from shoal.windows.settings import Member, Settings
@@ -22,6 +22,7 @@ class LocalFolder:
     def __init__(self, directory: Path) -> None:
         self.directory = directory.resolve()
         self.ledger_file = self.directory / "ledger.db"
+        self.tokens_file = self.directory / "tokens.json"
         self.etcd = self.directory / "etcd"
         self._configs = self.directory / "config"
 
@@ -39,14 +40,24 @@ class LocalFolder:
         paths = sorted(self._configs.glob("n*.json"), key=lambda path: (len(path.name), path.name))
         return [_read_node(path) for path in paths]
 
+    def tokens(self) -> dict[Role, str]:
+        """The secrets that `cluster.json` is to list."""
+        return read_config(self.tokens_file, dict[Role, str], "a list of tokens")
+
+    def take_tokens_from(self, configs: Sequence[NodeConfig]) -> None:
+        """Release 0.1.0 kept them in every node's configuration."""
+        for name, secrets in ((config.name, config.tokens) for config in configs if config.tokens):
+            write_private(self.tokens_file, secrets)
+            stored = read_config(self.config_file(name), NodeConfig, "a node's configuration")
+            write_private(self.config_file(name), replace(stored, tokens=UNSET, first_tokens=first_tokens(secrets)))
+
     def create(self, ports: Sequence[int], settings: Settings, etcd_urls: Sequence[str] = ()) -> list[NodeConfig]:
         """Writes a new cluster's configuration, all of it or none. Its paths are relative, so the folder can move."""
         founders = [Member(f"n{index}", f"http://{HOST}:{port}") for index, port in enumerate(ports)]
         for path in (self._configs, self.ledger_file, *(self.directory / member.name for member in founders)):
             if path.exists():
                 raise CommandError(f"{path} is in the way of a new cluster; choose another folder")
-        tokens = {role: secrets.token_hex(24) for role in get_args(Role)}
-        peer_token = secrets.token_hex(24)
+        secrets, peer_token = first_secrets(), new_secret()
         configs = [
             NodeConfig(
                 name=member.name,
@@ -54,7 +65,7 @@ class LocalFolder:
                 port=port,
                 ledger=list(etcd_urls) or f"../{self.ledger_file.name}",
                 ledger_tls=located(FILES, Path("..", self.etcd.name)) if etcd_urls else None,
-                tokens=tokens,
+                first_tokens=first_tokens(secrets),
                 peer_token=peer_token,
                 settings=settings,
                 founders=founders,
@@ -66,6 +77,7 @@ class LocalFolder:
         draft.mkdir(mode=0o700)
         for config in configs:
             write_private(draft / f"{config.name}.json", config)
+        write_private(self.tokens_file, secrets)
         draft.rename(self._configs)
         return self.read()
 
@@ -76,4 +88,4 @@ def url_of(config: NodeConfig) -> str:
 
 def _read_node(path: Path) -> NodeConfig:
     config = read_config(path, NodeConfig, "a node's configuration")
-    return msgspec.structs.replace(config, dir=str((path.parent / config.dir).resolve()))
+    return replace(config, dir=str((path.parent / config.dir).resolve()))

@@ -1,26 +1,27 @@
-"""The calls that operators and other nodes make: health, membership, and the peer link."""
+"""The calls that operators make: health and membership."""
 
 from collections.abc import Callable
+from typing import Any
 from urllib.parse import urlsplit
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
 from shoal.node.http.web import Refusal, allow, json, read_json
 from shoal.node.metrics import scrape
 from shoal.node.parts import parts_of
 from shoal.node.rpc import links
-from shoal.node.rpc.channel import MOST_FRAME_BYTES
 from shoal.node.survey import cluster_status
 from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import Roster
 from shoal.windows.settings import Member
 
-PEER_HEARTBEAT_S = 20.0
 LINKS_RETURN_S = 1.5 * links.RECONNECT_PAUSE_S
 CATCH_UP_WAIT_S = 5.0
 
+Newcomers: Any = Member | list[Member]
 routes = web.RouteTableDef()
 
 
@@ -30,18 +31,20 @@ async def health(request: web.Request) -> web.Response:
     keeper = parts_of(request).keeper
     if keeper.liveness.uptime_s < (LINKS_RETURN_S if keeper.caught_up.is_set() else CATCH_UP_WAIT_S):
         raise Unavailable("this node is catching up with its crews")
+    if not parts_of(request).access.gate.holds(TOKEN_LEASE_S):
+        raise Unavailable(CUT_OFF)
     return json({"ready": True, "node": keeper.name})
 
 
 @routes.get("/metrics")
-@allow("analyst", "admin")
+@allow("metrics", "analyst", "admin")
 async def metrics(request: web.Request) -> web.Response:
     body = await scrape(parts_of(request))
     return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 
 @routes.get("/v1/status")
-@allow("analyst", "admin")
+@allow("metrics", "analyst", "admin")
 async def status(request: web.Request) -> web.Response:
     return json(await cluster_status(parts_of(request)))
 
@@ -49,15 +52,18 @@ async def status(request: web.Request) -> web.Response:
 @routes.post("/v1/nodes")
 @allow("admin")
 async def add_node(request: web.Request) -> web.Response:
-    calendar, member = parts_of(request).keeper.calendar, await read_json(request, Member)
-    if not member.name or "," in member.name or not member.url.startswith(f"{request.scheme}://"):
+    calendar, asked = parts_of(request).keeper.calendar, await read_json(request, Newcomers)
+    members = asked if isinstance(asked, list) else [asked]
+    if any(not each.name or "," in each.name or not each.url.startswith(f"{request.scheme}://") for each in members):
         raise Refusal(400, f"a node needs a name without commas, and a url that starts with {request.scheme}://")
 
     def add(roster: Roster) -> Roster:
-        for other in roster.members:
-            if other.name != member.name and urlsplit(other.url).netloc == urlsplit(member.url).netloc:
-                raise ValueError(f"{other.name} already has that address")
-        return roster.joined_by(member)
+        name_at = {urlsplit(other.url).netloc: other.name for other in roster.members}
+        for member in members:
+            if (there := name_at.setdefault(urlsplit(member.url).netloc, member.name)) != member.name:
+                raise ValueError(f"{there} already has that address")
+            roster = roster.joined_by(member)
+        return roster
 
     return await _change_roster(calendar, add)
 
@@ -81,17 +87,3 @@ async def _change_roster(calendar: Calendar, change: Callable[[Roster], Roster])
     except ValueError as error:
         raise Refusal(400, str(error)) from error
     return json(calendar.placement().roster)
-
-
-@routes.get(links.PATH)
-@allow("peer")
-async def serve_peer(request: web.Request) -> web.WebSocketResponse:
-    parts = parts_of(request)
-    if request.secure and not request.get_extra_info("peercert"):
-        raise Refusal(403, "a node must show a certificate from the cluster's authority")
-    if request.query.get("to") != parts.keeper.name:
-        raise Refusal(404, f"this is {parts.keeper.name}")
-    socket = web.WebSocketResponse(max_msg_size=MOST_FRAME_BYTES, heartbeat=PEER_HEARTBEAT_S, compress=False, timeout=1)
-    await socket.prepare(request)
-    await parts.dispatcher.serve(socket)
-    return socket

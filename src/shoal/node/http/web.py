@@ -2,7 +2,6 @@
 
 import asyncio
 import gzip
-import hmac
 import io
 import logging
 import zlib
@@ -13,7 +12,10 @@ import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from shoal.access.table import Role, Token
 from shoal.ledger.interface import LedgerWentBack
+from shoal.node.http.auditing import BODY, CALLER, note_call
+from shoal.node.parts import parts_of
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.tasks import PASSING
@@ -24,7 +26,6 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 MOST_JSON_BYTES = 1 << 20
 STALL_S = 20.0
 SHUTDOWN_S = 0.2
-TOKENS = web.AppKey("tokens", Mapping[str, str])
 
 log = logging.getLogger(__name__)
 
@@ -53,33 +54,51 @@ def _is_own_fault(record: logging.LogRecord) -> bool:
     return not (is_slip or isinstance(error, ConnectionError | HttpProcessingError | web.RequestPayloadError))
 
 
-def allow(*roles: str) -> Callable[[Handler], Handler]:
-    """Demands the token of one of these roles."""
+def allow(*roles: Role) -> Callable[[Handler], Handler]:
+    """Demands a token of one of these roles, and has the call audited. Revoking the token ends the call."""
 
     def guard(handler: Handler) -> Handler:
         async def guarded(request: web.Request) -> web.StreamResponse:
-            role = role_of(request)
-            if role is None:
-                raise Refusal(401, "send a valid token as Authorization: Bearer TOKEN", {"WWW-Authenticate": "Bearer"})
-            if role not in roles:
-                raise Refusal(403, f"this needs the token of the {' or '.join(roles)} role, not the {role}'s")
-            return await handler(request)
+            token, gate = await _token_of(request), parts_of(request).access.gate
+            request[CALLER] = token.name
+            if token.role not in roles:
+                raise Refusal(403, f"this needs a token of the {' or '.join(roles)} role, not the {token.role}'s")
+            try:
+                with gate.admitted(lambda: gate.honours(token), lambda: hang_up(request)):
+                    return await handler(request)
+            except asyncio.CancelledError:
+                note_call(request, None)
+                raise
 
         return guarded
 
     return guard
 
 
+async def _token_of(request: web.Request) -> Token:
+    if secret := bearer_of(request):
+        gate = parts_of(request).access.gate
+        if token := await gate.token_for(secret):
+            return token
+        if name := gate.former_name(secret):
+            request[CALLER] = name
+            raise Refusal(401, "this token has been revoked", {"WWW-Authenticate": "Bearer"})
+    raise Refusal(401, "send a valid token as Authorization: Bearer TOKEN", {"WWW-Authenticate": "Bearer"})
+
+
 def caller(request: web.Request) -> str:
     """The name of the token that a guarded call came with."""
-    return role_of(request) or ""
+    return request[CALLER]
 
 
-def role_of(request: web.Request) -> str | None:
+def bearer_of(request: web.Request) -> str | None:
     scheme, _, given = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer" or not given or not given.isascii():
-        return None
-    return next((role for role, token in request.app[TOKENS].items() if hmac.compare_digest(given, token)), None)
+    return given if scheme.lower() == "bearer" and given.isascii() else None
+
+
+def hang_up(request: web.Request) -> None:
+    if request.transport:
+        request.transport.abort()
 
 
 def json(value: object, status: int = 200, headers: Mapping[str, str] | None = None) -> web.Response:
@@ -131,7 +150,8 @@ async def _unzipped(zipped: bytearray, most_bytes: int, hold: Callable[[int], No
 
 async def read_json(request: web.Request, shape: type[T]) -> T:
     try:
-        return msgspec.json.decode(await read_body(request, MOST_JSON_BYTES), type=shape)
+        request[BODY] = body = await read_body(request, MOST_JSON_BYTES)
+        return msgspec.json.decode(body, type=shape)
     except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise Refusal(400, f"the body is not what this call takes: {error}") from error
 

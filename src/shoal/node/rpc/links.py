@@ -8,26 +8,24 @@ import asyncio
 import functools
 import itertools
 import logging
-import ssl
 from collections.abc import Callable
 from typing import Any, cast, get_args
 
 import aiohttp
 import msgspec
 
-from shoal.node.rpc.channel import MOST_FRAME_BYTES, UNREADABLE, Channel, Kind
+from shoal.node.rpc.channel import UNREADABLE, Channel, Kind
+from shoal.node.rpc.dialler import PATH, Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.runtime.network import Call, Reply, Unavailable
 from shoal.runtime.tasks import spawn
 
-PATH = "/peer/2"  # the number is the wire format's version
 STRANGER = f"refuses {PATH} (404): it runs another release (upgrade all nodes at once), or has lost its address"
 TICK_S = 0.25
 PING_AFTER_TICKS = 2
 DOWN_AFTER_TICKS = 8
 FORGET_DOWN_AFTER_TICKS = 120  # longer than a hub waits for its next turn
 FORGET_IDLE_AFTER_TICKS = 14_400
-CONNECT_TIMEOUT_S = 5.0
 RECONNECT_PAUSE_S = 0.3
 
 log = logging.getLogger(__name__)
@@ -41,11 +39,11 @@ def _reply_reader(call: type[Call[Any]]) -> Callable[[bytes], Any]:
 class _Link:
     """While it is down, calls fail at once and it keeps trying to connect."""
 
-    def __init__(self, name: str, url: str, session: Callable[[], aiohttp.ClientSession]) -> None:
+    def __init__(self, name: str, url: str, dialler: Dialler) -> None:
         self.name, self.url = name, url
         self.down: str | None = None
         self.unused_ticks = self._quiet_ticks = self._frames = 0
-        self._session, self._numbers = session, itertools.count(1)
+        self._dialler, self._numbers = dialler, itertools.count(1)
         self._waiting: dict[int, asyncio.Future[bytes]] = {}
         self._tellers: set[asyncio.Future[str]] = set()
         self._told = self._pinged = False
@@ -128,11 +126,7 @@ class _Link:
         while True:
             self._connected = False
             try:
-                async with self._session() as session:
-                    async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                        socket = await session.ws_connect(
-                            self.url + PATH, params={"to": self.name}, max_msg_size=MOST_FRAME_BYTES
-                        )
+                async with self._dialler.dial(self.name, self.url) as socket:
                     self._connected, self.down, self._quiet_ticks = True, None, 0
                     await self._channel.run(socket)
                 self._fail("closed the link")
@@ -146,15 +140,8 @@ class _Link:
 class Links:
     """Implements `Network`."""
 
-    def __init__(
-        self,
-        name: str,
-        url_of: Callable[[str], str | None],
-        dispatcher: Dispatcher,
-        token: str,
-        tls: ssl.SSLContext | None,
-    ) -> None:
-        self._name, self._url_of, self._dispatcher, self._token, self._tls = name, url_of, dispatcher, token, tls
+    def __init__(self, url_of: Callable[[str], str | None], dispatcher: Dispatcher, dialler: Dialler) -> None:
+        self._name, self._url_of, self._dispatcher, self._dialler = dialler.name, url_of, dispatcher, dialler
         self._links: dict[str, _Link] = {}
 
     async def call(self, node: str, request: Call[Reply]) -> Reply:
@@ -201,14 +188,5 @@ class Links:
     def _link(self, node: str) -> _Link:
         if (url := self._url_of(node)) is None:
             raise Unavailable(f"{node} is not in the cluster")
-        self._links[node] = _Link(node, url, self._session)
+        self._links[node] = _Link(node, url, self._dialler)
         return self._links[node]
-
-    def _session(self) -> aiohttp.ClientSession:
-        """One for each connection, because closing it drops the socket without waiting for a silent peer."""
-        return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=self._tls or True),
-            headers={"Authorization": f"Bearer {self._token}"},
-            timeout=aiohttp.ClientTimeout(),
-            cookie_jar=aiohttp.DummyCookieJar(),
-        )

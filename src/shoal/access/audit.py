@@ -1,0 +1,117 @@
+"""Writes this node's part of the audit log to the ledger, where events wait until they are packed."""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import AsyncIterator
+from functools import partial
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.ledger.interface import Ledger
+from shoal.runtime.tasks import Signal, keep_trying, spawn
+
+LOOSE = "audit/loose/"
+REPEAT_S = 60.0
+MOST_A_WRITE = 100  # with a call and a detail of the longest, a write stays under the ledger's limit
+LONGEST_TEXT = 1_000
+PATIENCE_S = 3.0
+
+Action = Literal["read", "export", "ruling", "change"]
+
+
+class Event(msgspec.Struct, frozen=True, kw_only=True):
+    """One call, or `times` like calls, the last of them at `at`. `status` is null if the caller hung up first.
+
+    `name` is the token's, `call` has the method, path and query, and `detail` the start of a JSON body.
+    """
+
+    at: float
+    name: str
+    action: Action
+    call: str
+    detail: str
+    status: int | None
+    node: str
+    address: str
+    times: int = 1
+
+
+class Batch(msgspec.Struct):
+    events: list[Event]
+    format: Literal[1] = 1
+
+
+class Audit:
+    """A call that may repeat is written at once the first time, and then as a count once a minute."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger, self._run = ledger, secrets.token_hex(8)
+        self._queue: list[Event] = []
+        self._repeats: dict[Event, Event] = {}
+        self._queued, self._written, self._count = Signal(), Signal(), 0
+
+    def note(self, event: Event, may_repeat: bool) -> None:
+        event = replace(event, call=_cut(event.call), detail=_cut(event.detail))
+        kind = replace(event, at=0)
+        if (earlier := self._repeats.get(kind)) is not None:
+            self._repeats[kind] = replace(event, times=earlier.times + 1)
+            return
+        if may_repeat:
+            self._repeats[kind] = replace(event, times=0)
+        self._add(event)
+
+    @property
+    def is_behind(self) -> bool:
+        return len(self._queue) > 10 * MOST_A_WRITE
+
+    async def flush(self) -> None:
+        """Waits until what has been noted is in the ledger. If that takes long, it is still written later."""
+        goal = self._queued.count
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(PATIENCE_S):
+                while self._count < goal:
+                    await self._written.after(self._written.count)
+
+    def count_repeats(self) -> None:
+        repeats, self._repeats = self._repeats, {}
+        for event in repeats.values():
+            if event.times:
+                self._add(event)
+
+    async def keep_counting(self) -> None:
+        while True:
+            await asyncio.sleep(REPEAT_S)
+            self.count_repeats()
+
+    @contextlib.asynccontextmanager
+    async def writing(self) -> AsyncIterator["Audit"]:
+        """A node that stops first writes what it has left."""
+        writer = spawn(self._keep_writing())
+        try:
+            yield self
+            self.count_repeats()
+            await self.flush()
+        finally:
+            writer.cancel()
+
+    async def _keep_writing(self) -> None:
+        """One write at a time, under keys that rise, so that a packer can delete exactly those that it has read."""
+        while True:
+            await self._queued.after(self._count)
+            key, events = f"{LOOSE}{self._run}/{self._count:012}", self._queue[:MOST_A_WRITE]
+            write = partial(self._ledger.swap, key, 0, msgspec.json.encode(Batch(events)))
+            await keep_trying(write, "write the audit log")
+            del self._queue[: len(events)]
+            self._count += len(events)
+            self._written.fire()
+
+    def _add(self, event: Event) -> None:
+        self._queue.append(event)
+        self._queued.fire()
+
+
+def _cut(text: str) -> str:
+    return text if len(text) <= LONGEST_TEXT else text[: LONGEST_TEXT - 3] + "..."

@@ -1,0 +1,87 @@
+"""A node's copy of the access table. It is a lease: it counts only while the ledger has confirmed it lately."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Callable, Iterator
+
+from shoal.access.table import STAMP, Table, Token, change_table, read_table, sha256_of
+from shoal.ledger.interface import Ledger
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import PASSING, Once
+
+CONFIRM_EVERY_S = 1.5  # under the pause after which an idle node would ask etcd for a sign of life anyway
+TOKEN_LEASE_S = 5.0  # outlasts an election in etcd
+PEER_LEASE_S = 30.0  # dropping every link costs far more than refusing a client
+CUT_OFF = "this node cannot reach the ledger, so it cannot tell whose access has been revoked"
+
+
+class Gate:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger, self._revision, self._confirmed_at = ledger, 0, -math.inf
+        self._tokens: dict[str, Token] = {}
+        self._revoked_names: dict[str, str] = {}
+        self._revoked_certificates = frozenset[str]()
+        self._confirming = Once[None, None]()
+        self._inside: dict[object, tuple[Callable[[], bool], Callable[[], object]]] = {}
+
+    def holds(self, lease_s: float) -> bool:
+        return time.monotonic() - self._confirmed_at <= lease_s
+
+    async def require(self, lease_s: float) -> None:
+        """Afterwards this node knows of every change that was made up to `lease_s` before the call."""
+        since = time.monotonic() - lease_s
+        try:
+            while self._confirmed_at < since:
+                await self._confirming.run(None, self._confirm)
+        except PASSING as error:
+            raise Unavailable(CUT_OFF) from error
+
+    async def token_for(self, secret: str) -> Token | None:
+        """A stranger's is looked for afresh, so that a new token works on every node at once."""
+        sha256 = sha256_of(secret)
+        await self.require(TOKEN_LEASE_S if sha256 in self._tokens or sha256 in self._revoked_names else 0)
+        return self._tokens.get(sha256)
+
+    def honours(self, token: Token) -> bool:
+        return token.sha256 in self._tokens
+
+    def former_name(self, secret: str) -> str | None:
+        """The name that a revoked token had."""
+        return self._revoked_names.get(sha256_of(secret))
+
+    def has_revoked(self, serial: str) -> bool:
+        return serial in self._revoked_certificates
+
+    async def change(self, change: Callable[[Table], Table]) -> Table:
+        table = await change_table(self._ledger, change)
+        await self.require(0)
+        return table
+
+    @contextlib.contextmanager
+    def admitted(self, is_welcome: Callable[[], bool], expel: Callable[[], object]) -> Iterator[None]:
+        """For a call or a link that lasts. It is expelled once it is no longer welcome."""
+        self._inside[key := object()] = is_welcome, expel
+        try:
+            yield
+        finally:
+            del self._inside[key]
+
+    async def keep_confirming(self) -> None:
+        while True:
+            with contextlib.suppress(Unavailable):
+                await self.require(0)
+            for is_welcome, expel in list(self._inside.values()):
+                if not is_welcome():
+                    expel()
+            await asyncio.sleep(CONFIRM_EVERY_S)
+
+    async def _confirm(self) -> None:
+        asked_at, stamp = time.monotonic(), await self._ledger.get(STAMP)
+        if stamp is None or stamp.revision > self._revision:
+            table, self._revision = await read_table(self._ledger)
+            self._tokens = {token.sha256: token for token in table.tokens}
+            self._revoked_names = {token.sha256: token.name for token in table.revoked_tokens}
+            self._revoked_certificates = frozenset(table.revoked_certificates)
+        self._confirmed_at = asked_at

@@ -1,0 +1,26 @@
+"""One node's part in access, wired together."""
+
+from collections.abc import Coroutine
+from typing import Any
+
+from shoal.access.audit import Audit
+from shoal.access.audit_parts import AuditLog
+from shoal.access.gate import Gate
+from shoal.access.leavers import revoke_leavers
+from shoal.windows.keeper import Keeper
+
+
+class Access:
+    def __init__(self, keeper: Keeper, gate: Gate, audit: Audit) -> None:
+        self.gate, self.audit, self._keeper = gate, audit, keeper
+        self.log = AuditLog(keeper.name, keeper.calendar, keeper.ledger, keeper.objects)
+        keeper.repair.catalogs.append(self.log)
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        keeper = self._keeper
+        return [
+            self.gate.keep_confirming(),
+            self.audit.keep_counting(),
+            self.log.keep_packing(),
+            revoke_leavers(keeper.ledger, keeper.calendar, keeper.name),
+        ]

@@ -1,0 +1,125 @@
+"""The ledger's entry of who has access: tokens, by their hashes, and the certificates that no longer count."""
+
+import hashlib
+import secrets
+from collections.abc import Callable, Iterable, Mapping
+from typing import Annotated, Literal, get_args
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.ledger.interface import Ledger
+from shoal.runtime.network import Unavailable
+
+TABLE = "access/table"
+STAMP = "access/stamp"  # empty, and written with the table: its revision tells a node cheaply that nothing has changed
+MOST_TOKENS = 3_000  # these three keep the entry under the ledger's limit
+MOST_REVOKED_TOKENS = 500
+MOST_REVOKED_CERTIFICATES = 10_000
+NAME = "[A-Za-z0-9][A-Za-z0-9_.@+-]{0,63}"
+
+Role = Literal["relay", "metrics", "analyst", "admin"]
+Sha256 = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
+
+
+class BadChange(ValueError):
+    pass
+
+
+def new_secret() -> str:
+    return secrets.token_hex(24)
+
+
+def first_secrets() -> dict[Role, str]:
+    return {role: new_secret() for role in get_args(Role)}
+
+
+def sha256_of(secret: str) -> str:
+    """A secret has 192 random bits, so a slow hash would add nothing."""
+    return hashlib.sha256(secret.encode()).hexdigest()
+
+
+class Token(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`by` added it, at `at`; a cluster's first tokens have neither. An `exposed` one was in every host's folder."""
+
+    name: str
+    role: Role
+    sha256: str
+    by: str = ""
+    at: int | None = None
+    exposed: bool = False
+
+
+def first_tokens(secrets: Mapping[Role, str], exposed: bool = False) -> list[Token]:
+    """Each is named after its role."""
+    return [Token(role, role, sha256_of(secret), exposed=exposed) for role, secret in secrets.items() if secret]
+
+
+class Table(msgspec.Struct, frozen=True, kw_only=True):
+    """Certificates are named by their serial numbers, in hexadecimal. `members` has that of each etcd member."""
+
+    format: Literal[1] = 1
+    tokens: tuple[Token, ...]
+    revoked_tokens: tuple[Token, ...] = ()
+    revoked_certificates: tuple[str, ...] = ()
+    members: dict[str, str] = {}
+
+    @property
+    def barred_from_ledger(self) -> set[str]:
+        """A drained node may have shared its certificate with a member, which runs on."""
+        return set(self.revoked_certificates) - set(self.members.values())
+
+    def with_token(self, token: Token) -> "Table":
+        if any(each.sha256 == token.sha256 for each in self.revoked_tokens):
+            raise BadChange("that token has been revoked; make a new one")
+        for each in self.tokens:
+            if (each.name, each.role, each.sha256) == (token.name, token.role, token.sha256):
+                return self
+            if each.name.lower() == token.name.lower() or each.sha256 == token.sha256:
+                raise BadChange(f"there is already a token named {each.name}; revoke it first, or choose another name")
+        if len(self.tokens) >= MOST_TOKENS:
+            raise BadChange(f"a cluster takes {MOST_TOKENS:,} tokens; revoke some first")
+        return replace(self, tokens=(*self.tokens, token))
+
+    def without_token(self, name: str) -> "Table":
+        kept = tuple(each for each in self.tokens if each.name != name)
+        if not any(each.role == "admin" for each in kept):
+            raise BadChange(f"{name} is the only admin token; add another first")
+        revoked = (*self.revoked_tokens, *(each for each in self.tokens if each.name == name))
+        return replace(self, tokens=kept, revoked_tokens=revoked[-MOST_REVOKED_TOKENS:])
+
+    def barring_from_nodes(self, serials: Iterable[str]) -> "Table":
+        if len(revoked := {*self.revoked_certificates, *serials}) > MOST_REVOKED_CERTIFICATES:
+            raise BadChange(f"a cluster can revoke {MOST_REVOKED_CERTIFICATES:,} certificates")
+        return replace(self, revoked_certificates=tuple(sorted(revoked)))
+
+    def barring_everywhere(self, serials: Iterable[str]) -> "Table":
+        barred = set(serials)
+        members = {name: serial for name, serial in self.members.items() if serial not in barred}
+        return replace(self.barring_from_nodes(barred), members=members)
+
+    def with_member(self, name: str, serial: str) -> "Table":
+        return self if serial in self.revoked_certificates else replace(self, members=self.members | {name: serial})
+
+
+async def read_table(ledger: Ledger) -> tuple[Table, int]:
+    if (entry := await ledger.get(TABLE)) is None:
+        raise Unavailable("the ledger has no tokens yet")
+    return msgspec.json.decode(entry.value, type=Table), entry.revision
+
+
+async def found_table(ledger: Ledger, tokens: Iterable[Token]) -> None:
+    """Only a ledger that never had a table takes these, so no host's folder can bring a revoked token back."""
+    if await ledger.get(STAMP) is None:
+        await _write(ledger, Table(tokens=tuple(tokens)), 0)
+
+
+async def change_table(ledger: Ledger, change: Callable[[Table], Table]) -> Table:
+    while True:
+        old, revision = await read_table(ledger)
+        if (new := change(old)) == old or await _write(ledger, new, revision):
+            return new
+
+
+async def _write(ledger: Ledger, table: Table, revision: int) -> int | None:
+    return await ledger.swap(TABLE, revision, msgspec.json.encode(table), {STAMP: b""})

@@ -1,0 +1,73 @@
+"""`shoal token`: adds, lists and revokes named tokens."""
+
+import argparse
+import re
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+
+from shoal.access.gate import TOKEN_LEASE_S
+from shoal.access.table import NAME, Role, new_secret, sha256_of
+from shoal.cli import options
+from shoal.cli.render import print_json
+from shoal.cli.sources import ask
+from shoal.deploy.clients import save_token
+from shoal.deploy.revoking import warn_of_exposed
+from shoal.node.http.access import ListedToken, NewToken
+from shoal.runtime.terminal import moment, note, table
+
+
+def _name(text: str) -> str:
+    if not re.fullmatch(NAME, text):
+        raise argparse.ArgumentTypeError(f"{text!r} is not 1 to 64 of A-Z, a-z, 0-9 and, after the first, _ . @ + -")
+    return text
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
+    add = actions.add_parser("add", help="make a token, and show it once")
+    add.add_argument("name", type=_name, metavar="NAME", help="whose it is; verdicts and the audit log show this")
+    add.add_argument("--role", required=True, choices=get_args(Role))
+    add.add_argument("--dir", type=Path, metavar="FOLDER", help="also write a folder that works as --cluster with it")
+    listing = actions.add_parser("list", help="list the tokens that work")
+    revoke = actions.add_parser("revoke", help="make a token stop working on every node")
+    revoke.add_argument("name", type=_name, metavar="NAME")
+    for action in (add, listing, revoke):
+        options.add_cluster(action)
+        options.add_json(action)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    {"add": _add, "list": _list, "revoke": _revoke}[arguments.action](arguments)
+    return 0
+
+
+def _add(arguments: argparse.Namespace) -> None:
+    secret = new_secret()
+    ask(arguments.cluster, "PUT", f"/v1/tokens/{arguments.name}", json=NewToken(arguments.role, sha256_of(secret)))
+    if arguments.json:
+        print_json({"token": secret})
+    else:
+        print(secret, flush=True)
+        note(f"That is {arguments.name}'s token. The cluster keeps only its hash, and cannot show it again.")
+    if arguments.dir:
+        save_token(arguments.cluster, arguments.dir, arguments.role, secret)
+
+
+def _list(arguments: argparse.Namespace) -> None:
+    tokens = msgspec.json.decode(ask(arguments.cluster, "GET", "/v1/tokens"), type=list[ListedToken])
+    if arguments.json:
+        print_json(tokens)
+    else:
+        rows = [[each.name, each.role, moment(each.at) if each.at else "at the start", each.by] for each in tokens]
+        print(table(["NAME", "ROLE", "ADDED", "BY"], rows), flush=True)
+        warn_of_exposed(tokens)
+
+
+def _revoke(arguments: argparse.Namespace) -> None:
+    left = ask(arguments.cluster, "DELETE", f"/v1/tokens/{arguments.name}")
+    if arguments.json:
+        print_json(msgspec.Raw(left))
+    else:
+        note(f"Revoked {arguments.name}. Within {TOKEN_LEASE_S:.0f} s, no node takes it.")

@@ -1,0 +1,50 @@
+"""Clients' folders: each has a `cluster.json` with the nodes' addresses and one token."""
+
+import shutil
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from shoal.access.table import Role
+from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, read_manifest, write_private
+from shoal.deploy.certificates import FILES
+from shoal.deploy.local.layout import LocalFolder
+
+CLIENTS = "clients"
+
+
+def write_clients(directory: Path, secrets: Mapping[Role, str], nodes: Sequence[ListedNode]) -> None:
+    """The operator's own cluster.json, with every first token, and a folder for each lesser role."""
+    tokens = {str(role): secret for role, secret in secrets.items()}
+    write_private(directory / FILE_NAME, Manifest(token=tokens["admin"], tokens=tokens, ca=FILES.ca, nodes=[*nodes]))
+    for role in tokens.keys() - {"admin"}:
+        _write_folder(directory, directory / CLIENTS / role, tokens[role])
+
+
+def list_nodes(directory: Path, nodes: Sequence[ListedNode]) -> None:
+    """In the operator's folder and those under `clients`. Their tokens stay."""
+    for path in (directory / FILE_NAME, *directory.glob(f"{CLIENTS}/*/{FILE_NAME}")):
+        write_private(path, replace(read_manifest(path.parent), nodes=[*nodes]))
+
+
+def save_token(cluster: Path, folder: Path, role: Role, secret: str) -> None:
+    """Makes `folder` a client of `cluster`. If it is that very folder, the token takes its role's place there."""
+    if not (folder.exists() and folder.samefile(cluster)):
+        _write_folder(cluster, folder, secret)
+        return
+    manifest = read_manifest(cluster)
+    tokens = manifest.tokens and manifest.tokens | {role: secret}
+    token = secret if role == "admin" else manifest.token
+    write_private(cluster / FILE_NAME, replace(manifest, token=token, tokens=tokens))
+    if (local := LocalFolder(cluster)).tokens_file.exists():
+        write_private(local.tokens_file, local.tokens() | {role: secret})
+
+
+def _write_folder(cluster: Path, folder: Path, secret: str) -> None:
+    manifest = read_manifest(cluster)
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if manifest.ca:
+        shutil.copyfile(cluster / manifest.ca, folder / FILES.ca)
+    nodes = [ListedNode(node.name, node.url) for node in manifest.nodes]
+    write_private(folder / FILE_NAME, Manifest(token=secret, ca=manifest.ca and FILES.ca, nodes=nodes))

@@ -1,0 +1,88 @@
+"""Keeps revoked certificates out of one etcd member, which would otherwise let them write tokens of their own."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Sequence, Set
+from datetime import UTC, datetime
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from shoal.access.table import change_table
+from shoal.deploy.certificates import LIFETIME
+from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
+from shoal.deploy.etcd_peers import Peers
+from shoal.ledger.etcd.ledger import EtcdLedger
+from shoal.node.tls import client_context, serial_of
+from shoal.runtime.tasks import PASSING
+
+LOOK_EVERY_S = 1.0
+TURN_S = 10.0  # longer than etcd takes to stop and start
+
+
+class Revocations:
+    """etcd reads its list at each handshake, but never looks again at a connection that is open.
+
+    So when the list has grown, the members take turns to start again.
+    """
+
+    def __init__(self, config: EtcdConfig, peers: Peers) -> None:
+        self._config, self._peers, self._context = config, peers, client_context(config.tls)
+        self._serial, self._restart_at = serial_of(config.tls.cert), math.inf
+        self._barred = _read(config.revocation_list)
+        self._write(self._barred)
+
+    async def follow(self) -> None:
+        while True:
+            await self.learn(self._config.members)
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def learn(self, sources: Sequence[EtcdMember]) -> None:
+        """Also notes this member's certificate in the ledger, so that draining its host's node leaves it valid."""
+        ledger = EtcdLedger([member.client_url for member in sources], self._context)
+        try:
+            with contextlib.suppress(*PASSING, OSError):
+                table = await change_table(ledger, lambda table: table.with_member(self._config.name, self._serial))
+                if not (barred := table.barred_from_ledger) <= self._barred:
+                    self._write(self._barred | barred)
+                    turn = self._config.members.index(self._config.me) + 1
+                    self._restart_at = min(self._restart_at, time.monotonic() + turn * TURN_S)
+        finally:
+            await ledger.close()
+
+    def starting(self) -> None:
+        self._restart_at = math.inf
+
+    async def needs_restart(self) -> bool:
+        """Never while another member is down, since the ledger would stop."""
+        if time.monotonic() < self._restart_at:
+            return False
+        self._restart_at = time.monotonic() + len(self._config.members) * TURN_S
+        return all(await asyncio.gather(*map(self._peers.has_quorum, self._config.others)))
+
+    def _write(self, serials: Set[str]) -> None:
+        """The member signs it, as etcd takes only the serial numbers from its own file."""
+        tls, now, path = self._config.tls, datetime.now(UTC), self._config.revocation_list
+        key = serialization.load_pem_private_key(Path(tls.key).read_bytes(), password=None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        issuer = x509.load_pem_x509_certificate(Path(tls.cert).read_bytes()).subject
+        listing = x509.CertificateRevocationListBuilder().issuer_name(issuer).last_update(now)
+        for serial in sorted(serials):
+            entry = x509.RevokedCertificateBuilder().serial_number(int(serial, 16)).revocation_date(now)
+            listing = listing.add_revoked_certificate(entry.build())
+        signed, draft = listing.next_update(now + LIFETIME).sign(key, hashes.SHA256()), path.with_suffix(".draft")
+        draft.write_bytes(signed.public_bytes(serialization.Encoding.DER))
+        draft.replace(path)
+        self._barred = set(serials)
+
+
+def _read(path: Path) -> set[str]:
+    """A list that is lost or damaged is learnt again from the ledger."""
+    try:
+        return {f"{entry.serial_number:x}" for entry in x509.load_der_x509_crl(path.read_bytes())}
+    except (FileNotFoundError, ValueError, x509.InvalidVersion):
+        return set()

@@ -1,0 +1,150 @@
+"""Adds, replaces and drains the nodes of a running cluster, and keeps the operator's folder in step."""
+
+import asyncio
+import ssl
+from collections.abc import Sequence
+from pathlib import Path
+from urllib.parse import quote
+
+import msgspec
+from yarl import URL
+
+from shoal.client.cluster import Cluster
+from shoal.deploy.certificates import FILES
+from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment, editing
+from shoal.deploy.hosts import Host, require_distinct
+from shoal.deploy.local.layout import LocalFolder
+from shoal.deploy.revoking import remove_node, retire_folders
+from shoal.node.http.access import Revocation
+from shoal.node.tls import Shown, serial_of
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import note, some
+from shoal.windows.settings import Member
+
+POLL_S = 0.5
+ANSWER_S = 5.0
+MOST_PROBES = 100
+MOST_NAMED = 5
+
+
+class _Nodes(msgspec.Struct):
+    nodes: list[Member]
+
+
+async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait: bool) -> None:
+    """A node joins only once it answers: until then it would leave its crews a member short."""
+    require_distinct(hosts)
+    Deployment.read(directory)
+    async with Cluster.open(directory) as cluster:
+        roster = await _roster(cluster)
+        if replaced is not None:
+            _require_listed(replaced, roster)
+        await retire_folders(directory, cluster, roster.values())
+        revoked = set((await cluster.get("/v1/revocations", Revocation)).serials)
+        waiting = await _join_those_up(directory, cluster, _prepare(directory, hosts, replaced, roster, revoked))
+        for node, folder in waiting.items():
+            note(f"Copy {folder} to {URL(node.url).host}, and there run: shoal host FOLDER")
+        names = some([node.name for node in waiting], MOST_NAMED)
+        if waiting and not wait:
+            note(f"Then run this command again, to add {names} to the cluster.")
+        elif waiting:
+            note(f"Waiting for {names}. It is safe to stop this command and run it again later.")
+        while waiting and wait:
+            await asyncio.sleep(POLL_S)
+            waiting = await _join_those_up(directory, cluster, waiting)
+        if replaced is not None and not waiting:
+            await retire_folders(directory, cluster, [node for node in roster.values() if node.name != replaced])
+
+
+def _prepare(
+    directory: Path, hosts: Sequence[Host], replaced: str | None, roster: dict[str, Member], revoked: set[str]
+) -> dict[Member, Path]:
+    """Names the nodes and writes their folders. For the same hosts, it gives the same answer again."""
+    with editing(directory) as (deployment, authority):
+        known, folders = {node.name: node for node in deployment.nodes}, {}
+        name_at = {node.url: node.name for node in (*known.values(), *roster.values())}
+        for host in hosts:
+            if any(host.url() in (member.client_url, member.peer_url) for member in deployment.etcd):
+                raise CommandError(f"{host.url()} belongs to an etcd member; choose another port")
+            if replaced and name_at.get(host.url(), replaced) != replaced:
+                raise CommandError(f"{host.url()} is already {name_at[host.url()]}")
+        for host in hosts:
+            name = replaced or name_at.get(host.url()) or _new_name(deployment, roster)
+            known[name] = Member(name, host.url(), host.zone or (known[name].zone if name in known else ""))
+            folders[known[name]] = folder = directory / HOSTS / host.folder
+            if not (folder / NODE_FILE).exists() or serial_of(folder / FILES.cert) in revoked:
+                remove_node(folder)
+            deployment.write_node(directory, name, host, authority)
+        deployment.nodes = list(known.values())
+    return folders
+
+
+def _new_name(deployment: Deployment, roster: dict[str, Member]) -> str:
+    while True:
+        name = f"n{deployment.names_used}"
+        deployment.names_used += 1
+        if name not in roster:
+            return name
+
+
+async def _join_those_up(directory: Path, cluster: Cluster, folders: dict[Member, Path]) -> dict[Member, Path]:
+    """They join in one change of the roster. Returns the rest."""
+    context, room = ssl.create_default_context(cafile=directory / FILES.ca), asyncio.Semaphore(MOST_PROBES)
+
+    async def is_up(node: Member) -> bool:
+        """With its own certificate, and not that of an earlier host at the address."""
+        url = URL(node.url)
+        try:
+            async with room, asyncio.timeout(ANSWER_S):
+                _, writer = await asyncio.open_connection(url.host, url.port, ssl=context)
+        except OSError:
+            return False
+        shown = Shown.of(writer.get_extra_info("peercert"))
+        writer.transport.abort()
+        return shown.serial == serial_of(folders[node] / FILES.cert)
+
+    up = [node for node, answer in zip(folders, await asyncio.gather(*map(is_up, folders)), strict=True) if answer]
+    if up:
+        await cluster.request("POST", "/v1/nodes", json=up)
+    for node in up:
+        note(f"{node.name} is in the cluster, at {node.url}.")
+    return {node: folder for node, folder in folders.items() if node not in up}
+
+
+async def drain(directory: Path, names: Sequence[str], wait: bool) -> None:
+    is_deployed = (directory / DEPLOYMENT_FILE).exists()
+    async with Cluster.open(directory) as cluster:
+        roster = await _roster(cluster)
+        for name in set(names) - {node.name for node in (Deployment.read(directory).nodes if is_deployed else [])}:
+            _require_listed(name, roster)
+        for name in [name for name in names if name in roster]:
+            await cluster.request("DELETE", f"/v1/nodes/{quote(name, safe='')}")
+            note(f"Draining {name}. Do not stop it before it has left; stopping this command changes nothing.")
+        while roster.keys() & names:
+            if not wait:
+                return
+            await asyncio.sleep(POLL_S)
+            roster = await _roster(cluster)
+        if is_deployed:
+            with editing(directory) as (deployment, _):
+                deployment.nodes = [node for node in deployment.nodes if node.name not in names]
+            await retire_folders(directory, cluster, roster.values())
+    for name in names:
+        if not is_deployed:  # `shoal up` would start it again when it resumes, and wait for it in vain
+            LocalFolder(directory).config_file(name).unlink(missing_ok=True)
+        note(f"{name} has left the cluster. Its host can be stopped, unless it also runs an etcd member.")
+
+
+async def tidy(directory: Path) -> None:
+    Deployment.read(directory)
+    async with Cluster.open(directory) as cluster:
+        await retire_folders(directory, cluster, (await _roster(cluster)).values())
+
+
+async def _roster(cluster: Cluster) -> dict[str, Member]:
+    return {node.name: node for node in (await cluster.get("/v1/status", _Nodes)).nodes}
+
+
+def _require_listed(name: str, roster: dict[str, Member]) -> None:
+    if name not in roster:
+        raise CommandError(f"the cluster has no node named {name!r}; `shoal status` lists them")

@@ -1,0 +1,114 @@
+"""The calls that give and take access, and the one that reads the audit log."""
+
+import math
+import time
+from collections.abc import Callable
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from shoal.access.table import NAME, BadChange, Role, Sha256, Table, Token, read_table
+from shoal.node.http.records import Epoch
+from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
+from shoal.node.parts import parts_of
+
+USUAL_EVENTS, MOST_EVENTS = 1_000, 100_000
+
+Serial = Annotated[str, msgspec.Meta(pattern=r"^([1-9a-f][0-9a-f]{0,38}|[1-7][0-9a-f]{39})$(?!\n)")]  # 1 to 159 bits
+
+routes = web.RouteTableDef()
+
+
+class NewToken(msgspec.Struct, forbid_unknown_fields=True):
+    """The caller makes the secret and sends only its hash, so the call is safe to repeat."""
+
+    role: Role
+    sha256: Sha256
+
+
+class ListedToken(msgspec.Struct):
+    """`by` added it, at `at`; a cluster's first tokens have neither. An `exposed` one was in every host's folder."""
+
+    name: str
+    role: Role
+    by: str
+    at: int | None
+    exposed: bool
+
+
+class Revocation(msgspec.Struct, forbid_unknown_fields=True):
+    """Certificates' serial numbers, in lower-case hexadecimal. Without `members`, an etcd member keeps its own."""
+
+    serials: list[Serial]
+    members: bool = False
+
+
+class AuditAsked(msgspec.Struct, forbid_unknown_fields=True):
+    start: Epoch = msgspec.field(name="from", default=0)
+    end: Epoch | None = msgspec.field(name="to", default=None)
+    name: str | None = None
+    limit: Annotated[int, msgspec.Meta(ge=1, le=MOST_EVENTS)] = USUAL_EVENTS
+
+
+@routes.get("/v1/tokens")
+@allow("admin")
+async def list_tokens(request: web.Request) -> web.Response:
+    return _listed((await read_table(parts_of(request).keeper.ledger))[0])
+
+
+@routes.put(f"/v1/tokens/{{token:{NAME}}}")
+@allow("admin")
+async def add_token(request: web.Request) -> web.Response:
+    asked = await read_json(request, NewToken)
+    token = Token(request.match_info["token"], asked.role, asked.sha256, caller(request), int(time.time()))
+    return _listed(await _change(request, lambda table: table.with_token(token)))
+
+
+@routes.delete(f"/v1/tokens/{{token:{NAME}}}")
+@allow("admin")
+async def revoke_token(request: web.Request) -> web.Response:
+    name = request.match_info["token"]
+
+    def revoke(table: Table) -> Table:
+        if all(token.name != name for token in (*table.tokens, *table.revoked_tokens)):
+            raise Refusal(404, f"there is no token named {name}")
+        return table.without_token(name)
+
+    return _listed(await _change(request, revoke))
+
+
+@routes.get("/v1/revocations")
+@allow("admin")
+async def list_revocations(request: web.Request) -> web.Response:
+    table, _ = await read_table(parts_of(request).keeper.ledger)
+    return json(Revocation(list(table.revoked_certificates)))
+
+
+@routes.post("/v1/revocations")
+@allow("admin")
+async def revoke_certificates(request: web.Request) -> web.Response:
+    asked = await read_json(request, Revocation)
+    bar = Table.barring_everywhere if asked.members else Table.barring_from_nodes
+    await _change(request, lambda table: bar(table, asked.serials))
+    return json(asked)
+
+
+@routes.get("/v1/audit")
+@allow("admin")
+async def read_audit(request: web.Request) -> web.Response:
+    access, asked = parts_of(request).access, read_parameters(request, AuditAsked)
+    await access.audit.flush()
+    end = math.inf if asked.end is None else asked.end
+    return json(await access.log.read(asked.start, end, asked.name, asked.limit))
+
+
+async def _change(request: web.Request, change: Callable[[Table], Table]) -> Table:
+    try:
+        return await parts_of(request).access.gate.change(change)
+    except BadChange as error:
+        raise Refusal(400, str(error)) from error
+
+
+def _listed(table: Table) -> web.Response:
+    return json([ListedToken(each.name, each.role, each.by, each.at, each.exposed) for each in table.tokens])

@@ -1,0 +1,52 @@
+"""Turns a guarded call into an event of the audit log."""
+
+import time
+
+from aiohttp import web
+
+from shoal.access.audit import Action, Event
+from shoal.node.parts import parts_of
+
+CALLER, BODY, NOTED = web.RequestKey("caller", str), web.RequestKey("body", bytes), web.RequestKey("noted", bool)
+UNAUDITED = {"/v1/records", "/v1/status", "/metrics", "/v1/results"}  # they show no user and no message
+EXPORTS = ("/v1/messages", "/v1/objects", "/v1/case")
+REFUSED = (401, 403)
+
+
+async def audit_answer(request: web.Request, response: web.StreamResponse) -> None:
+    """Runs before an answer goes out. Only a read does not wait until its event is in the ledger."""
+    if (event := note_call(request, response.status)) is not None:
+        audit = parts_of(request).access.audit
+        if event.action != "read" or audit.is_behind:
+            await audit.flush()
+
+
+def note_call(request: web.Request, status: int | None) -> Event | None:
+    """At most once for a call. A read that failed showed nothing, and is left out unless it was refused."""
+    if (name := request.get(CALLER)) is None or request.get(NOTED):
+        return None
+    request[NOTED] = True
+    action, resource = _action(request), request.match_info.route.resource
+    route, is_read = resource.canonical if resource else request.path, action in ("read", "export")
+    if status not in REFUSED and (route in UNAUDITED or (is_read and (status or 0) >= 400)):
+        return None
+    in_bulk = status in REFUSED or route.startswith("/v1/objects")  # so that they are counted, and not listed
+    parts = parts_of(request)
+    event = Event(
+        at=round(time.time(), 6),
+        name=name,
+        action=action,
+        call=f"{request.method} {route if in_bulk else request.rel_url.raw_path_qs.encode(errors='replace').decode()}",
+        detail=request.get(BODY, b"").decode(errors="replace"),
+        status=status,
+        node=parts.keeper.name,
+        address=request.remote or "",
+    )
+    parts.access.audit.note(event, may_repeat=in_bulk or is_read)
+    return event
+
+
+def _action(request: web.Request) -> Action:
+    if request.method in ("GET", "HEAD") or request.path == "/v1/queries":
+        return "export" if request.path.startswith(EXPORTS) or "format" in request.query else "read"
+    return "ruling" if request.path.startswith("/v1/verdicts") else "change"

@@ -1,0 +1,49 @@
+"""Takes links from other nodes, and only while the roster lists them."""
+
+import hmac
+
+from aiohttp import web
+
+from shoal.access.gate import PEER_LEASE_S
+from shoal.node.http.web import Refusal, bearer_of, hang_up
+from shoal.node.parts import parts_of
+from shoal.node.rpc.channel import MOST_FRAME_BYTES
+from shoal.node.rpc.dialler import PATH
+from shoal.node.tls import Shown
+
+PEER_HEARTBEAT_S = 20.0
+PEER_TOKEN = web.AppKey("peer_token", str)
+
+routes = web.RouteTableDef()
+
+
+@routes.get(PATH)
+async def serve_peer(request: web.Request) -> web.WebSocketResponse:
+    shown, parts, name = _credentials(request), parts_of(request), request.query.get("from", "")
+    gate, calendar, serial = parts.access.gate, parts.keeper.calendar, shown.serial if shown else ""
+    if request.query.get("to") != parts.keeper.name:
+        raise Refusal(404, f"this is {parts.keeper.name}")
+    await gate.require(PEER_LEASE_S)
+    url = calendar.urls.get(name)
+    if url is None or (shown and not shown.is_for(url)) or gate.has_revoked(serial):
+        raise Refusal(403, "the roster does not list that node, or its certificate has been revoked")
+
+    def is_welcome() -> bool:
+        return calendar.urls.get(name) == url and gate.holds(PEER_LEASE_S) and not gate.has_revoked(serial)
+
+    socket = web.WebSocketResponse(max_msg_size=MOST_FRAME_BYTES, heartbeat=PEER_HEARTBEAT_S, compress=False, timeout=1)
+    with gate.admitted(is_welcome, lambda: hang_up(request)):
+        await socket.prepare(request)
+        await parts.dispatcher.serve(socket)
+    return socket
+
+
+def _credentials(request: web.Request) -> Shown | None:
+    """Hosts show certificates. Nodes on one machine have none, and share a secret."""
+    if request.secure:
+        if not (certificate := request.get_extra_info("peercert")):
+            raise Refusal(403, "a node must show a certificate from the cluster's authority")
+        return Shown.of(certificate)
+    if not (secret := bearer_of(request)) or not hmac.compare_digest(secret, request.app[PEER_TOKEN]):
+        raise Refusal(401, "a node must send the cluster's peer token", {"WWW-Authenticate": "Bearer"})
+    return None

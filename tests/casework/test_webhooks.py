@@ -1,0 +1,81 @@
+"""Webhooks, from a real cluster to a receiver on loopback."""
+
+import contextlib
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from tests.support.cluster import rig, shoal, shoal_json, wait_for
+from tests.support.scripted import START, bot_names, bots, chatter, sighting
+
+
+@contextlib.contextmanager
+def receiver():
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body, status = json.loads(self.rfile.read(int(self.headers["Content-Length"]))), server.status
+            if status == 200:
+                server.calls.append(body)
+            self.send_response(status)
+            self.end_headers()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.calls, server.status, server.url = [], 200, f"http://127.0.0.1:{server.server_port}/hook?key=a%2Fb"
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with rig(4, clock=START) as cluster:
+        yield cluster
+
+
+def test_each_new_group_is_sent_once_through_reissues_an_outage_and_the_senders_death(cluster):
+    where = "--cluster", cluster.directory
+
+    def period(number, groups):
+        start = START + 900 * number
+        cluster.save([*chatter(200, start, start + 900), *bots(groups, start)])
+        cluster.close_through(start + 900)
+        return cluster.latest(lambda result: result["to"] == start + 900)
+
+    def state(server):
+        return next(each for each in cluster.call("GET", "/v1/webhooks").json() if each["url"] == server.url)
+
+    def heard(server, version):
+        wait_for(lambda: state(server)["through"] >= version, "the calls")
+        return [call["group"]["members"] for call in server.calls]
+
+    with receiver() as shaky, receiver() as sound:
+        period(0, groups=1)
+        for server in (shaky, shaky, sound):
+            shoal("webhook", "add", server.url, *where)
+        second = period(1, groups=2)
+        assert heard(shaky, 2) == [bot_names(1)]
+        assert (shaky.calls[0]["version"], shaky.calls[0]["to"]) == (2, second["to"])
+        assert shaky.calls[0]["group"] in second["groups"]
+
+        shaky.status = 500
+        cluster.save([sighting("late", START + 5), sighting("later", START + 905)])
+        period(2, groups=3)
+        assert heard(sound, 5) == [bot_names(1), bot_names(2)]
+        assert wait_for(lambda: state(shaky)["trouble"], "the trouble to show") == "the receiver answered 500"
+        cluster.kill("n1")
+        shaky.status = 200
+        assert heard(shaky, 5) == [bot_names(1), bot_names(2)]
+
+        assert [each["url"] for each in shoal_json("webhook", "remove", shaky.url, *where)] == [sound.url]
+        assert heard(sound, period(3, groups=4)["version"]) == [bot_names(1), bot_names(2), bot_names(3)]
+        assert len(shaky.calls) == 2
+        assert "no webhook" in shoal("webhook", "remove", sound.url, *where).stdout
+
+
+@pytest.mark.parametrize("url", ["hook", "file:///hook", "http://", "http://127.0.0.1:x/", "http://127.0.0.1/a\nb"])
+def test_what_is_not_a_web_address_is_refused(cluster, url):
+    assert cluster.call("POST", "/v1/webhooks", {"url": url}).status == 400
