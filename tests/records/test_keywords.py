@@ -3,9 +3,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shoal.records.bulk import keyword_hashes
-from shoal.records.keywords import keywords
+from shoal.records.keywords import ADDRESS, MOST_KEYWORDS, keyword_hash, keywords, usual_spelling
 from shoal.records.parse import LONGEST_TEXT
-from shoal.records.record import stable_hash
 
 FAMILY = "👨\u200d👩\u200d👧"
 SCOTLAND = "🏴\U000e0067\U000e0062\U000e0073\U000e0063\U000e0074\U000e007f"
@@ -20,7 +19,7 @@ SCOTLAND = "🏴\U000e0067\U000e0062\U000e0073\U000e0063\U000e0074\U000e007f"
         ("Don't 'quote' don’t", ["don't", "quote", "don't"]),
         ("@Alice: try file.txt v2.1 and/or my_name", ["alice", "try", "file.txt", "v2.1", "and", "or", "my_name"]),
         ("#Vote #vote! ＃ＶＯＴＥ # #北京", ["#vote", "#vote", "#vote", "#北京"]),
-        ("Cafe\u0301 CAFÉ Straße 𝐅𝐑𝐄𝐄", ["café", "café", "strasse", "free"]),
+        ("Cafe\u0301 CAFÉ Straße 𝐅𝐑𝐄𝐄", ["cafe", "café", "strasse", "free"]),
         ("नमस्ते दुनिया। हिन्दी", ["नमस्ते", "दुनिया", "हिन्दी"]),
         ("Привет, мир 안녕하세요 여러분", ["привет", "мир", "안녕하세요", "여러분"]),
         ("我们去北京。好", ["我们", "们去", "去北", "北京", "好"]),
@@ -78,15 +77,30 @@ def test_a_phrase_without_spaces_keeps_its_keywords_in_any_sentence(phrase, befo
     assert set(keywords(phrase)) < set(keywords(before + phrase + after))
 
 
-PARTS = [*"aB7_ .'#/:,-@?=\n\x1f\x03é北", "www", "WWW.", "http://", "a.com", "?v=1", "..", "\u200b"]
+PARTS = [
+    *"aB7_ .'#/:,-@?=\n\x1f\x03é北",
+    "a ",
+    "b-",
+    "--%%--",
+    "**",
+    "<b>",
+    "www",
+    "WWW.",
+    "http://",
+    "a.com",
+    "?v=1",
+    "..",
+    "\u200b",
+]
 
 
 @settings(max_examples=500, deadline=None)
 @given(st.lists(st.lists(st.sampled_from(PARTS), max_size=8).map("".join) | st.text(max_size=5)))
 def test_texts_in_bulk_give_the_same_keywords(texts):
-    words, lengths = keyword_hashes(texts)
+    words, lengths, whole = keyword_hashes(texts)
     assert lengths.tolist() == [len(keywords(text)) for text in texts]
-    assert words.tolist() == [stable_hash(word) for text in texts for word in keywords(text)]
+    assert words.tolist() == [keyword_hash(word) for text in texts for word in keywords(text)]
+    assert whole.tolist() == keyword_hashes([text + "\u200b" for text in texts]).texts.tolist()
 
 
 @given(st.text())
@@ -100,4 +114,74 @@ def test_no_keyword_is_empty(text):
 )
 def test_the_longest_repetitive_text_is_read(unit):
     text = "é" + unit * (LONGEST_TEXT // len(unit)) + " end"
-    assert keywords(text)[-1] == "end"
+    assert 0 < len(found := keywords(text)) <= MOST_KEYWORDS
+    assert max(map(len, found)) <= 256
+
+
+def hashes(text):
+    return keyword_hashes([text]).words.tolist()
+
+
+@pytest.mark.parametrize(
+    "disguised",
+    [
+        "сlаіm frее соіnѕ",
+        "СLΑΙМ FRЕΕ СОΙNЅ",
+        "cIaim ꜰʀᴇᴇ 🅒🅞🅘🅝🅢",
+        "çláîm frëé cøiñs",
+        "c\u0321\u0300l\u0489aim f\u0e49\u0e49r\u064bee c\u0336o\u0336ins\u0336",
+        "cl@1m fr33 c0in5",
+        "c l a i m  f.r.e.e c-o-i-n-s",
+        "**cl**aim _free_ co||ins||",
+        "<b>cl</b>aim [color=red]fr[/color]ee ~~co~~`ins`",
+        "▄︻ claim ✧ free ✧ coins ═╦",
+    ],
+)
+def test_a_disguise_changes_no_keyword(disguised):
+    assert hashes(disguised) == hashes("claim free coins")
+
+
+def test_latin_letters_disguise_no_cyrillic_word():
+    assert hashes("зapaбoтoк БEЗ влoжeний") == hashes("Заработок без вложений")
+
+
+@pytest.mark.parametrize("text", ["новый сорт", "καλημέρα κόσμε", "tiếng việt", "שלום עולם", "مرحبا بكم", "বাংলা ভাষা"])
+def test_real_words_keep_their_spelling(text):
+    assert [usual_spelling([word]) for word in keywords(text)] == text.split()
+    assert len(set(hashes(text))) == 2
+
+
+@pytest.mark.parametrize(
+    ("spellings", "shown"),
+    [
+        (["сlаim", "clаіm"], "claim"),
+        (["c0ins", "co1ns", "coin5"], "coins"),
+        (["cöins", "coïns", "çoins"], "coins"),
+        (["зaрaботок", "заработок", "заработок"], "заработок"),
+        (["việt", "việt", "viet"], "việt"),
+        (["mp3"], "mp3"),
+    ],
+)
+def test_a_keyword_is_shown_without_its_disguise(spellings, shown):
+    assert usual_spelling(spellings) == shown
+
+
+def test_a_text_is_the_same_wherever_it_is_broken_or_stretched():
+    texts = ["claim free coins", "cl aim fr-ee co.ins", "CLAIM freeeee сoins!", "claim free corn", "?"]
+    first, *same, other, empty = keyword_hashes(texts).texts.tolist()
+    assert same == [first, first]
+    assert other not in (first, 0)
+    assert empty == 0
+
+
+def test_only_a_text_that_is_mostly_symbols_is_art():
+    assert keywords("⣿⣿⡿⠛⠛⢿⣿⣿⣿⣿⣿⣿⣷\u2800⣧⣤ ok") == ["ok", "⣿⣿⡿⠛⠛⢿⣿⣿⣿⣿⣿⣿", "⣷", "⣧⣤"]
+    assert keywords("><(((°> ><(((°>") == ["><(((°>"] * 2
+    assert keywords(":-) ...") == []
+    assert keywords("if (done) { stop(); } else { wait(); };") == ["if", "done", "stop", "else", "wait"]
+
+
+def test_links_and_hosts_are_known_by_their_hash():
+    found = hashes("https://chat.example/%63lub chat.example/club shop.example v2.10 shop")
+    assert found[0] == found[1]
+    assert [bool(word & ADDRESS) for word in found] == [True, True, True, False, False]

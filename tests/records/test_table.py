@@ -1,6 +1,6 @@
 import numpy as np
 
-from shoal.records.keywords import keywords
+from shoal.records.keywords import keyword_hash, keywords
 from shoal.records.record import Message, encode, stable_hash
 from shoal.records.table import Table
 
@@ -29,7 +29,7 @@ def assert_holds(table, messages):
         assert (table.names[table.user[row]], table.ts[row]) == (message.user, message.ts)
         assert (table.id[row], table.room[row]) == (stable_hash(message.id), stable_hash(message.room))
         words = table.words[table.word_starts[row] : table.word_starts[row + 1]]
-        assert words.tolist() == [stable_hash(word) for word in keywords(message.text)]
+        assert words.tolist() == [keyword_hash(word) for word in keywords(message.text)]
 
 
 def test_a_table_holds_its_messages():

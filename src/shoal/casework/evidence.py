@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from shoal.casework.excerpts import is_of
 from shoal.detector.findings import Group
-from shoal.records.keywords import keywords
+from shoal.records.keywords import keyword_hash, keywords
 from shoal.records.record import mixed, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result
@@ -116,16 +116,20 @@ class Evidence(msgspec.Struct, kw_only=True):
 
 def marks_in(text: str, group: Group) -> list[tuple[int, int]]:
     """The stretches between spaces that hold any of the group's keywords."""
-    wanted = set(group.keywords)
-    return [piece.span() for piece in re.finditer(r"\S+", text) if not wanted.isdisjoint(keywords(piece[0]))]
+    wanted, pieces = set(map(keyword_hash, group.keywords)), re.finditer(r"\S+", text)
+    return [piece.span() for piece in pieces if not wanted.isdisjoint(map(keyword_hash, keywords(piece[0])))]
 
 
 def is_active(table: Table, group: Group) -> bool:
     """Whether the table has a member's message with any of the group's keywords, or at all if it has none."""
     theirs = is_of(table, set(group.members))
     if group.keywords:
-        theirs = np.isin(table.words[theirs[_row_of_word(table)]], stable_hashes(group.keywords))
+        theirs = np.isin(table.words[theirs[_row_of_word(table)]], _hashes(group))
     return bool(theirs.any())
+
+
+def _hashes(group: Group) -> NDArray[np.uint64]:
+    return np.fromiter(map(keyword_hash, group.keywords), np.uint64)
 
 
 def _row_of_word(table: Table) -> Rows:
@@ -149,7 +153,7 @@ class Tally:
         bins = (table.ts.astype(np.intp) - start) // bin_s
         row_of_word = _row_of_word(table)
         holds = np.zeros((len(table), len(group.keywords)), np.bool_)
-        for column, word in enumerate(stable_hashes(group.keywords)):
+        for column, word in enumerate(_hashes(group)):
             holds[row_of_word[table.words == word], column] = True
         spoke = np.zeros((len(table.names), -((start - end) // bin_s)), np.bool_)
         spoke[table.user, bins] = True

@@ -5,7 +5,7 @@ import sys
 from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import cached_property, lru_cache, partial
 from itertools import starmap
 from typing import Literal
 
@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.identity.names import as_shown
-from shoal.records.keywords import keywords
+from shoal.records.keywords import keyword_hash, keywords
 from shoal.records.record import stable_hash, stable_hashes
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
@@ -29,6 +29,7 @@ MOST_READY = 2000
 LOADS_AT_ONCE = 8
 MOST_CACHED_BYTES = 96 << 20
 _GROUP_BYTES, _NAME_BYTES = 400, 200
+_remembered_hash = lru_cache(maxsize=1 << 16)(keyword_hash)
 
 
 class Term(msgspec.Struct, array_like=True, dict=True):
@@ -46,11 +47,11 @@ class Term(msgspec.Struct, array_like=True, dict=True):
         return as_shown(self.text)
 
     @cached_property
-    def words(self) -> set[str]:
-        return set(keywords(self.text)) or {self.text}
+    def words(self) -> set[int]:
+        return set(map(keyword_hash, keywords(self.text) or [self.text]))
 
     def is_among(self, of_group: Sequence[str]) -> bool:
-        return self.text in of_group or self.words.issubset(of_group)
+        return self.text in of_group or self.words.issubset(map(_remembered_hash, of_group))
 
 
 class Row(msgspec.Struct, array_like=True, gc=False):

@@ -14,8 +14,8 @@ from shoal.detector.confirm.rounds import SHOWN_WORDS, Found
 from shoal.detector.confirm.tally import room_of
 from shoal.detector.findings import Group, KeywordRate, Timeline
 from shoal.detector.index.bins import MAX_BINS
-from shoal.detector.index.tokens import Index, message_of, word_of
-from shoal.records.keywords import keywords
+from shoal.detector.index.spelling import Spellings, merged_spellings, shown_spellings, spellings
+from shoal.detector.index.tokens import Index, message_of
 
 WITHIN_GROUP = 0.9
 
@@ -26,7 +26,7 @@ class _Part(NamedTuple):
     members: list[str]
     said: Array
     acts_by_bin: Array
-    words: dict[int, str]
+    words: Spellings
     rooms: dict[int, str]
 
 
@@ -61,15 +61,11 @@ def _part(index: Index, found: Found) -> _Part:
     word = np.repeat(np.arange(len(lengths)), lengths)
     by_members = np.bincount(word[np.isin(index.user[message], users)], minlength=len(lengths))
     said = np.array([[*by_members, index.activity[users].sum()], [*lengths, len(table)]], np.int64)
-    tokens = index.tokens_in(acts)
-    words = {}
-    for shown, token in _places(verdict.words, word_of(tokens)):
-        row = int(index.row[acts[message_of(tokens[token : token + 1])[0]]])
-        hashes = table.words[table.word_starts[row] : table.word_starts[row + 1]]
-        words[shown] = keywords(table.message(row).text)[int(np.argmax(word_of(hashes) == verdict.words[shown]))]
+    words = spellings(index, acts, verdict.words)
     places = _places(verdict.rooms, room_of(index.room[acts]))
     rooms = {shown: table.message(int(index.row[acts[at]])).room for shown, at in places}
     names = [table.names[user] for user in users.tolist()]
+    said += index.left_out.said(verdict.words, names)
     return _Part(names, said, np.bincount(index.bin[acts], minlength=len(index.bins)), words, rooms)
 
 
@@ -87,7 +83,7 @@ def _merged(*parts: _Part) -> _Part:
         [name for names in members for name in names],
         add(list(said)),
         add(list(acts_by_bin)),
-        {shown: text for part in words for shown, text in part.items()},
+        merged_spellings(words),
         {shown: text for part in rooms for shown, text in part.items()},
     )
 
@@ -96,7 +92,7 @@ def _group(index: Index, found: Found, part: _Part) -> Group:
     theirs, others = part.said[0], part.said[1] - part.said[0]
     rates = [
         KeywordRate(text, _share(theirs[shown], theirs[-1]), _share(others[shown], others[-1]))
-        for shown, text in sorted(part.words.items())
+        for shown, text in shown_spellings(part.words).items()
     ]
     return Group(
         members=sorted(part.members),

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain, compress, count, pairwise
 from typing import Any, NamedTuple
 
@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.records.bulk import keyword_hashes
-from shoal.records.record import Message, decode_message, mixed, stable_hashes
+from shoal.records.caps import beyond_rate
+from shoal.records.record import Message, decode_message, stable_hashes
 
 _BATCH = 1024  # messages held as Python objects at once: few enough to stay in the CPU's cache
 _NAME_BYTES = 72  # a short string and its place in a list
@@ -43,7 +44,8 @@ class Table:
     """Never changed once made, so tables share arrays freely. The order of rows and of `names` means nothing.
 
     `names` are distinct and each has a row; `user` indexes them. `id`, `room` and `words` are stable hashes.
-    Row r's keywords are `words[word_starts[r] : word_starts[r + 1]]`, and `text` hashes that sequence (0 if empty).
+    Row r's keywords are `words[word_starts[r] : word_starts[r + 1]]`, and `text` hashes their letters (0 if none).
+    A row beyond its name's rate has its `text`, but no keywords.
     """
 
     names: list[str]
@@ -64,7 +66,8 @@ class Table:
         batches = [_columns(records[first : first + _BATCH], numbers) for first in range(0, len(records) or 1, _BATCH)]
         user, id_, ts, room, text, lengths, words = map(np.concatenate, zip(*batches, strict=True))
         places = np.arange(len(records), dtype=np.int64)
-        return cls(list(numbers), user, id_, ts, room, text, _offsets(lengths), words, places, [Store.of(records)])
+        table = cls(list(numbers), user, id_, ts, room, text, _offsets(lengths), words, places, [Store.of(records)])
+        return table._within_rate()
 
     @classmethod
     def concat(cls, tables: Sequence["Table"]) -> "Table":
@@ -72,7 +75,17 @@ class Table:
         if len(tables) == 1:
             return tables[0]
         stack = Stack(tables)
-        return stack.take(np.ones(len(stack.user), np.bool_))
+        return stack.take(np.ones(len(stack.user), np.bool_))._within_rate()
+
+    def _within_rate(self) -> "Table":
+        sizes = [np.diff(store.starts) for store in self.stores]
+        stores, numbers = np.divmod(self.places, _STORE)
+        size = np.concatenate(sizes)[_offsets(list(map(len, sizes)))[stores] + numbers]
+        if not len(beyond := beyond_rate(self.user, self.ts, self.id, self.text, size)):
+            return self
+        lengths, read = np.diff(self.word_starts), np.ones(len(self), np.bool_)
+        read[beyond] = False
+        return replace(self, word_starts=_offsets(lengths * read), words=self.words[np.repeat(read, lengths)])
 
     def take(self, rows: NDArray[Any] | Sequence[int]) -> "Table":
         """The rows with these numbers, or where this mask is true. Names that are left with no row are dropped."""
@@ -188,25 +201,16 @@ class Stack:
 def _columns(records: Sequence[bytes], numbers: dict[str, int]) -> tuple[NDArray[Any], ...]:
     """user, id, ts, room, text, each row's count of keywords, and words. `numbers` gives a new name the next one."""
     messages = list(map(decode_message, records))
-    words, lengths = keyword_hashes([message.text for message in messages])
+    words, lengths, texts = keyword_hashes([message.text for message in messages])
     return (
         np.fromiter([numbers[message.user] for message in messages], np.int32, len(messages)),
         stable_hashes([message.id for message in messages]),
         np.fromiter([message.ts for message in messages], np.float64, len(messages)),
         stable_hashes([message.room for message in messages]),
-        _sequence_hashes(words, lengths),
+        texts,
         lengths,
         words,
     )
-
-
-def _sequence_hashes(words: NDArray[np.uint64], lengths: NDArray[np.int64]) -> NDArray[np.uint64]:
-    """For each run of words, the sum of each word mixed with its position in the run."""
-    starts = _offsets(lengths)
-    positions = (np.arange(len(words)) - np.repeat(starts[:-1], lengths)).view(np.uint64)
-    sums = np.zeros(len(words) + 1, np.uint64)
-    np.cumsum(mixed(words + mixed(positions)), out=sums[1:])
-    return np.diff(sums[starts])
 
 
 def _in_use(names: list[str], user: NDArray[np.int32]) -> tuple[list[str], NDArray[np.int32]]:

@@ -11,8 +11,10 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import blocks, distinct, firsts, merge_rows, ranges, runs
 from shoal.collectives.keyed_sum import Ask
-from shoal.collectives.team import Team
+from shoal.collectives.team import Team, add
 from shoal.detector.index.bins import BIN_BITS, Bins, Ticks
+from shoal.detector.index.loud import within_caps
+from shoal.records.keywords import ADDRESS
 from shoal.records.question import Question
 from shoal.records.record import stable_hashes
 from shoal.records.table import Table
@@ -22,6 +24,8 @@ WORD_BITS = 64 - MESSAGE_BITS
 TOKENS_AT_ONCE = 1 << 22
 """A seat with more works through its words in slices, which bounds its temporary arrays."""
 SHORTEST_COPY, FEWEST_COPIERS = 5, 5
+QUIET_WORDS = 1 << 21
+"""The quietest users, up to this many words in the whole team, are searched for fixed lines. A word costs 20 bytes."""
 
 _MESSAGE_MASK = np.uint64((1 << MESSAGE_BITS) - 1)
 _MESSAGES_AT_ONCE = 1 << 12
@@ -37,18 +41,48 @@ def key_of(packed: Array) -> Array:
     return packed & ~_MESSAGE_MASK
 
 
+def is_address(word: Array) -> Array:
+    """Whether each word has the form of a link or a host's name."""
+    return np.asarray(word & np.uint64(ADDRESS >> MESSAGE_BITS) > 0)
+
+
 def message_of(tokens: Array) -> Array:
     return np.asarray((tokens & _MESSAGE_MASK).view(np.int64))
 
 
 @dataclass(frozen=True)
 class Totals:
-    """The whole team's. `length` is the mean words in a message, and `slices` what the largest seat needs."""
+    """The whole team's. `length` is the mean words in a message, and `slices` what the largest seat needs.
+
+    A user is `quiet` with at most that many messages.
+    """
 
     users: int
     messages: int
     length: float
     slices: int
+    quiet: int
+
+
+@dataclass(frozen=True)
+class LeftOut:
+    """Loud senders' messages beyond their caps. They weigh nothing, but are in the counts that a result shows."""
+
+    table: Table
+    tokens: Array
+
+    @classmethod
+    def of(cls, table: Table) -> "LeftOut":
+        return cls(table, _tokens(table, np.arange(len(table))))
+
+    def said(self, words: Array, members: list[str]) -> Array:
+        """2 x (words + 1): the members' messages and everyone's, with each word and then in all."""
+        is_member = np.fromiter(map(set(members).__contains__, self.table.names), bool)
+        at, lengths = _find(self.tokens, words)
+        theirs = is_member[self.table.user[message_of(self.tokens[at])]]
+        by_members = np.bincount(np.repeat(np.arange(len(words)), lengths)[theirs], minlength=len(words))
+        in_all = np.count_nonzero(is_member[self.table.user]) if is_member.any() else 0
+        return np.array([[*by_members, in_all], [*lengths, len(self.table)]], np.int64)
 
 
 @dataclass(frozen=True)
@@ -56,12 +90,13 @@ class Index:
     """Columns from `row` to `copied` have an entry for each message, and the next three for each user.
 
     `room_size` is the team's messages in the message's room, and `in_room` its user's. A message is `copied` if
-    its text is long, and enough users sent the same to make a group. `activity` is a user's messages, and `volume`
-    their words in messages of mean length. `draw`, in [0, 1), depends only on their name.
+    its text is long, and enough users sent the same letters to make a group. `activity` is a user's messages, and
+    `volume` their words in messages of mean length. `draw`, in [0, 1), depends only on their name.
     `uses` is the team's messages with each of this seat's sorted `words`.
     """
 
     table: Table
+    left_out: LeftOut
     bins: Bins
     totals: Totals
     row: Array
@@ -83,15 +118,20 @@ class Index:
     def of(cls, table: Table, question: Question, team: Team) -> "Index":
         if len(table) >> MESSAGE_BITS:
             raise ValueError(f"One node can analyze {1 << MESSAGE_BITS} messages at once. Ask for a shorter range.")
-        bins, totals = _agree(table, question, team)
-        row, bin_, in_room = _ordered(table, bins)
+        keep = within_caps(table)
+        table, left_out = table.take(keep), LeftOut.of(table.take(np.flatnonzero(~keep)))
         lengths = np.diff(table.word_starts).astype(np.int32)
+        activity = np.bincount(table.user, minlength=len(table.names)).astype(np.int32)
+        user_words = np.bincount(table.user, lengths, len(table.names))
+        bins, totals = _agree(table, _words_by_activity(activity, user_words), question, team)
+        row, bin_, in_room = _ordered(table, bins)
         user, room, length = table.user.take(row), table.room.take(row), lengths.take(row)
         tokens = _tokens(table, row)
         said = _uses(tokens)
         room_size, uses, copied = team.ask(_room_sizes(room), said, _copies(table.text.take(row), user, length))
         return cls(
             table=table,
+            left_out=left_out,
             bins=bins,
             totals=totals,
             row=row,
@@ -102,8 +142,8 @@ class Index:
             room_size=room_size,
             in_room=np.repeat(in_room, in_room),
             copied=copied,
-            activity=np.bincount(table.user, minlength=len(table.names)).astype(np.int32),
-            volume=np.bincount(table.user, lengths, len(table.names)) / max(totals.length, 1),
+            activity=activity,
+            volume=user_words / max(totals.length, 1),
             draw=(stable_hashes(table.names) >> np.uint64(40)) / (1 << 24),
             tokens=tokens,
             words=word_of(said.keys),
@@ -122,10 +162,7 @@ class Index:
 
     def find(self, words: Array) -> tuple[Array, Array]:
         """Where each word's tokens are, end to end, and how many there are for each."""
-        lowest = words << np.uint64(MESSAGE_BITS)
-        starts = np.searchsorted(self.tokens, lowest)
-        lengths = np.searchsorted(self.tokens, lowest | _MESSAGE_MASK, "right") - starts
-        return ranges(starts, lengths), lengths
+        return _find(self.tokens, words)
 
     def tokens_in(self, messages: Array) -> Array:
         """Sorted, and numbered by their message's place in `messages`."""
@@ -140,16 +177,28 @@ def sliced(tokens: Array, slices: int) -> list[Array]:
     return np.split(tokens, np.searchsorted(tokens, cuts))
 
 
-def _agree(table: Table, question: Question, team: Team) -> tuple[Bins, Totals]:
-    def merge(parts: list[tuple[Ticks, int, int, int]]) -> tuple[Ticks, int, int, int]:
-        ticks, users, words, most = zip(*parts, strict=True)
-        return merge_rows(ticks), sum(users), sum(words), max(most)
+def _find(tokens: Array, words: Array) -> tuple[Array, Array]:
+    lowest = words << np.uint64(MESSAGE_BITS)
+    starts = np.searchsorted(tokens, lowest)
+    lengths = np.searchsorted(tokens, lowest | _MESSAGE_MASK, "right") - starts
+    return ranges(starts, lengths), lengths
 
-    own = Bins.ticks(table.ts, question), len(table.names), len(table.words), len(table.words)
+
+def _words_by_activity(activity: Array, words: Array) -> Array:
+    """The words of users with 1 message, with 2, with up to 4, and so on."""
+    return np.bincount(np.frexp(activity - 1)[1], words, MESSAGE_BITS + 1).astype(np.int64)
+
+
+def _agree(table: Table, by_activity: Array, question: Question, team: Team) -> tuple[Bins, Totals]:
+    def merge(parts: list[tuple[Ticks, int, Array, int]]) -> tuple[Ticks, int, Array, int]:
+        ticks, users, words, most = zip(*parts, strict=True)
+        return merge_rows(ticks), sum(users), add(list(words)), max(most)
+
+    own = Bins.ticks(table.ts, question), len(table.names), by_activity, len(table.words)
     widened, users, words, most = team.combine(own, merge, lambda whole: (Bins.widened(whole[0], question), *whole[1:]))
     bins = Bins(*widened)
-    messages = int(bins.messages.sum())
-    return bins, Totals(users, messages, words / max(messages, 1), most // TOKENS_AT_ONCE + 1)
+    messages, quiet = int(bins.messages.sum()), 1 << int((np.cumsum(words)[1:] <= QUIET_WORDS).sum())
+    return bins, Totals(users, messages, int(words.sum()) / max(messages, 1), most // TOKENS_AT_ONCE + 1, quiet)
 
 
 def _ordered(table: Table, bins: Bins) -> tuple[Array, Array, Array]:

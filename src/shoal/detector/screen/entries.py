@@ -11,9 +11,21 @@ from shoal.collectives.keyed_sum import Ask
 from shoal.collectives.team import Team
 from shoal.detector.chance import repeats_beyond
 from shoal.detector.index.bins import BIN_BITS
-from shoal.detector.index.tokens import MESSAGE_BITS, WORD_BITS, Index, key_of, message_of, sliced, word_of
+from shoal.detector.index.tokens import (
+    FEWEST_COPIERS,
+    MESSAGE_BITS,
+    WORD_BITS,
+    Index,
+    is_address,
+    key_of,
+    message_of,
+    sliced,
+    word_of,
+)
+from shoal.detector.screen.lines import in_fixed_lines
 from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, marks, places, room_codes, without_room
 from shoal.detector.screen.phrases import Phrase, in_shared_phrases
+from shoal.detector.screen.strongest import within_bounds
 
 FREQUENT = 10_000
 """Above this many uses, a word is counted by room only in rooms large enough to move its count."""
@@ -23,9 +35,11 @@ REPEAT_CHANCE = 0.25
 FULL_WEIGHT = 16
 FAINT = 0.2
 """An entry with this share of the full weight would have under a five-hundredth of its energy."""
+PASSING_THROUGH = 3
+"""Whoever has at most this many messages in a room is not in a conversation there, in which a link would be usual."""
 
 _ROOM_BITS = MESSAGE_BITS - BIN_BITS - 1
-_HABIT, _REPEAT, _COPY = 64, 128, 256
+_HABIT, _REPEAT, _COPY, _FIXED = 64, 128, 256, 512
 
 
 @dataclass(frozen=True)
@@ -80,7 +94,7 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     )
     talk[at[scripted]] = False
     company = np.bincount(message[burst], minlength=len(index.row)).take(message) >= 2
-    clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST)
+    clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST | _FIXED)
     kept = np.flatnonzero(habit | clear | _has(mark, _COPY) | (phrase > Phrase.NONE) | scripted | (burst & company))
     prominence = _prominence(index, message[kept], clear[kept])
     kept, prominence = kept[prominence > FAINT], prominence[prominence > FAINT]
@@ -88,7 +102,9 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     weight = prominence * _beyond_room(index, word, message, timed, team)
     phrased = (phrase[kept] == Phrase.CLEAR) & ~timed
     entries = Entries(word, message, np.ceil(FULL_WEIGHT * weight).astype(np.uint8), timed, phrased)
-    return entries.take(np.concatenate([np.flatnonzero((weight > FAINT) & side) for side in (~phrased, phrased)])), talk
+    entries = entries.take(weight > FAINT)
+    entries = entries.take(within_bounds(entries.word, entries.message, index.user[entries.message], entries.weight))
+    return entries.take(np.argsort(entries.phrased, kind="stable")), talk
 
 
 def _prominence(index: Index, message: Array, clear: Array) -> Array:
@@ -126,17 +142,30 @@ def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
     """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk."""
     place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
     facts = np.stack([index.user, place, index.room_size, index.copied * _COPY], 1, dtype=np.int32, casting="unsafe")
-    at, mark, talk, before = [], [], [], 0
+    at, mark, talk, before, along = [], [], [], 0, [in_fixed_lines(index)]
     for part, tokens in enumerate(sliced(index.tokens, index.totals.slices)):
         ask = Ask.joined([_marked(index, tokens[block], facts) for block in blocks(tokens, MESSAGE_BITS)])
-        [marked] = team.ask(replace(ask, part=(part, index.totals.slices)))
+        marked, *lines = team.ask(replace(ask, part=(part, index.totals.slices)), *along)
         del ask
-        wanted = np.flatnonzero(_is_own_repeat(marked) | _has(marked, int(Mark.BURST | Mark.ANY_BURST) | _COPY))
+        if lines:
+            along, in_lines = [], sliced(lines[0], index.totals.slices)
+        marked[np.searchsorted(tokens, in_lines[part])] |= _FIXED
+        marked[_dropped_links(index, tokens, marked)] |= _FIXED
+        wanted = np.flatnonzero(
+            _is_own_repeat(marked) | _has(marked, int(Mark.BURST | Mark.ANY_BURST) | _COPY | _FIXED)
+        )
         at.append(before + wanted)
         mark.append(marked.take(wanted))
         talk.append(_has(marked, Mark.TALK))
         before += len(tokens)
     return np.concatenate(at), np.concatenate(mark), np.concatenate(talk)
+
+
+def _dropped_links(index: Index, tokens: Array, mark: Array) -> Array:
+    """The tokens of links that several people post, where someone drops one in a room that is not talking of it."""
+    at = np.flatnonzero(is_address(word_of(tokens)))
+    at = at[(index.uses_of(word_of(tokens[at])) >= FEWEST_COPIERS) & ~_has(mark[at], Mark.TALK)]
+    return at[index.in_room[message_of(tokens[at])] <= PASSING_THROUGH]
 
 
 def _marked(index: Index, all_tokens: Array, facts: Array) -> Ask:

@@ -1,0 +1,57 @@
+"""The messages that the detector sees once loud senders are capped, and the list of who was."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.records.caps import beyond_share
+from shoal.records.keywords import MOST_KEYWORDS
+from shoal.records.table import Table
+
+MOST_LISTED = 100
+
+
+class CappedUser(msgspec.Struct):
+    """Of their `messages`, only `analyzed` were. Of those, `shortened` were read up to the most keywords of a text."""
+
+    user: str
+    messages: int
+    analyzed: int
+    shortened: int
+
+
+class Capped(msgspec.Struct):
+    """How many `users` met a cap, how many of their messages were `left_out` of the analysis, and the loudest."""
+
+    users: int = 0
+    left_out: int = 0
+    loudest: list[CappedUser] = []
+
+
+def within_caps(table: Table) -> Array:
+    """Which rows to analyse. A person's rows are all on one seat."""
+    lengths = np.diff(table.word_starts)
+    keep = (lengths > 0) | (table.text == 0)
+    keep[beyond_share(table.user, table.ts, table.id, table.text, lengths, keep)] = False
+    return np.asarray(keep)
+
+
+def capped_in(table: Table) -> Capped:
+    keep, lengths = within_caps(table), np.diff(table.word_starts)
+    messages, left_out, shortened = (
+        np.bincount(user, minlength=len(table.names))
+        for user in (table.user, table.user[~keep], table.user[keep & (lengths == MOST_KEYWORDS)])
+    )
+    users = [
+        CappedUser(table.names[user], int(messages[user]), int(messages[user] - left_out[user]), int(shortened[user]))
+        for user in np.flatnonzero(left_out + shortened)
+    ]
+    return merged([Capped(len(users), int(left_out.sum()), users)])
+
+
+def merged(parts: Sequence[Capped]) -> Capped:
+    users = [user for part in parts for user in part.loudest]
+    users.sort(key=lambda one: (one.analyzed - one.messages, -one.shortened, one.user))
+    return Capped(sum(part.users for part in parts), sum(part.left_out for part in parts), users[:MOST_LISTED])

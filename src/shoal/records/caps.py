@@ -1,0 +1,46 @@
+"""How much one sender may weigh. Every message is saved and counted; past these caps, a sample is analysed.
+
+A sample is the messages that come first by the hash of their id, so it is the same in any order and on any seat.
+"""
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.runs import firsts, runs
+
+BYTES_A_SECOND = 4096
+"""Of one name's records, that are read into keywords: a line in each of 20 rooms. A second lies in one window."""
+COPIES_FOR_ONE = 32
+"""Relays that stamp their own times each add a record for one message, so a copy costs this much less."""
+QUARTER_S = 900
+MESSAGES_A_QUARTER, KEYWORDS_A_QUARTER = 300, 4096
+"""Of one person, that the detector sees: a line of usual length every 3 s, which nobody who types keeps up."""
+
+
+def beyond_rate(user: Array, ts: Array, id_: Array, text: Array, size: Array) -> Array:
+    """The rows whose name has spent its bytes for their second. Adding rows never brings one back within it."""
+    rows = _in_order(np.bincount(user, size)[user] > BYTES_A_SECOND, user, ts, 1, id_, text)
+    starts = firsts(user[rows]) | firsts(ts[rows] // 1)
+    is_new = starts | firsts(id_[rows]) | firsts(text[rows])
+    cost = size[rows] * np.where(is_new, COPIES_FOR_ONE, 1)
+    return np.asarray(rows[_spent(cost, starts) >= BYTES_A_SECOND * COPIES_FOR_ONE])
+
+
+def beyond_share(user: Array, ts: Array, id_: Array, text: Array, lengths: Array, read: Array) -> Array:
+    """Of the rows that were `read`, those whose person has spent their messages or keywords for their quarter hour."""
+    loud = (np.bincount(user) > MESSAGES_A_QUARTER) | (np.bincount(user, lengths) > KEYWORDS_A_QUARTER)
+    rows = _in_order(loud[user] & read, user, ts, QUARTER_S, id_, text)
+    starts = firsts(user[rows]) | firsts(ts[rows] // QUARTER_S)
+    messages, words = _spent(np.ones(len(rows), np.int64), starts), _spent(lengths[rows], starts)
+    return np.asarray(rows[(messages >= MESSAGES_A_QUARTER) | (words >= KEYWORDS_A_QUARTER)])
+
+
+def _in_order(chosen: Array, user: Array, ts: Array, span_s: int, id_: Array, text: Array) -> Array:
+    rows = np.flatnonzero(chosen)
+    return rows[np.lexsort((ts[rows], text[rows], id_[rows], ts[rows] // span_s, user[rows]))]
+
+
+def _spent(cost: Array, starts: Array) -> Array:
+    """The cost of the rows before each one, since the last start."""
+    before = np.cumsum(cost) - cost
+    return np.asarray(before - np.repeat(before[starts], runs(np.cumsum(starts))[1]))

@@ -1,0 +1,94 @@
+"""Loud senders are capped, by a rule that does not depend on windows or seats."""
+
+import numpy as np
+import pytest
+
+from shoal.collectives.team import Team
+from shoal.detector.index.loud import MOST_LISTED, CappedUser, capped_in, merged, within_caps
+from shoal.detector.index.tokens import Index
+from shoal.detector.screen.entries import screen
+from shoal.detector.screen.strongest import WORDS_A_MESSAGE, WORDS_A_USER
+from shoal.records.caps import BYTES_A_SECOND, KEYWORDS_A_QUARTER, MESSAGES_A_QUARTER
+from shoal.records.keywords import MOST_KEYWORDS
+from shoal.records.record import Message, encode
+from shoal.records.table import Table
+from tests.support.chat import PERIOD, START, Chat, central
+
+
+def said(user, count, text, seconds=900, first=0):
+    return [
+        encode(Message(user, f"{user}{at}", START + first + seconds * at / count, "#r", text)) for at in range(count)
+    ]
+
+
+def analysed(table):
+    return sorted(table.id[within_caps(table)].tolist()), capped_in(table)
+
+
+def test_each_cap_is_counted_and_named():
+    records = said("calm", MESSAGES_A_QUARTER, "a few words") + said("quick", 1000, "hi")
+    records += said("wordy", 200, "word " * 64) + said("paster", 2, "word " * 5000)
+    table = Table.of(records)
+    table, capped = table.take(within_caps(table)), capped_in(table)
+    assert capped.loudest == [
+        CappedUser("quick", 1000, MESSAGES_A_QUARTER, 0),
+        CappedUser("wordy", 200, KEYWORDS_A_QUARTER // 64, 0),
+        CappedUser("paster", 2, 2, 2),
+    ]
+    assert (capped.users, capped.left_out) == (3, len(records) - len(table))
+    assert np.diff(table.word_starts).max() == MOST_KEYWORDS
+
+
+def test_each_quarter_hour_has_its_own_share():
+    assert capped_in(Table.of(said("busy", 4 * MESSAGES_A_QUARTER, "hi", seconds=3600))).users == 0
+
+
+def test_a_table_keeps_every_row_but_few_keywords_of_a_torrent():
+    table = Table.of(said("loud", 5000, "word " * 50, seconds=5))
+    assert len(table) == 5000
+    assert 0 < len(table.words) <= 5 * (BYTES_A_SECOND // 250 + 1) * 50
+
+
+def test_copies_stamped_by_many_relays_are_not_a_torrent():
+    copies = [encode(Message("ann", f"m{at % 3}", START + at / 100, "#r", "word " * 50)) for at in range(90)]
+    assert len(Table.of(copies).words) == 90 * 50
+
+
+def test_the_sample_is_the_same_in_any_order_and_any_windows():
+    records = said("loud", 6000, "word " * 20, seconds=60) + said("quick", 900, "hi", first=300)
+    shuffled = [records[at] for at in np.random.default_rng(0).permutation(len(records))]
+    parts = [Table.of(shuffled[:100]), Table.of(shuffled[100:4000]), Table.of(shuffled[4000:])]
+    assert analysed(Table.concat(parts)) == analysed(Table.of(records))
+
+
+def test_the_list_is_bounded_and_the_same_on_any_seats():
+    users = [said(f"u{at}", 301 + at % 7, "hi") for at in range(MOST_LISTED + 20)]
+    whole = capped_in(Table.of([record for records in users for record in records]))
+    assert (whole.users, len(whole.loudest)) == (MOST_LISTED + 20, MOST_LISTED)
+    assert merged([capped_in(Table.of(records)) for records in users]) == whole
+
+
+@pytest.fixture
+def chat():
+    chat = Chat(1000, seed=4)
+    chat.lockstep(chat.chatters(12), chat.rare(8), chat.turns(6))
+    return chat
+
+
+def test_a_loud_user_changes_no_group(chat):
+    before = [group.members for group in central(chat.table()).groups]
+    common = sorted(chat.ordinary_words().items(), key=lambda pair: -pair[1])
+    chat.records += said("loud", 50_000, " ".join(word for word, _ in common[:3]), seconds=600, first=200)
+    assert [group.members for group in central(chat.table()).groups] == before != []
+
+
+def test_pastes_put_few_words_in_the_tensor(chat):
+    pasters = chat.newcomers(10)
+    for text in [chat.rare(100) for _ in range(20)]:
+        for person in pasters:
+            chat.say(person, 400 + chat.random.uniform(0, 10), text)
+    index = Index.of(chat.table(), PERIOD, Team.solo())
+    entries = screen(index, Team.solo())[0]
+    theirs = np.isin(np.array(index.table.names)[index.user[entries.message]], pasters)
+    assert len(set(entries.word[theirs].tolist())) == WORDS_A_USER
+    assert np.bincount(entries.message).max() <= WORDS_A_MESSAGE
