@@ -10,7 +10,7 @@ import xxhash
 
 from shoal import __version__
 from shoal.collectives.team import Team
-from shoal.detector.detect import detect
+from shoal.detector.long_range import detect_in_range
 from shoal.identity import clocks
 from shoal.identity.names import nicks_of
 from shoal.identity.nearby import Nearby
@@ -57,7 +57,7 @@ def examine(
         rooms = msgspec.UNSET if question.rooms is None else _messages_in(question.rooms, people.table, team)
         if unless is not None and team.broadcast(signature == unless):
             return None
-    findings = detect(people.table, question, team)
+    findings = detect_in_range(people.table, question, team)
     with team.phase("names", "evidence"):
         members = team.broadcast([name for group in findings.groups for name in group.members] if findings else None)
         other_names = _other_names(people, set(members))

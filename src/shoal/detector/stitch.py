@@ -1,0 +1,146 @@
+"""One group for each campaign, from what the parts of a long range and the whole of it found. Runs on the root."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from shoal.detector.findings import Group, KeywordRate, Timeline
+from shoal.detector.index.bins import FINEST_S, MAX_BINS
+from shoal.records.keywords import keyword_hash
+
+SAME_PEOPLE = 0.7
+"""Two finds are of one crew at this member F1, and a crew is nothing new if others hold this share of it."""
+SAME_SCRIPT = 0.6
+"""The share of the shorter list of keywords that the other holds."""
+SELDOM = 1 / 3
+"""Whoever is in a smaller share of a crew's finds was a bystander in those."""
+SHOWN_WORDS, SHOWN_ROOMS = 20, 10
+
+
+class _Find(NamedTuple):
+    """`part` is None for the whole range."""
+
+    part: int | None
+    group: Group
+
+
+@dataclass(eq=False)
+class _Crew:
+    finds: list[_Find] = field(default_factory=list)
+    members: set[str] = field(default_factory=set)
+    words: set[int] = field(default_factory=set)
+
+    @property
+    def parts(self) -> set[int]:
+        return {find.part for find in self.finds if find.part is not None}
+
+
+def stitched(whole: list[Group], parts: list[list[Group]], start: int, end: int) -> list[Group]:
+    """Strongest first, with timelines from `start` to `end`."""
+    finds = [_Find(part, group) for part, groups in enumerate(parts) for group in groups]
+    crews = _crews(finds + [_Find(None, group) for group in whole])
+    campaigns: list[_Crew] = []
+    holding: dict[object, list[_Crew]] = defaultdict(list)
+    for crew in sorted(crews, key=lambda crew: (-len(crew.parts), -len(crew.members))):
+        near = dict.fromkeys(one for key in [*sorted(crew.members), *sorted(crew.words)] for one in holding[key])
+        if (campaign := _campaign_of(crew, list(near))) is None:
+            continue
+        if not campaign.finds:
+            campaigns.append(campaign)
+        for key in [*(crew.members - campaign.members), *(crew.words - campaign.words)]:
+            holding[key].append(campaign)
+        campaign.finds += crew.finds
+        campaign.members |= crew.members
+        campaign.words |= crew.words
+    groups = [_group(campaign, start, end) for campaign in campaigns]
+    return sorted(groups, key=lambda group: (-group.score, group.members))
+
+
+def _crews(finds: list[_Find]) -> list[_Crew]:
+    """Finds with much the same people, whatever they said. Each is compared with a crew's first, so none drifts."""
+    crews: list[_Crew] = []
+    founded: dict[str, list[_Crew]] = defaultdict(list)
+    for find in finds:
+        members = find.group.members
+        common = Counter(crew for member in members for crew in founded[member])
+        f1 = {crew: 2 * count / (len(members) + len(crew.finds[0].group.members)) for crew, count in common.items()}
+        crew = max(f1, key=f1.__getitem__, default=_Crew())
+        if f1.get(crew, 0) < SAME_PEOPLE:
+            crews.append(crew := _Crew())
+            for member in members:
+                founded[member].append(crew)
+        crew.finds.append(find)
+    for crew in crews:
+        times = Counter(member for find in crew.finds for member in find.group.members)
+        crew.members = {member for member, count in times.items() if count >= SELDOM * len(crew.finds)}
+        crew.words = {keyword_hash(word) for find in crew.finds for word in find.group.keywords}
+    return crews
+
+
+def _campaign_of(crew: _Crew, near: list[_Crew]) -> _Crew | None:
+    """The campaign that the crew belongs to, which may be a new one. None if it is a blend of known ones."""
+    alike = [one for one in near if one.words & crew.words or not (one.words and crew.words)]
+    known = SAME_PEOPLE * len(crew.members)
+    for one in alike:
+        if len(crew.members & one.members) >= known:
+            return one
+    if sum(any(member in one.members for one in alike) for member in crew.members) >= known:
+        return None
+    return next((one for one in alike if _take_turns(crew, one)), _Crew())
+
+
+def _take_turns(crew: _Crew, other: _Crew) -> bool:
+    """Whether they run one script, and were not told apart in most of the parts that hold the rarer."""
+    shared, parts = len(crew.words & other.words), crew.parts
+    same_script = shared > 0 and shared >= SAME_SCRIPT * min(len(crew.words), len(other.words))
+    return same_script and 2 * len(parts & other.parts) <= len(parts)
+
+
+def _group(campaign: _Crew, start: int, end: int) -> Group:
+    """The parts and the whole count the same messages, so the figures are from whichever saw more."""
+    sides = ([find.group for find in campaign.finds if (find.part is None) == is_whole] for is_whole in (False, True))
+    groups = max(sides, key=lambda side: (sum(group.messages for group in side), len(side)))
+    rooms: Counter[str] = Counter()
+    for group in groups:
+        rooms.update({room: group.messages // place for place, room in enumerate(group.rooms, 1)})
+    rates = _rates(groups)
+    return msgspec.structs.replace(
+        max(groups, key=lambda group: group.score),
+        members=sorted(campaign.members),
+        keywords=[rate.keyword for rate in rates],
+        rooms=[room for room, _ in rooms.most_common(SHOWN_ROOMS)],
+        score=round(sum(group.score for group in groups), 1),
+        messages=sum(group.messages for group in groups),
+        rates=rates,
+        timeline=_timeline([group.timeline for group in groups if group.timeline], start, end),
+    )
+
+
+def _rates(groups: list[Group]) -> list[KeywordRate]:
+    """Means over the finds that show the keyword. Those that are high in the most lists come first."""
+    shown: dict[int, list[KeywordRate]] = defaultdict(list)
+    standing: Counter[int] = Counter()
+    for group in groups:
+        for place, rate in enumerate(group.rates):
+            shown[word := keyword_hash(rate.keyword)].append(rate)
+            standing[word] += 2 * SHOWN_WORDS - place
+
+    def mean(rates: list[KeywordRate]) -> KeywordRate:
+        shares = np.mean([(rate.members, rate.background) for rate in rates], axis=0)
+        return KeywordRate(rates[0].keyword, *(float(f"{share:.3g}") for share in shares))
+
+    return [mean(shown[word]) for word, _ in standing.most_common(SHOWN_WORDS)]
+
+
+def _timeline(timelines: list[Timeline], start: int, end: int) -> Timeline:
+    """A find's bin goes whole to where its middle falls."""
+    bin_s = FINEST_S * math.ceil((end - start) / MAX_BINS / FINEST_S)
+    counts = np.zeros(math.ceil((end - start) / bin_s), np.int64)
+    for timeline in timelines:
+        middles = timeline.start + (np.arange(len(timeline.counts)) + 0.5) * timeline.bin_s
+        np.add.at(counts, ((middles - start) // bin_s).astype(int).clip(0, len(counts) - 1), timeline.counts)
+    return Timeline(float(start), bin_s, counts.tolist())

@@ -1,0 +1,95 @@
+"""Ranges of hours: what the quarter hours find, once each, and slow campaigns too."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from shoal.collectives.team import Team
+from shoal.collectives.threads import run_team
+from shoal.detector import long_range
+from shoal.detector.findings import Group, KeywordRate, Timeline
+from shoal.detector.long_range import detect_in_range
+from shoal.detector.stitch import stitched
+from shoal.records.question import Question
+from shoal.records.record import stable_hashes
+from shoal.records.table import Table
+from shoal.traffic.scenario import PRESETS, Scenario
+from shoal.traffic.score import score
+from tests.support.chat import PERIOD, START, generated
+
+HOURS = Question(START, START + 6 * 3600)
+
+
+def spread(table, seats, question, run=detect_in_range):
+    seat = (stable_hashes(table.names) % np.uint64(seats))[table.user]
+    return run_team(seats, lambda team: (run(table.take(seat == team.seat), question, team), team.hops))[0]
+
+
+def test_hours_show_each_quick_group_once_on_any_seats():
+    records, facts = generated(Scenario(users=500, seed=3), 6 * 3600)
+    table = Table.of(records)
+    groups = detect_in_range(table, HOURS, Team.solo()).groups
+    outcome = score(facts, [group.members for group in groups])
+    assert min(match.f1 for match in outcome.matches if match.planted.difficulty == "plain") >= 0.9
+    assert not outcome.false_groups
+    assert all(sum(group.timeline.counts) == group.messages for group in groups)
+    assert spread(table, 3, HOURS)[0].groups == groups
+
+
+def test_hours_still_show_a_slow_campaign():
+    records, facts = generated(replace(PRESETS["slow-campaign"].scenario, users=500, messages=6, sizes=(20,)), 6 * 3600)
+    groups = detect_in_range(Table.of(records), HOURS, Team.solo()).groups
+    assert score(facts, [group.members for group in groups]).mean_f1("hard") >= 0.9
+
+
+def test_a_period_pays_nothing():
+    table = Table.of(generated(Scenario(users=500, seed=3))[0])
+    assert spread(table, 2, PERIOD) == spread(table, 2, PERIOD, long_range.detect)
+
+
+@pytest.mark.parametrize(("quarters", "each", "parts"), [(97, 500, 97), (96, 100, 19), (70_000, 30, 199), (3, 1, 0)])
+def test_parts_are_quarter_hours_unless_too_quiet_or_too_many(quarters, each, parts):
+    spans = long_range._spans(np.arange(quarters), np.full(quarters, each))
+    assert 0.8 * parts <= len(spans) <= parts + (parts > 100)
+    assert not parts or spans.ravel().tolist() == [0, *np.repeat(spans[1:, 0], 2), quarters * 900]
+
+
+def group(people, words, part=0):
+    return Group(
+        members=[f"u{person:03}" for person in people],
+        keywords=words.split(),
+        rooms=["#r"],
+        score=10.0,
+        messages=len(people),
+        rates=[KeywordRate(word, 0.5, 0.0) for word in words.split()],
+        timeline=Timeline(900 * part, 30, [len(people)]),
+    )
+
+
+def sizes(whole, parts):
+    return sorted(len(one.members) for one in stitched(whole, parts, 0, 900 * len(parts)))
+
+
+def test_accounts_that_take_turns_at_one_script_are_one_group():
+    parts = [[group(range(10 * part, 10 * part + 10), "cheap pocket watches", part)] for part in range(4)]
+    [one] = stitched([group(range(5, 45), "cheap watches")], parts, 0, 3600)
+    assert (len(one.members), one.messages, one.keywords) == (45, 40, ["cheap", "pocket", "watches"])
+
+
+def test_a_crew_that_changes_its_words_is_one_group_without_its_bystander():
+    parts = [[group([*range(20), *[99] * (part == 3)], f"word{part}x", part)] for part in range(20)]
+    assert sizes([], parts) == [20]
+
+
+def test_crews_that_the_parts_tell_apart_stay_apart():
+    apart, blend = (
+        [group(range(20), "same words"), group(range(20, 50), "same words")],
+        [group(range(50), "same words")],
+    )
+    assert sizes(blend, [apart, apart, blend, apart]) == [20, 30]
+
+
+def test_part_of_a_crew_is_its_own_group_only_with_its_own_words():
+    crew = group(range(40), "cheap watches")
+    assert sizes([], [[crew], [crew], [group(range(10), "cheap")], [group(range(30, 38), "vote now")]]) == [8, 40]
