@@ -39,11 +39,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     sent = asyncio.run(_follow(arguments) if arguments.follow else _send(arguments))
+    print_sent(sent, arguments)
+    return int(sent.untimely > 0 or (sent.rejected > 0 and (arguments.strict or sent.saved == 0)))
+
+
+def print_sent(sent: Sent, arguments: argparse.Namespace) -> None:
     if arguments.json:
         print_json(sent)
     else:
         print(f"{sent.saved:,} saved ({sent.late:,} late), {sent.rejected:,} rejected")
-    return int(sent.untimely > 0 or (sent.rejected > 0 and (arguments.strict or sent.saved == 0)))
 
 
 async def _send(arguments: argparse.Namespace) -> Sent:

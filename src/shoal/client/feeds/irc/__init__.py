@@ -1,0 +1,1 @@
+"""Listening on an IRCv3 server."""

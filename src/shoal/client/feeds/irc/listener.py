@@ -1,0 +1,116 @@
+"""Stays connected to a server, and spools what it hears."""
+
+import asyncio
+import contextlib
+import ssl
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+from irctokens.line import build, tokenise
+
+from shoal.client.feeds.irc.session import Login, Session
+from shoal.client.feeds.spool import Spool
+from shoal.records.chunk import Chunk
+from shoal.runtime.tasks import first_done
+from shoal.runtime.terminal import note
+
+READ_BYTES = 1 << 18
+REQUEST_S = 0.5  # between two requests, which keeps within servers' flood limits
+QUIET_S = 30.0  # then the server is pinged, and after as long again it is taken for dead
+FIRST_RETRY_S, LONGEST_RETRY_S = 0.5, 15.0
+FORGET_EVERY_S = 3600.0
+
+
+@dataclass(frozen=True)
+class Server:
+    host: str
+    port: int
+    tls: ssl.SSLContext | None = None
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+class Listener:
+    """Its checkpoint holds the addresses that have had clones."""
+
+    def __init__(self, server: Server, login: Login, relay: str, rooms: Sequence[str], spool: Spool) -> None:
+        self._server, self._login, self._relay, self._rooms, self._spool = server, login, relay, rooms, spool
+        self._shared = msgspec.json.decode(spool.checkpoint or b"{}", type=dict[str, float])
+        self._shared_saved = len(self._shared)
+        self._records = 0
+
+    async def run(self) -> None:
+        retry_s, said = FIRST_RETRY_S, None
+        while True:
+            session = Session(str(self._server), self._login, self._rooms, self._shared)
+            try:
+                await self._attend(session)
+            except OSError as error:
+                if session.welcomed:
+                    retry_s, said = FIRST_RETRY_S, None
+                if said != (trouble := str(error) or "it does not answer"):
+                    note(f"warning: {self._server} is not heard, and will be tried again: {trouble}")
+                said = trouble
+            await asyncio.sleep(retry_s)
+            retry_s = min(2 * retry_s, LONGEST_RETRY_S)
+
+    async def _attend(self, session: Session) -> None:
+        async with asyncio.timeout(QUIET_S):
+            reader, writer = await asyncio.open_connection(self._server.host, self._server.port, ssl=self._server.tls)
+        with contextlib.closing(writer):
+            await first_done(self._hear(session, reader, writer), _ask(session, writer))
+
+    async def _hear(self, session: Session, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        rest = b""
+        while True:
+            writer.write("".join(f"{line.format()}\r\n" for line in session.replies).encode())
+            session.replies.clear()
+            *lines, rest = (rest + await _arrived(reader, writer)).split(b"\n")
+            try:
+                for line in filter(bytes.strip, lines):
+                    try:
+                        session.hear(tokenise(line.rstrip(b"\r")))
+                    except (ValueError, IndexError):
+                        note(f"warning: {self._server} sent a line that is not IRC: {line[:200]!r}")
+            finally:
+                self._save(session)
+            if len(rest) > READ_BYTES:
+                raise ConnectionError("what it sends is not IRC")
+
+    def _save(self, session: Session) -> None:
+        changed = len(self._shared) != self._shared_saved
+        if session.records or changed:
+            body = msgspec.json.Encoder().encode_lines([{**each, "relay": self._relay} for each in session.records])
+            lines = range(self._records + 1, self._records + 1 + len(session.records))
+            checkpoint = msgspec.json.encode(self._shared) if changed else None
+            self._spool.add([Chunk(str(self._server), body, lines)], checkpoint)
+            self._records, self._shared_saved = self._records + len(lines), len(self._shared)
+            session.records.clear()
+
+
+async def _arrived(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> bytes:
+    for _ in range(2):
+        try:
+            async with asyncio.timeout(QUIET_S):
+                data = await reader.read(READ_BYTES)
+        except TimeoutError:
+            writer.write(f"{build('PING', ['shoal']).format()}\r\n".encode())
+            continue
+        if not data:
+            raise ConnectionError("it closed the connection")
+        return data
+    raise TimeoutError
+
+
+async def _ask(session: Session, writer: asyncio.StreamWriter) -> None:
+    forgot_at = time.monotonic()
+    while True:
+        await asyncio.sleep(REQUEST_S if session.welcomed else REQUEST_S / 10)
+        if session.welcomed and (request := session.rooms.next_request()):
+            writer.write(f"{request.format()}\r\n".encode())
+        if time.monotonic() - forgot_at > FORGET_EVERY_S:
+            forgot_at = time.monotonic()
+            session.speakers.forget_stale(time.time())

@@ -1,0 +1,215 @@
+"""One connection to a server, with no I/O: lines come in, and records and replies go out."""
+
+import base64
+import random
+import re
+import string
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import xxhash
+from irctokens.hostmask import Hostmask, hostmask
+from irctokens.line import Line, build
+
+from shoal.client.feeds.irc.rooms import Rooms
+from shoal.client.feeds.irc.speakers import Record, Speakers
+from shoal.records.times import epoch_seconds
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import note
+
+CAPABILITIES = ("message-tags", "server-time", "account-tag", "userhost-in-names", "chghost", "batch")
+SAFE_NICK_LENGTH = 9  # RFC 1459's, which every server allows
+
+_CASEMAPS = {
+    "rfc1459": str.maketrans(string.ascii_uppercase + "[]\\^", string.ascii_lowercase + "{}|~"),
+    "strict-rfc1459": str.maketrans(string.ascii_uppercase + "[]\\", string.ascii_lowercase + "{}|"),
+    "ascii": str.maketrans(string.ascii_uppercase, string.ascii_lowercase),
+}
+_NETSPLIT = re.compile(r"\S+\.\S+ \S+\.\S+")
+_RANKS = "~&@%+!"
+_NICK_REFUSED = ("432", "433", "436", "437")
+_JOIN_REFUSED = ("403", "405", "470", "471", "473", "474", "475", "476", "477", "479", "489", "520", "926")
+_SASL_REFUSED = ("902", "904", "905")
+_SASL_PIECE = 400
+
+
+@dataclass(frozen=True)
+class Login:
+    """With an `account`, the password is that account's, sent by SASL. Otherwise it is the server's."""
+
+    nick: str
+    password: str | None = None
+    account: str | None = None
+
+
+class Session:
+    """The caller sends `replies` and saves `records`, and empties both."""
+
+    def __init__(self, server: str, login: Login, rooms: Sequence[str], shared: dict[str, float]) -> None:
+        self._server, self._login, self._nick = server, login, login.nick
+        self._offered: set[str] = set()
+        self._supported = {"CASEMAPPING": "rfc1459", "CHANTYPES": "#&"}
+        self._replayed: set[str] = set()
+        self._gives_ids = False
+        self.welcomed = False
+        self.records: list[Record] = []
+        self.replies = [build("CAP", ["LS", "302"])]
+        if login.password and not login.account:
+            self.replies.append(build("PASS", [login.password]))
+        self.replies += build("NICK", [login.nick]), build("USER", ["shoal", "0", "*", "Shoal listener"])
+        self.speakers = Speakers(shared, self.records)
+        self.rooms = Rooms(rooms, self._fold)
+        self._handlers: dict[str, Callable[[Line, float], object]] = {
+            "PRIVMSG": self._message,
+            "NOTICE": self._message,
+            "JOIN": self._join,
+            "PART": lambda line, ts: self._part(line.hostmask.nickname, line.params[0], ts),
+            "KICK": lambda line, ts: self._part(line.params[1], line.params[0], ts),
+            "QUIT": self._quit,
+            "NICK": self._rename,
+            "CHGHOST": self._readdress,
+            "BATCH": self._batch,
+            "INVITE": lambda line, _: self.rooms.found(line.params[1]),
+            "PING": lambda line, _: self.replies.append(build("PONG", line.params)),
+            "CAP": self._negotiate,
+            "AUTHENTICATE": self._authenticate,
+            "ERROR": self._closed,
+            "001": self._welcome,
+            "005": self._note_supported,
+            "322": lambda line, _: self.rooms.found(line.params[1]),
+            "323": lambda *_: self.rooms.listed(),
+            "353": self._names,
+            "464": self._refused_login,
+            "903": lambda *_: self.replies.append(build("CAP", ["END"])),
+            **dict.fromkeys(_SASL_REFUSED, self._refused_login),
+            **dict.fromkeys(_NICK_REFUSED, self._another_nick),
+            **dict.fromkeys(_JOIN_REFUSED, lambda line, _: self.rooms.refused(line.params[1], line.params[-1])),
+        }
+
+    def hear(self, line: Line) -> None:
+        """Raises CommandError for a server that cannot be used, and ConnectionError when it hangs up."""
+        tags = line.tags or {}
+        if (handler := self._handlers.get(line.command)) and tags.get("batch") not in self._replayed:
+            handler(line, epoch_seconds(tags["time"]) if "time" in tags else round(time.time(), 3))
+
+    def _fold(self, name: str) -> str:
+        table = _CASEMAPS.get(self._supported["CASEMAPPING"])
+        return name.translate(table) if table else name.casefold()
+
+    def _who(self, mask: Hostmask) -> tuple[str, str]:
+        return self._fold(mask.nickname), f"{mask.username}@{mask.hostname}".lower()
+
+    def _is_me(self, nick: str) -> bool:
+        return self._fold(nick) == self._fold(self._nick)
+
+    def _message(self, line: Line, ts: float) -> None:
+        if not self.welcomed or "!" not in (line.source or ""):
+            return
+        tags, (target, text) = line.tags or {}, line.params
+        if self._is_me(line.hostmask.nickname):
+            self._require_ids("msgid" in tags)
+            return
+        # "@#room" reaches only a room's operators, and "&" is both a rank and a kind of room.
+        room = target[1:] if target[0] in _RANKS and target[1:2] == "#" else target
+        if room[0] not in self._supported["CHANTYPES"]:
+            return
+        self._require_ids("msgid" in tags)
+        if text.startswith("\x01"):
+            text = text.strip("\x01").removeprefix("ACTION ")
+        # A linked server or a service may give no id, though this server does.
+        id_ = tags.get("msgid") or xxhash.xxh3_64_hexdigest(f"{int(ts)} {line.source} {room} {text}".encode())
+        account = tags.get("account")
+        user = f"account:{account}" if account else self.speakers.key(*self._who(line.hostmask), ts, id_)
+        self.records.append(
+            {"id": id_, "ts": ts, "room": self._fold(room), "user": user, "nick": line.hostmask.nickname, "text": text}
+        )
+
+    def _require_ids(self, shown: bool) -> None:
+        self._gives_ids |= shown
+        if not self._gives_ids:
+            raise CommandError(
+                f"{self._server} gives messages no IRCv3 msgid tag, so copies heard on two servers would count twice; "
+                "on InspIRCd, load the modules cap, ircv3_ctctags and ircv3_msgid"
+            )
+
+    def _join(self, line: Line, ts: float) -> None:
+        if self._is_me(line.hostmask.nickname):
+            self.rooms.joined(line.params[0])
+        else:
+            self.speakers.join(*self._who(line.hostmask), self._fold(line.params[0]), ts)
+
+    def _names(self, line: Line, ts: float) -> None:
+        for name in line.params[3].split():
+            mask = hostmask(name.lstrip(_RANKS))
+            if mask.hostname and not self._is_me(mask.nickname):
+                self.speakers.join(*self._who(mask), self._fold(line.params[2]), ts)
+
+    def _part(self, nick: str, room: str, ts: float) -> None:
+        if self._is_me(nick):
+            self.rooms.refused(room, "the listener was removed from it")
+            self.speakers.lose_room(self._fold(room), ts)
+        else:
+            self.speakers.part(self._fold(nick), self._fold(room), ts)
+
+    def _quit(self, line: Line, ts: float) -> None:
+        split = bool(line.params and _NETSPLIT.fullmatch(line.params[0]))
+        self.speakers.quit(self._fold(line.hostmask.nickname), ts, for_good=not split)
+
+    def _rename(self, line: Line, ts: float) -> None:
+        if self._is_me(line.hostmask.nickname):
+            self._nick = line.params[0]
+        else:
+            self.speakers.rename(self._fold(line.hostmask.nickname), self._fold(line.params[0]), ts)
+
+    def _readdress(self, line: Line, ts: float) -> None:
+        self.speakers.readdress(self._fold(line.hostmask.nickname), "@".join(line.params[:2]).lower(), ts)
+
+    def _batch(self, line: Line, _: float) -> None:
+        """A room's replayed history lacks accounts, so its messages would count again under other keys."""
+        if line.params[1:2] == ["chathistory"]:
+            self._replayed.add(line.params[0][1:])
+        else:
+            self._replayed.discard(line.params[0][1:])
+
+    def _negotiate(self, line: Line, _: float) -> None:
+        if self.welcomed:
+            return
+        if line.params[1] != "LS":
+            self.replies.append(build("AUTHENTICATE", ["PLAIN"]) if self._login.account else build("CAP", ["END"]))
+            return
+        self._offered.update(each.partition("=")[0] for each in line.params[-1].split())
+        if line.params[2:-1] != ["*"]:
+            if "message-tags" not in self._offered:
+                self._require_ids(False)
+            if self._login.account and "sasl" not in self._offered:
+                raise ConnectionError("it offers no SASL login")
+            wanted = [*CAPABILITIES, *["sasl"] * bool(self._login.account)]
+            self.replies.append(build("CAP", ["REQ", " ".join(each for each in wanted if each in self._offered)]))
+
+    def _authenticate(self, *_: object) -> None:
+        secret = base64.b64encode(f"\0{self._login.account}\0{self._login.password}".encode()).decode()
+        for start in range(0, len(secret) + 1, _SASL_PIECE):
+            self.replies.append(build("AUTHENTICATE", [secret[start : start + _SASL_PIECE] or "+"]))
+
+    def _another_nick(self, *_: object) -> None:
+        if not self.welcomed:
+            self._nick = f"{self._login.nick[: SAFE_NICK_LENGTH - 4]}{random.randrange(10_000):04}"
+            self.replies.append(build("NICK", [self._nick]))
+
+    def _welcome(self, line: Line, _: float) -> None:
+        """No capability announces msgid, so the listener sends itself a message and looks."""
+        if "message-tags" not in self._offered:
+            self._require_ids(False)
+        self._nick, self.welcomed = line.params[0], True
+        self.replies.append(build("PRIVMSG", [self._nick, "msgid?"]))
+        note(f"listening on {self._server} as {self._nick}")
+
+    def _note_supported(self, line: Line, _: float) -> None:
+        self._supported.update(token.partition("=")[::2] for token in line.params[1:-1])
+
+    def _refused_login(self, line: Line, _: float) -> None:
+        raise ConnectionError(f"it refused the login: {line.params[-1]}")
+
+    def _closed(self, line: Line, _: float) -> None:
+        raise ConnectionError(" ".join(line.params))
