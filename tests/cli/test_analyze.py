@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from shoal.cli.commands.analyze import fitting_nodes
+from shoal.central.replay import fitting_nodes
 from tests.support.cluster import SHOAL, json_lines, shoal, wait_for
 from tests.support.scripted import START, sighting
 

@@ -10,11 +10,12 @@ import numpy as np
 from shoal.central.span import USUAL, plan_for
 from shoal.collectives.team import Team
 from shoal.identity.nearby import Nearby
+from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.periods import by_period
 from shoal.records.pool import OnProgress, OnRejected, Pool, pooled
 from shoal.records.question import Merge, Question
 from shoal.records.record import Heard
-from shoal.records.workers import Workers
+from shoal.records.workers import MOST_WORKERS, Workers
 from shoal.refresh.result import CoveredWindow, Result
 from shoal.refresh.work.examine import Holdings, examine
 from shoal.refresh.work.reading import look_back
@@ -23,11 +24,16 @@ from shoal.windows.settings import Settings
 
 
 def central_result(
-    paths: Sequence[str], merge: Merge, on_rejected: OnRejected, on_progress: OnProgress = lambda _: None
+    paths: Sequence[str],
+    merge: Merge,
+    on_rejected: OnRejected,
+    on_progress: OnProgress = lambda _: None,
+    layout: Layout = OWN_LAYOUT,
+    processes: int = MOST_WORKERS,
 ) -> Result:
     """Reads each file once. `on_rejected` gets (file, line, reason), and `on_progress` each further count of bytes."""
-    with scratch_folder() as folder, Workers(folder) as workers:
-        pool = pooled(workers, paths, USUAL.lanes, USUAL.window_s, on_rejected, on_progress)
+    with scratch_folder() as folder, Workers(folder, processes) as workers:
+        pool = pooled(workers, paths, USUAL.lanes, USUAL.window_s, on_rejected, on_progress, layout)
     counts = sum((Counter(by_period(table.ts, USUAL.horizon_s)) for table in pool.tables), Counter[int]())
     settings, start, end = plan_for(counts)
     heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}

@@ -1,4 +1,4 @@
-"""Files, pipes and standard input as chunks of JSON Lines: plain or gzipped, JSON Lines or CSV."""
+"""Files, pipes and standard input as chunks of JSON Lines: plain or gzipped, JSON Lines, JSON or CSV."""
 
 import codecs
 import io
@@ -10,9 +10,14 @@ from functools import partial
 
 import numpy as np
 
-from shoal.records import spreadsheet
+from shoal.records import documents, spreadsheet
 from shoal.records.chunk import BadFile, Chunk
+from shoal.records.diagnosis import HOPELESS_FILE, HOPELESS_PIPE, diagnosed
+from shoal.records.jsonlines import JsonLines
+from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, Rejected
+from shoal.records.rows import Converter, OnNote
+from shoal.runtime.terminal import note
 
 __all__ = ["GZIP_MARK", "BadFile", "Chunk", "chunks"]
 
@@ -23,17 +28,20 @@ _OTHER_FORMATS = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "is UTF-16; save it as UTF-8",
     (b"PK\x03\x04", b"\xd0\xcf\x11\xe0"): "is a workbook or a zip archive; save it as CSV UTF-8, or unpack it",
     (b"BZh9", b"\xfd7zXZ", b"\x28\xb5\x2f\xfd"): "is compressed, but not with gzip; unpack it first",
+    (b"<!DOCTYPE", b"<!doctype", b"<html", b"<?xml"): "is HTML or XML; export it as JSON or CSV",
+    (b"SQLite format 3", b"PAR1", b"ARROW1"): "is a database or a Parquet or Arrow file; export it as JSON or CSV",
 }
 
 
-def chunks(path: str, size_bytes: int) -> Iterator[Chunk]:
+def chunks(path: str, size_bytes: int, layout: Layout = OWN_LAYOUT, on_note: OnNote = note) -> Iterator[Chunk]:
     """Bodies of at most `size_bytes`, but for a longer single line. A pipe yields whatever has arrived."""
     source = "standard input" if path == "-" else path
     try:
         with open(0 if path == "-" else path, "rb", closefd=path != "-") as stream:
             os.set_blocking(stream.fileno(), True)  # or a quiet pipe would read as one that has ended
             read = _Unzipped(stream).read if stream.peek(2).startswith(GZIP_MARK) else partial(_arrived, stream)
-            yield from _as_json_lines(source, read, size_bytes)
+            read_chunks = _as_json_lines(Converter(source, layout, size_bytes, on_note), read, size_bytes)
+            yield from diagnosed(source, read_chunks, HOPELESS_FILE if stream.seekable() else HOPELESS_PIPE, on_note)
     except BadFile:
         raise
     except (EOFError, zlib.error) as error:
@@ -86,9 +94,9 @@ class _Unzipped:
         return piece
 
 
-def _as_json_lines(source: str, read: Callable[[int], bytes], size_bytes: int) -> Iterator[Chunk]:
-    head = b""
-    while b"\n" not in head and len(head) < _LEAST_READ and (more := read(max(size_bytes, _LEAST_READ))):
+def _as_json_lines(converter: Converter, read: Callable[[int], bytes], size_bytes: int) -> Iterator[Chunk]:
+    source, head = converter.source, b""
+    while b"\n" not in head and len(head) < LONGEST_LINE_BYTES and (more := read(max(size_bytes, _LEAST_READ))):
         head += more
     for marks, problem in _OTHER_FORMATS.items():
         if head.startswith(marks):
@@ -96,10 +104,16 @@ def _as_json_lines(source: str, read: Callable[[int], bytes], size_bytes: int) -
     head = head.removeprefix(codecs.BOM_UTF8)
     if not head:
         return
-    if source.lower().removesuffix(".gz").endswith((".csv", ".tsv")) or spreadsheet.has_header(head):
-        yield from spreadsheet.chunks(source, _whole_lines(head, read, size_bytes, or_return=True), size_bytes)
+    named_csv = source.lower().removesuffix(".gz").endswith((".csv", ".tsv"))
+    if documents.is_document(head, converter.layout):
+        yield from documents.chunks(converter, head, read)
+    elif (named_csv and not head.startswith(b'{"')) or spreadsheet.has_header(head, converter.layout):
+        yield from spreadsheet.chunks(converter, _whole_lines(head, read, size_bytes, or_return=True))
     else:
-        yield from _numbered(source, _whole_lines(head, read, size_bytes, or_return=False), size_bytes)
+        json_lines = JsonLines(converter)
+        for chunk in _numbered(source, _whole_lines(head, read, size_bytes, or_return=False), size_bytes):
+            yield from json_lines.converted(chunk)
+    yield from converter.finish()
 
 
 def _whole_lines(block: bytes, read: Callable[[int], bytes], size_bytes: int, or_return: bool) -> Iterator[bytes]:

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from shoal.records.files import Chunk, chunks
+from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.parse import Rejected, parse
 from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES, Alias, Heard, Stamp
 from shoal.records.stamps import Sampler
@@ -43,14 +44,20 @@ class Pool:
 
 
 def pooled(
-    workers: Workers, paths: Sequence[str], lanes: int, window_s: int, on_rejected: OnRejected, on_progress: OnProgress
+    workers: Workers,
+    paths: Sequence[str],
+    lanes: int,
+    window_s: int,
+    on_rejected: OnRejected,
+    on_progress: OnProgress,
+    layout: Layout = OWN_LAYOUT,
 ) -> Pool:
     """Reads each file once. A relay is heard at the start of each `window_s` in which it sighted something."""
     pool = Pool()
     piles = [workers.folder / f"{lane}.records" for lane in range(lanes)]
     with ExitStack() as stack:
         files = [stack.enter_context(pile.open("wb")) for pile in piles]
-        every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES))
+        every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES, layout))
         for dealt in workers.map(
             partial(_deal, lanes, window_s), enumerate(every_chunk), lambda each: len(each[1].body)
         ):

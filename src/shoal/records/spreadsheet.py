@@ -1,21 +1,18 @@
 """CSV as spreadsheets save it, read by column name and turned into JSON Lines."""
 
 import csv
-import re
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-import msgspec
-
-from shoal.records.cells import name_cell, time_cell
+from shoal.records.cells import name_cell
 from shoal.records.chunk import BadFile, Chunk
-from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, NOT_UTF8, Rejected
+from shoal.records.layout import Layout, Places, joined, plain
+from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, Rejected
+from shoal.records.rows import Converter, Fields, Row
 
-_MESSAGE_COLUMNS = ("id", "ts", "room", "user", "text")
-_ALIAS_COLUMNS = ("ts", "user", "same_as")
-_COLUMNS = frozenset({*_MESSAGE_COLUMNS, *_ALIAS_COLUMNS, "relay"})
 _DELIMITERS = ",;\t|"
+_LEAST_COLUMNS = 3  # a time, a user and a text
 _HEADER_WITHIN = 30  # lines; a title and notes may stand above it
 _MOST_REREAD = 200_000  # lines, beyond four for each line of the file
 
@@ -24,24 +21,20 @@ _MOST_REREAD = 200_000  # lines, beyond four for each line of the file
 class _Header:
     delimiter: str
     names: list[str]
+    places: Places
 
     @classmethod
-    def best_reading(cls, line: str) -> "_Header":
-        """The line, split at whichever delimiter gives the most known columns."""
+    def best_reading(cls, line: str, layout: Layout) -> "_Header":
+        """The line, split at whichever delimiter gives the most known columns, or else the most columns."""
         readings = [
-            cls(delimiter, [re.sub(r"[\s-]+", "_", cell.strip(' \t"').lower()) for cell in cells])
+            cls(delimiter, names := [cell.strip(' \t"') for cell in cells], layout.places(names))
             for delimiter in _DELIMITERS
             for cells in csv.reader([line[: csv.field_size_limit()].strip("\r\n")], delimiter=delimiter)
         ]
-        return max(readings, key=lambda reading: len(reading.known))
+        return max(readings, key=cls.likeness)
 
-    @property
-    def known(self) -> frozenset[str]:
-        return _COLUMNS.intersection(self.names)
-
-    @property
-    def complete(self) -> bool:
-        return self.known.issuperset(_MESSAGE_COLUMNS) or self.known.issuperset(_ALIAS_COLUMNS)
+    def likeness(self) -> tuple[int, int]:
+        return len(self.places), len(self.names) if self.places else min(len(self.names), _LEAST_COLUMNS)
 
 
 class _Lines:
@@ -79,80 +72,77 @@ class _Lines:
         del self._taken[1:]
 
 
-def has_header(block: bytes) -> bool:
+def has_header(block: bytes, layout: Layout) -> bool:
     """Whether a file that starts like this is CSV, whatever it is called."""
     lines = block[: 1 << 14].splitlines()[:_HEADER_WITHIN]
     if any(line.lstrip().startswith(b"{") for line in lines):
         return False
-    return any(len(_Header.best_reading(line.decode(errors="replace")).known) >= 3 for line in lines)
+    return any(len(_Header.best_reading(line.decode(errors="replace"), layout).places) >= 2 for line in lines)
 
 
-def chunks(source: str, blocks: Iterator[bytes], size_bytes: int) -> Iterator[Chunk]:
+def chunks(converter: Converter, blocks: Iterator[bytes]) -> Iterator[Chunk]:
     """`blocks` end where lines do. A chunk never waits for the next block, unless a quoted cell runs into it."""
-    lines = _Lines(source, blocks)
-    header = _find_header(source, lines)
-    body, numbers, rejected = bytearray(), list[int](), list[Rejected]()
+    lines = _Lines(converter.source, blocks)
+    header = _find_header(converter.source, lines, converter.layout)
+    converter.tell(header.places)
+    converter.has_ids, converter.has_rooms = "id" in header.places, "room" in header.places
+    arrived = list[Row]()
     for row in _rows(lines, header):
-        if isinstance(row, Rejected):
-            rejected.append(row)
-        elif row:
-            if body and len(body) + len(row) > size_bytes:
-                yield Chunk(source, bytes(body), numbers, rejected)
-                body, numbers, rejected = bytearray(), [], []
-            body += row
-            numbers.append(lines.row_line)
-        if not lines.waiting and (body or rejected):
-            yield Chunk(source, bytes(body), numbers, rejected)
-            body, numbers, rejected = bytearray(), [], []
+        arrived.append((lines.row_line, row))
+        if not lines.waiting:
+            yield from converter.chunks(arrived)
+            arrived = []
 
 
-def _find_header(source: str, lines: _Lines) -> _Header:
-    nearest = _Header(",", [])
+def _find_header(source: str, lines: _Lines, layout: Layout) -> _Header:
+    nearest = _Header(",", [], {})
     try:
         for _, line in zip(range(_HEADER_WITHIN), lines, strict=False):
             lines.start_row()
-            header = _Header.best_reading(line)
-            if header.complete:
-                if twice := sorted(name for name in header.known if header.names.count(name) > 1):
-                    raise BadFile(f'{source} has two columns named "{twice[0]}"; rename or remove one')
+            header = _Header.best_reading(line, layout)
+            if not layout.lacking(header.places):
+                every = list(map(plain, header.names))
+                if twice := [name for name, *_ in header.places.values() if every.count(plain(name)) > 1]:
+                    raise BadFile(f'{source} has two columns named "{twice[0].lower()}"; rename or remove one')
                 return header
-            nearest = max(nearest, header, key=lambda reading: len(reading.known))
+            nearest = max(nearest, header, key=_Header.likeness)
     except csv.Error as error:
         raise BadFile(f"{source} has no header row: {error}") from error
-    missing = ", ".join(name for name in _MESSAGE_COLUMNS if name not in nearest.known)
-    raise BadFile(f"{source} has no column named {missing}; its header row must name {', '.join(_MESSAGE_COLUMNS)}")
+    raise BadFile(f"{source} has {layout.advice(nearest.places, nearest.names, 'column')}")
 
 
-def _rows(lines: _Lines, header: _Header) -> Iterator[bytes | Rejected]:
-    """For each row, its JSON line (empty if it holds no record) or its rejection."""
+def _rows(lines: _Lines, header: _Header) -> Iterator[Fields | Rejected | bytes]:
+    """For each row, its fields, its rejection, or no bytes if it holds no record."""
     reader = csv.reader(lines, delimiter=header.delimiter, strict=True, skipinitialspace=True)
-    places = {name: header.names.index(name) for name in sorted(header.known)}
+    columns = {field: list(map(header.names.index, names)) for field, names in header.places.items()}
     while True:
         lines.start_row()
         try:
-            yield _json_line(next(reader), places, len(header.names))
+            yield _fields(next(reader), columns, header.names) or b""
         except StopIteration:
             return
         except csv.Error as error:
             lines.put_back_all_but_first()
             yield Rejected(lines.row_line, f"a quote is misplaced or never closed, or the row is too long ({error})")
         except ValueError as error:
-            yield Rejected(lines.row_line, NOT_UTF8 if isinstance(error, UnicodeError) else str(error))
+            yield Rejected(lines.row_line, str(error))
 
 
-def _json_line(cells: list[str], places: dict[str, int], width: int) -> bytes:
-    if len(cells) > width and any(map(str.strip, cells[width:])):
+def _fields(cells: list[str], columns: dict[str, list[int]], names: list[str]) -> Fields | None:
+    if len(cells) > len(names) and any(map(str.strip, cells[len(names) :])):
         raise ValueError(
-            f"the row has {len(cells)} cells and the header {width}; quote any cell with a delimiter in it"
+            f"the row has {len(cells)} cells and the header {len(names)}; quote any cell with a delimiter in it"
         )
-    fields = {
-        name: cells[at] if name == "text" else cells[at].strip() for name, at in places.items() if at < len(cells)
-    }
-    if not any(map(str.strip, fields.values())) or fields.get("ts", "").lower() == "ts":
-        return b""  # an empty row, or the header again
-    for name in ("id", "user", "same_as"):
-        if fields.get(name, "")[:1].isdigit():
-            fields[name] = name_cell(name, fields[name])
-    if "ts" in fields:
-        fields["ts"] = time_cell(fields["ts"])
-    return msgspec.json.encode(fields) + b"\n"
+    fields = {}
+    for field, places in columns.items():
+        if places[0] < len(cells):
+            cell = cells[places[0]] if len(places) == 1 else joined([cells[at] for at in places if at < len(cells)])
+            fields[field] = cell if field == "text" else cell.strip()
+    if not any(map(str.strip, fields.values())):
+        return None
+    if "ts" in fields and cells[at := columns["ts"][0]].strip().lower() == names[at].lower():
+        return None  # the header again
+    for field in ("id", "user", "same_as"):
+        if fields.get(field, "")[:1].isdigit():
+            fields[field] = name_cell(field, fields[field])
+    return fields

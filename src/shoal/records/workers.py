@@ -32,8 +32,8 @@ def usable_cores() -> int:
 class Workers:
     """Starts its processes only once it has been given enough work to repay them. `folder` is for scratch files."""
 
-    def __init__(self, folder: Path) -> None:
-        self._count = min(usable_cores(), MOST_WORKERS)
+    def __init__(self, folder: Path, most: int = MOST_WORKERS) -> None:
+        self._count = min(usable_cores(), most)
         self._pool: ProcessPoolExecutor | None = None
         self._given_bytes = 0
         self.folder = folder

@@ -1,37 +1,24 @@
 """`shoal analyze`: one result for a set of files, from a temporary cluster or from one process."""
 
 import argparse
-import contextlib
-import dataclasses
-import os
-import shutil
-import tempfile
-from collections.abc import Iterator, Sequence
-from typing import IO
+from collections.abc import Sequence
 
 import msgspec
 
-from shoal.central.span import plan_for, survey
-from shoal.cli import options, render
-from shoal.client.cluster import Cluster
+from shoal.central.replay import replayed_result
+from shoal.cli import files, options, render
 from shoal.client.rejects import Rejects
-from shoal.client.sender import CHUNK_BYTES, send_chunks
 from shoal.deploy.local import cluster as local
-from shoal.deploy.local.replay import drive, is_one_refresh, whole_result
-from shoal.records.files import BadFile, Chunk, chunks
+from shoal.records.layout import Layout
 from shoal.records.question import Merge
-from shoal.records.workers import usable_cores
 from shoal.refresh.result import Result
-from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import stop_on_signals
 from shoal.runtime.terminal import counted, note, progress
 from shoal.windows.settings import LEAST_LANES
 
-SIGHTINGS_WORTH_A_NODE = 100_000
-
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    options.add_files(parser)
+    files.add_arguments(parser)
     where = parser.add_mutually_exclusive_group()
     where.add_argument(
         "--nodes",
@@ -47,12 +34,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
+    layout = files.layout(arguments)
     if arguments.central:
-        result, rejected = _centrally(arguments.files, arguments.merge)
+        result, rejected = _centrally(arguments.files, layout, arguments.merge)
     else:
-        with contextlib.ExitStack() as stack:
-            inputs = [stack.enter_context(_rereadable(path)) for path in arguments.files]
-            result, rejected = _on_cluster(inputs, arguments.nodes, arguments.merge)
+        result, rejected = replayed_result(arguments.files, layout, arguments.nodes, arguments.merge)
     if rejected:
         note(f"{counted(rejected, 'line')} rejected")
     if not result.messages:
@@ -61,65 +47,9 @@ def run(arguments: argparse.Namespace) -> int:
     return int(rejected > 0 and result.messages == 0)
 
 
-def _centrally(paths: Sequence[str], merge: Merge) -> tuple[Result, int]:
+def _centrally(paths: Sequence[str], layout: Layout, merge: Merge) -> tuple[Result, int]:
     from shoal.central.run import central_result  # slow to load, and a cluster's client has no use for it
 
     rejects = Rejects()
     with progress("reading and analysing", unit="B") as bar:
-        return central_result(paths, merge, rejects.report, bar.update), rejects.count
-
-
-@dataclasses.dataclass(frozen=True)
-class _Input:
-    """`name` is what the user knows it as. `copy` is the open file behind `path`, if it came from a pipe."""
-
-    name: str
-    path: str
-    copy: IO[bytes] | None = None
-
-    def chunks(self) -> Iterator[Chunk]:
-        if self.copy:
-            os.lseek(self.copy.fileno(), 0, os.SEEK_SET)  # outside Linux, opening /dev/fd shares this position
-        return (dataclasses.replace(chunk, source=self.name) for chunk in chunks(self.path, CHUNK_BYTES))
-
-
-@contextlib.contextmanager
-def _rereadable(path: str) -> Iterator[_Input]:
-    """The cluster's settings depend on the records' times, so a pipe is copied to a file and read twice."""
-    if path != "-" and (os.path.isfile(path) or not os.path.exists(path)):
-        yield _Input(path, path)
-        return
-    name = "standard input" if path == "-" else path
-    with tempfile.TemporaryFile() as copy:  # nameless, so that not even SIGKILL leaves it behind
-        with open(0 if path == "-" else path, "rb", closefd=path != "-") as pipe:
-            shutil.copyfileobj(pipe, copy)
-        copy.flush()
-        reopened = f"/dev/fd/{copy.fileno()}"
-        try:
-            yield _Input(name, reopened, copy)
-        except BadFile as error:
-            raise CommandError(str(error).replace(reopened, name)) from None
-
-
-def fitting_nodes(sightings: int, cores: int, merge: Merge) -> int:
-    """A node uses one core. The groups of `once` depend on the number of nodes, so there it is the same anywhere."""
-    useful = 0 if merge == "once" else min(sightings // SIGHTINGS_WORTH_A_NODE, cores, LEAST_LANES)
-    return max(useful, local.DEFAULT_NODES)
-
-
-def _on_cluster(inputs: Sequence[_Input], nodes: int | None, merge: Merge) -> tuple[Result, int]:
-    with progress("finding the files' first and last times"):
-        counts = survey(chunk for each in inputs for chunk in each.chunks())
-    settings, start, end = plan_for(counts)
-    nodes = nodes or fitting_nodes(counts.total(), usable_cores(), merge)
-    settings = msgspec.structs.replace(settings, merge=merge, lanes=max(settings.lanes, nodes))
-    if not is_one_refresh(settings, start, end):
-        # A query will answer, so no refresh may fall due and do the work again.
-        settings = msgspec.structs.replace(settings, every_s=2 * end)
-
-    async def replay(cluster: Cluster) -> tuple[Result, int]:
-        sent = await send_chunks(cluster, (chunk for each in inputs for chunk in each.chunks()))
-        return await whole_result(cluster, settings, start, end), sent.rejected
-
-    with local.temporary(nodes, **msgspec.structs.asdict(settings)) as running:
-        return drive(running, replay)
+        return central_result(paths, merge, rejects.report, bar.update, layout), rejects.count

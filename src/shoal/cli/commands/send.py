@@ -7,7 +7,7 @@ import os
 from functools import partial
 from pathlib import Path
 
-from shoal.cli import options
+from shoal.cli import files, options
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster
 from shoal.client.feeds.delivery import run_feed, usual_spool
@@ -20,7 +20,7 @@ FIRST_CONTACT_S = 30.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    options.add_files(parser)
+    files.add_arguments(parser)
     options.add_cluster(parser)
     parser.add_argument("--follow", action="store_true", help="keep reading one log as it grows and is rotated")
     parser.add_argument(
@@ -56,7 +56,8 @@ async def _send(arguments: argparse.Namespace) -> Sent:
             raise CommandError(f"{path} is not a file that can be read; nothing was sent")
     async with Cluster.open(arguments.cluster) as cluster:
         await cluster.save(b"", patience_s=min(arguments.timeout, FIRST_CONTACT_S))
-        every_chunk = (chunk for path in arguments.files for chunk in chunks(path, CHUNK_BYTES))
+        layout = files.layout(arguments)
+        every_chunk = (chunk for path in arguments.files for chunk in chunks(path, CHUNK_BYTES, layout))
         return await send_chunks(cluster, every_chunk, patience_s=arguments.timeout)
 
 
@@ -65,4 +66,4 @@ async def _follow(arguments: argparse.Namespace) -> Sent:
         raise CommandError("--follow takes one file, and no --timeout")
     path = Path(os.path.abspath(arguments.files[0]))
     folder = arguments.spool or usual_spool(arguments.cluster, path.name, str(path))
-    return await run_feed(partial(follow, path, lambda chunk: [chunk]), folder, arguments.cluster)
+    return await run_feed(partial(follow, path, files.layout(arguments)), folder, arguments.cluster)

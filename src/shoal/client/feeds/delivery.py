@@ -6,21 +6,23 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator
 from http import HTTPStatus
 from pathlib import Path
 
+import msgspec
 import xxhash
 
 from shoal.client.cluster import WARN_EVERY_S, Cluster, Receipt, Refused, RejectedLine
 from shoal.client.feeds.spool import Spool
 from shoal.client.sender import CHUNK_BYTES, Sent
 from shoal.records.chunk import Chunk
+from shoal.records.parse import Rejected
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS
 from shoal.runtime.tasks import first_done, together
-from shoal.runtime.terminal import counted, note, size
+from shoal.runtime.terminal import note, size
 
 BATCHES_AT_ONCE = 8
 REOPEN_S = 1.0
 LAST_DELIVERY_S = 3.0  # well within the 10 s that service managers wait before they kill
-_BODY_REFUSED = (HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE, HTTPStatus.UNPROCESSABLE_ENTITY)
+_BODY_REFUSED = (HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
 
 
 def usual_spool(directory: Path, label: str, source: str) -> Path:
@@ -45,7 +47,7 @@ async def run_feed(source: Callable[[Spool], Coroutine[None, None, None]], folde
         await asyncio.wait([emptying])
         if spool.waiting_bytes:
             note(f"{size(spool.waiting_bytes)} wait in {folder}; the next run sends them")
-    return delivery.sent
+    return msgspec.structs.replace(delivery.sent, rejected=spool.rejected)
 
 
 class Delivery:
@@ -91,12 +93,11 @@ class Delivery:
         self.sent.late += receipt.late
         self.sent.untimely += receipt.untimely
         if receipt.rejected:
-            self.sent.rejected += len(receipt.rejected)
             lines = batch.body.split(b"\n")
-            self._spool.keep_rejected([lines[each.line - 1] for each in receipt.rejected])
-            for each in receipt.rejected:
-                note(f"{batch.source}:{batch.file_line(each.line)}: {each.reason}")
-            note(f"{counted(len(receipt.rejected), 'rejected line')} kept in {self._spool.rejected_file}")
+            kept = [
+                (Rejected(batch.file_line(each.line), each.reason), lines[each.line - 1]) for each in receipt.rejected
+            ]
+            self._spool.keep_rejected(batch.source, kept)
 
 
 async def _save(cluster: Cluster, batch: Chunk) -> Receipt:

@@ -5,7 +5,6 @@ import contextlib
 import os
 import re
 import time
-from collections.abc import Callable, Iterable
 from operator import attrgetter
 from pathlib import Path
 
@@ -15,6 +14,10 @@ from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, 
 from shoal.client.feeds.spool import Spool
 from shoal.client.sender import CHUNK_BYTES
 from shoal.records.chunk import Chunk
+from shoal.records.jsonlines import JsonLines
+from shoal.records.layout import OWN_LAYOUT, Layout
+from shoal.records.parse import Rejected
+from shoal.records.rows import Converter
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note
 
@@ -23,8 +26,6 @@ SCAN_S = 1.0
 SETTLED_S = 10.0  # a writer has left a rotated file that is unchanged for this long
 MOST_SPOOLED_BYTES = 1 << 30  # beyond this, lines wait in the log itself
 SPARE_CURSORS = 16  # of logs that have gone, and may come back compressed
-
-Convert = Callable[[Chunk], Iterable[Chunk]]
 
 
 def rotated_names(path: Path) -> re.Pattern[str]:
@@ -35,8 +36,8 @@ def rotated_names(path: Path) -> re.Pattern[str]:
     return re.compile(rf"({name}([._-]{stamp}|\.old|\.bak)?|{numbered})({packed})?")
 
 
-async def follow(path: Path, convert: Convert, spool: Spool) -> None:
-    with contextlib.closing(Follower(path, spool, convert)) as follower:
+async def follow(path: Path, layout: Layout, spool: Spool) -> None:
+    with contextlib.closing(Follower(path, spool, layout)) as follower:
         while True:
             more = spool.waiting_bytes < MOST_SPOOLED_BYTES and follower.step()
             await asyncio.sleep(0 if more else POLL_S)
@@ -48,10 +49,13 @@ class Follower:
     In doubt it reads a file from the start, since a line that is sent twice counts once.
     """
 
-    def __init__(self, path: Path, spool: Spool, convert: Convert = lambda chunk: [chunk]) -> None:
+    def __init__(self, path: Path, spool: Spool, layout: Layout = OWN_LAYOUT) -> None:
         if path.exists() and not path.is_file():
             raise CommandError(f"{path} is not a plain file; send a pipe without --follow")
-        self._path, self._spool, self._convert = path, spool, convert
+        if path.suffix.lower() in (".csv", ".tsv", *PACKED_SUFFIXES):
+            raise CommandError(f"--follow reads plain JSON Lines; send {path} without it")
+        self._path, self._spool = path, spool
+        self._json_lines = JsonLines(Converter(str(path), layout, CHUNK_BYTES, note))
         self._rotated = rotated_names(path)
         self._files: dict[int, LogFile] = {}  # by inode
         self._live: LogFile | None = None
@@ -183,8 +187,14 @@ class Follower:
         lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
         cursor.offset, cursor.line, cursor.tail = cursor.offset + len(read), cursor.line + body.count(b"\n"), tail
         self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
-        chunks = list(self._convert(Chunk(str(file.path), body, lines))) if body else []
+        chunks = list(self._json_lines.converted(Chunk(str(file.path), body, lines), last=True))
+        self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
         self._spool.add(chunks, msgspec.json.encode(self._cursors))
+
+    def _keep_unconverted(self, file: LogFile, body: bytes, lines: range, rejected: list[Rejected]) -> None:
+        if rejected:
+            texts = body.split(b"\n")
+            self._spool.keep_rejected(str(file.path), [(each, texts[lines.index(each.line)]) for each in rejected])
 
     def _mended(self, body: bytes) -> bytes:
         """Rotation can cut a line in two, if the writer flushes by size."""

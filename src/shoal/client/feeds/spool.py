@@ -11,7 +11,9 @@ import msgspec
 
 from shoal.node.locks import sole_use
 from shoal.records.chunk import Chunk
+from shoal.records.parse import Rejected
 from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import counted, note
 
 _SCHEMA = """
     PRAGMA auto_vacuum = FULL;
@@ -27,7 +29,8 @@ class Spool:
 
     def __init__(self, folder: Path, database: sqlite3.Connection) -> None:
         self._database = database
-        self.rejected_file = folder / "rejected.jsonl"
+        self._rejected_file = folder / "rejected.jsonl"
+        self.rejected = 0
         self.waiting_bytes: int = database.execute("SELECT coalesce(sum(length(body)), 0) FROM waiting").fetchone()[0]
         self.filled = asyncio.Event()
 
@@ -77,8 +80,12 @@ class Spool:
             self._database.executemany("DELETE FROM waiting WHERE number = ?", [[number] for number in chunks])
         self.waiting_bytes -= sum(len(each.body) for each in chunks.values())
 
-    def keep_rejected(self, lines: Sequence[bytes]) -> None:
-        with self.rejected_file.open("ab") as file:
-            file.writelines(line + b"\n" for line in lines)
+    def keep_rejected(self, source: str, lines: Sequence[tuple[Rejected, bytes]]) -> None:
+        with self._rejected_file.open("ab") as file:
+            file.writelines(line + b"\n" for _, line in lines)
             file.flush()
             os.fsync(file.fileno())
+        self.rejected += len(lines)
+        for each, _ in lines:
+            note(f"{source}:{each.line}: {each.reason}")
+        note(f"{counted(len(lines), 'rejected line')} kept in {self._rejected_file}")

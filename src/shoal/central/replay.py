@@ -1,0 +1,91 @@
+"""The result for a set of files, from a temporary cluster."""
+
+import contextlib
+import dataclasses
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator, Sequence
+from typing import IO
+
+import msgspec
+
+from shoal.central.span import plan_for, survey
+from shoal.client.cluster import Cluster
+from shoal.client.sender import CHUNK_BYTES, send_chunks
+from shoal.deploy.local import cluster as local
+from shoal.deploy.local.replay import drive, is_one_refresh, whole_result
+from shoal.records.files import BadFile, Chunk, chunks
+from shoal.records.layout import Layout
+from shoal.records.question import Merge
+from shoal.records.rows import OnNote
+from shoal.records.workers import usable_cores
+from shoal.refresh.result import Result
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import note, progress
+from shoal.windows.settings import LEAST_LANES
+
+SIGHTINGS_WORTH_A_NODE = 100_000
+
+
+def replayed_result(paths: Sequence[str], layout: Layout, nodes: int | None, merge: Merge) -> tuple[Result, int]:
+    """The result, and how many lines were rejected."""
+    with contextlib.ExitStack() as stack:
+        return _on_cluster([stack.enter_context(_rereadable(path)) for path in paths], layout, nodes, merge)
+
+
+@dataclasses.dataclass(frozen=True)
+class _Input:
+    """`name` is what the user knows it as. `copy` is the open file behind `path`, if it came from a pipe."""
+
+    name: str
+    path: str
+    copy: IO[bytes] | None = None
+
+    def chunks(self, layout: Layout, on_note: OnNote) -> Iterator[Chunk]:
+        if self.copy:
+            os.lseek(self.copy.fileno(), 0, os.SEEK_SET)  # outside Linux, opening /dev/fd shares this position
+        read = chunks(self.path, CHUNK_BYTES, layout, lambda line: on_note(line.replace(self.path, self.name)))
+        return (dataclasses.replace(chunk, source=self.name) for chunk in read)
+
+
+@contextlib.contextmanager
+def _rereadable(path: str) -> Iterator[_Input]:
+    """The cluster's settings depend on the records' times, so a pipe is copied to a file and read twice."""
+    if path != "-" and (os.path.isfile(path) or not os.path.exists(path)):
+        yield _Input(path, path)
+        return
+    name = "standard input" if path == "-" else path
+    with tempfile.TemporaryFile() as copy:  # nameless, so that not even SIGKILL leaves it behind
+        with open(0 if path == "-" else path, "rb", closefd=path != "-") as pipe:
+            shutil.copyfileobj(pipe, copy)
+        copy.flush()
+        reopened = f"/dev/fd/{copy.fileno()}"
+        try:
+            yield _Input(name, reopened, copy)
+        except BadFile as error:
+            raise CommandError(str(error).replace(reopened, name)) from None
+
+
+def fitting_nodes(sightings: int, cores: int, merge: Merge) -> int:
+    """A node uses one core. The groups of `once` depend on the number of nodes, so there it is the same anywhere."""
+    useful = 0 if merge == "once" else min(sightings // SIGHTINGS_WORTH_A_NODE, cores, LEAST_LANES)
+    return max(useful, local.DEFAULT_NODES)
+
+
+def _on_cluster(inputs: Sequence[_Input], layout: Layout, nodes: int | None, merge: Merge) -> tuple[Result, int]:
+    with progress("finding the files' first and last times"):
+        counts = survey(chunk for each in inputs for chunk in each.chunks(layout, lambda _: None))
+    settings, start, end = plan_for(counts)
+    nodes = nodes or fitting_nodes(counts.total(), usable_cores(), merge)
+    settings = msgspec.structs.replace(settings, merge=merge, lanes=max(settings.lanes, nodes))
+    if not is_one_refresh(settings, start, end):
+        # A query will answer, so no refresh may fall due and do the work again.
+        settings = msgspec.structs.replace(settings, every_s=2 * end)
+
+    async def replay(cluster: Cluster) -> tuple[Result, int]:
+        sent = await send_chunks(cluster, (chunk for each in inputs for chunk in each.chunks(layout, note)))
+        return await whole_result(cluster, settings, start, end), sent.rejected
+
+    with local.temporary(nodes, **msgspec.structs.asdict(settings)) as running:
+        return drive(running, replay)

@@ -1,0 +1,34 @@
+"""Flags that name files of records, and say how they are laid out."""
+
+import argparse
+import re
+
+from shoal.records.layout import FIELDS, Layout
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "files", nargs="+", metavar="FILE", help="JSON Lines, JSON or CSV, maybe gzipped; - is standard input"
+    )
+    add = parser.add_argument_group("exports from other programs").add_argument
+    add(
+        "--map",
+        type=_pairs,
+        action="extend",
+        default=[],
+        metavar="FIELD=NAME,...",
+        help=f"the column or JSON field that holds each of {', '.join(FIELDS)}, as in user=author.id,text=Content",
+    )
+    add("--room", help="the room of rows that name none (default: empty)")
+    add("--day-order", choices=("dmy", "mdy"), help="how to read 01/02/2026 (default: as the file's other dates show)")
+
+
+def layout(arguments: argparse.Namespace) -> Layout:
+    return Layout(dict(arguments.map), arguments.room, arguments.day_order)
+
+
+def _pairs(text: str) -> list[tuple[str, str]]:
+    pairs = [pair.partition("=") for pair in re.split(r",(?=[^,]*=)", text)]
+    if wrong := [field for field, equals, _ in pairs if not equals or field.strip() not in FIELDS]:
+        raise argparse.ArgumentTypeError(f"{wrong[0]!r} is not FIELD=NAME, where FIELD is one of {', '.join(FIELDS)}")
+    return [(field.strip(), name.strip()) for field, _, name in pairs]

@@ -1,0 +1,47 @@
+"""Speaks once for a whole file that has no readable line, or no text, in place of once for each line."""
+
+from collections.abc import Iterator
+
+from shoal.records.chunk import BadFile, Chunk
+from shoal.records.jsonlines import sample
+from shoal.records.parse import Rejected, parse
+from shoal.records.record import Message, decode
+from shoal.records.rows import OnNote
+
+NAMED_SINGLY = 3  # so few bad lines are reported as in any other file
+HOPELESS_FILE, HOPELESS_PIPE = 100_000, 100  # bad lines before the first good one; a pipe may never end
+
+
+def diagnosed(source: str, chunks: Iterator[Chunk], hopeless: int, on_note: OnNote) -> Iterator[Chunk]:
+    """The same chunks. From the first message with a text on, they cost nothing."""
+    bad, held, readable, blank = list[Rejected](), list[Chunk](), False, False
+    for chunk in chunks:
+        if _has_text(parse(sample(chunk.body)).records) or _has_text((parsed := parse(chunk.body)).records):
+            yield from (*held, chunk)
+            yield from chunks
+            return
+        readable |= bool(parsed.records)
+        blank = blank or any(isinstance(decode(record), Message) for record in parsed.records)
+        if not readable:
+            rejected = [Rejected(chunk.file_line(each.line), each.reason) for each in parsed.rejected] + chunk.rejected
+            bad += rejected
+            chunk = Chunk(source, b"", [], rejected)
+        held.append(chunk)
+        if readable or len(bad) <= NAMED_SINGLY:
+            yield from held
+            held.clear()
+        elif len(bad) >= hopeless:
+            break
+    if held:
+        first = min(bad, key=lambda each: each.line)
+        if all("not a JSON object; write" in each.reason or "UTF-8" in each.reason for each in bad[:HOPELESS_PIPE]):
+            raise BadFile(f"{source} is not JSON Lines, JSON, or CSV with a header row, in UTF-8")
+        raise BadFile(
+            f"{source} has no line that can be read, of {len(bad):,} tried. Line {first.line}: {first.reason}"
+        )
+    if blank:
+        on_note(f"warning: every text in {source} is empty, so it can show no group; --map text=NAME names the texts")
+
+
+def _has_text(records: list[bytes]) -> bool:
+    return any(isinstance(record, Message) and record.text.strip() for record in map(decode, records))

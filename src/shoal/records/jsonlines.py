@@ -1,0 +1,56 @@
+"""JSON Lines from other programs. A chunk whose sampled lines are Shoal's own is passed on untouched."""
+
+from collections.abc import Iterator
+from decimal import Decimal
+
+import msgspec
+
+from shoal.records.chunk import Chunk
+from shoal.records.objects import Objects
+from shoal.records.parse import LONGEST_LINE_BYTES, parse
+from shoal.records.rows import Converter
+
+SAMPLED_LINES = 4  # an exporter writes a whole column in one way, and reading every line would cost as much as parsing
+SMALL_BYTES = 1 << 14  # a chunk up to this size is looked at whole
+
+decode = msgspec.json.Decoder(float_hook=Decimal).decode
+UNDECODABLE = (ValueError, msgspec.DecodeError, RecursionError)
+
+
+class JsonLines:
+    def __init__(self, converter: Converter) -> None:
+        self._converter, self._objects = converter, Objects(converter)
+
+    def converted(self, chunk: Chunk, last: bool = False) -> Iterator[Chunk]:
+        """`last` is as in `Converter.chunks`."""
+        converter, sound = self._converter, set[int]()
+        if not converter.layout.names and converter.layout.room is None:
+            if not (sampled := parse(sample(chunk.body))).rejected:
+                converter.has_ids |= bool(sampled.records)
+                converter.has_rooms |= bool(sampled.records)
+                yield chunk
+                return
+            if sound := set(parse(chunk.body).lines):
+                converter.has_ids = converter.has_rooms = True
+        lines = enumerate(chunk.body.removesuffix(b"\n").split(b"\n"), 1)
+        values = [(chunk.file_line(at), line + b"\n" if at in sound else _object(line)) for at, line in lines if line]
+        if chunk.rejected:
+            yield Chunk(chunk.source, b"", [], chunk.rejected)
+        yield from converter.chunks(self._objects.rows(values), last)
+
+
+def sample(body: bytes) -> bytes:
+    """Whole lines from the start, the end and between."""
+    if len(body) <= SMALL_BYTES:
+        return body
+    inside = [(len(body) - 1) * step // (SAMPLED_LINES - 1) for step in range(SAMPLED_LINES)]
+    return b"".join(body[body.rfind(b"\n", 0, at) + 1 : body.find(b"\n", at) + 1 or None] for at in inside)
+
+
+def _object(line: bytes) -> object:
+    """A line that is no object is left for the parser to name its fault."""
+    try:
+        value = decode(line) if len(line) <= LONGEST_LINE_BYTES else None
+    except UNDECODABLE:
+        value = None
+    return value if isinstance(value, dict) else line + b"\n"

@@ -1,0 +1,83 @@
+"""Which column or field of an export holds each field of a record."""
+
+import re
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+from typing import Literal
+
+DayOrder = Literal["dmy", "mdy"]
+Places = dict[str, tuple[str, ...]]  # for each field, the names whose values are joined to give it
+
+# Best first, as Slack, Discord, Telegram, Twitch and YouTube exports name them. An id outlasts a name.
+_SHOWN_NAMES = "username author.name author commenter.name from sender.name sender user.name"
+_USUAL_NAMES = {
+    "id": "id message_id msg_id comment_id",
+    "ts": "ts date_unixtime timestamp created_at created_utc published_at sent_at datetime date time",
+    "user": f"user user_id author.id author_channel_id commenter.id from_id sender_id {_SHOWN_NAMES} bot_id",
+    "text": "text content message.body message body comment",
+    "room": "room channel channel_name channel_id room_id chat_id",
+    "nick": f"nick {_SHOWN_NAMES} author.username",
+    "relay": "relay",
+    "same_as": "same_as",
+}
+FIELDS = tuple(_USUAL_NAMES)
+
+
+@dataclass(frozen=True)
+class Layout:
+    """What the user says about their files. `names` maps a field to its column, or to "" if it has none."""
+
+    names: Mapping[str, str] = field(default_factory=dict)
+    room: str | None = None
+    day_order: DayOrder | None = None
+
+    def __post_init__(self) -> None:
+        if unknown := sorted(self.names.keys() - FIELDS):
+            raise ValueError(f"{unknown[0]!r} is not one of Shoal's fields: {', '.join(FIELDS)}")
+        if self.day_order not in (None, "dmy", "mdy"):
+            raise ValueError(f"the day order is dmy or mdy, not {self.day_order!r}")
+
+    def places(self, names: Collection[str]) -> Places:
+        """Where a row with these names has each field. A field that it lacks is left out."""
+        spelt = {plain(name): name for name in names} | {name: name for name in names}
+        places: Places = {}
+        for each, wanted in self.names.items():
+            parts = [wanted] if plain(wanted) in spelt else wanted.split("+")
+            if wanted and all(plain(part) in spelt for part in parts):
+                places[each] = tuple(spelt.get(part) or spelt[plain(part)] for part in parts)
+        for each, usual in _USUAL_NAMES.items():
+            own_user = each == "nick" and plain(places.get("user", ("user",))[0]) == "user"
+            for name in [] if each in self.names else [each] if own_user else usual.split():
+                if (found := spelt.get(name) or spelt.get(plain(name))) and (found,) not in places.values():
+                    places[each] = (found, spelt["time"]) if name == "date" and "time" in spelt else (found,)
+                    break
+        return places
+
+    def lacking(self, places: Places) -> list[str]:
+        needed = [
+            "ts",
+            "user",
+            *["text"] * ("same_as" not in places),
+            *(each for each in FIELDS if self.names.get(each)),
+        ]
+        return [each for each in dict.fromkeys(needed) if each not in places]
+
+    def advice(self, places: Places, names: Collection[str], noun: str) -> str:
+        """For a file or a row that lacks a field."""
+        lacking = self.lacking(places)
+        sought = ", ".join(self.names.get(each) or each for each in lacking)
+        present = ", ".join(name[:40] for name in list(names)[:20] if name) or "none"
+        return f"no {noun} named {sought}; say which it is with --map {lacking[0]}=NAME (there are: {present})"
+
+
+OWN_LAYOUT = Layout()
+
+
+def plain(name: str) -> str:
+    """The form in which names compare, so that AuthorID, author_id and author.id are one."""
+    return re.sub(r"[\W_]+", "", name).lower()
+
+
+def joined(parts: list[str]) -> str:
+    """A date and a time of day, unless the date has its own."""
+    return parts[0] if ":" in parts[0] else " ".join(parts)

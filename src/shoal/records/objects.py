@@ -1,0 +1,98 @@
+"""The fields of a JSON object, wherever an exporter has put them."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from shoal.records.layout import Layout, Places, joined
+from shoal.records.parse import Rejected
+from shoal.records.rows import Converter, Fields, Row
+
+MOST_SHAPES = 1000
+_USUAL_DEPTH = 2  # as in author.id; deeper fields are found only by --map
+# What Telegram, Discord and Slack write under a user's name when they join, leave or pin.
+_NOTICES = {
+    "type": ("service", "GuildMemberJoin", "ChannelPinnedMessage", "ThreadCreated", "RecipientAdd", "RecipientRemove"),
+    "subtype": ("channel_join", "channel_leave", "group_join", "group_leave", "pinned_item"),
+}
+
+
+class Objects:
+    """Finds the places once for each set of keys."""
+
+    def __init__(self, converter: Converter) -> None:
+        self._converter, self._layout = converter, converter.layout
+        self._places: dict[tuple[str, ...], Places] = {}
+
+    def rows(self, numbered: list[tuple[int, Any]], room: str | None = None) -> list[Row]:
+        """Values that are bytes pass through. `room` is that of the document around the objects."""
+        rows = [(number, self._row(number, value, room)) for number, value in numbered]
+        self._converter.has_ids |= any(isinstance(row, dict) and row.get("id") is not None for _, row in rows)
+        self._converter.has_rooms |= any(isinstance(row, dict) and row.get("room") is not None for _, row in rows)
+        return rows
+
+    def _row(self, number: int, value: Any, room: str | None) -> Fields | Rejected | bytes:
+        if not isinstance(value, dict):
+            return value if isinstance(value, bytes) else Rejected(number, "the item is not a JSON object")
+        if any(value.get(key) in kinds for key, kinds in _NOTICES.items()):
+            return b""
+        places = self._places.get(shape := tuple(value), {})
+        fields = _fields(value, places)
+        if not places or fields.get("user") is None or isinstance(fields["user"], dict):
+            names = list(_names(value, self._layout))
+            if self._layout.lacking(places := self._layout.places(names)):
+                return self._lacking(number, value, places, names)
+            if len(self._places) < MOST_SHAPES:
+                self._places[shape] = places
+            self._converter.tell(places)
+            fields = _fields(value, places)
+        if room and self._layout.room is None:
+            fields["room"] = room
+        return fields
+
+    def _lacking(self, number: int, value: dict[str, Any], places: Places, names: list[str]) -> Fields | Rejected:
+        """The parser has the better words for a row that has Shoal's own names."""
+        if not self._layout.names and len(value.keys() & {"ts", "user", "text", "same_as"}) >= 2:
+            fields = {name: value[name] for name in value.keys() & {*places, "ts", "user", "text"}}
+            if self._converter.has_ids or "id" in value:
+                return fields
+        return Rejected(number, f"the record has {self._layout.advice(places, names, 'field')}")
+
+
+def is_message(value: object, layout: Layout) -> bool:
+    return isinstance(value, dict) and not layout.lacking(layout.places(list(_names(value, layout))))
+
+
+def _names(value: dict[str, Any], layout: Layout) -> Iterator[str]:
+    yield from _leaves(value, _USUAL_DEPTH)
+    yield from (part for name in layout.names.values() for part in name.split("+") if _at(value, part) is not None)
+
+
+def _leaves(value: dict[str, Any], depth: int) -> Iterator[str]:
+    for key, inner in value.items():
+        if not isinstance(inner, dict):
+            yield key
+        elif depth > 1:
+            yield from (f"{key}.{leaf}" for leaf in _leaves(inner, depth - 1))
+
+
+def _fields(value: dict[str, Any], places: Places) -> Fields:
+    fields = {
+        each: _at(value, names[0]) if len(names) == 1 else joined([str(_at(value, name)) for name in names])
+        for each, names in places.items()
+    }
+    if fields.get("text", "") is None:
+        fields["text"] = ""  # a picture or a sticker
+    return fields
+
+
+def _at(value: Any, name: str) -> Any:
+    if name in value:
+        return value[name]
+    for step in name.split("."):
+        if isinstance(value, list) and step.isdecimal() and int(step) < len(value):
+            value = value[int(step)]
+        elif isinstance(value, dict):
+            value = value.get(step)
+        else:
+            return None
+    return value

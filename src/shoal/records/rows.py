@@ -1,0 +1,129 @@
+"""One file's rows, of CSV or JSON, as Shoal's own JSON Lines."""
+
+import pickle
+import tempfile
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from decimal import Decimal
+from typing import IO, Any
+
+import msgspec
+import xxhash
+
+from shoal.records.cells import name_cell, time_cell
+from shoal.records.chunk import Chunk
+from shoal.records.layout import DayOrder, Layout, Places, plain
+from shoal.records.parse import NOT_UTF8, Rejected
+
+Fields = dict[str, Any]
+Row = tuple[int, Fields | Rejected | bytes]  # its number in the file; bytes are a line that needs no change
+OnNote = Callable[[str], object]
+
+REPEATS_WITHIN = 500_000  # rows; equal rows have equal times, so in an export they lie close together
+_NAMES = ("id", "user", "same_as", "room", "relay", "nick")
+
+
+class Converter:
+    """Holds what the rows so far have shown: their day order, and which of them were equal.
+
+    Ids and rooms are supplied only for a file that has none, so in any other a row that lacks one is still rejected.
+    """
+
+    def __init__(self, source: str, layout: Layout, size_bytes: int, on_note: OnNote) -> None:
+        self.source, self.layout, self.on_note = source, layout, on_note
+        self.has_ids = self.has_rooms = False
+        self._size_bytes = size_bytes
+        self._orders: set[DayOrder] = set()
+        self._undecided: IO[bytes] | None = None
+        self._seen, self._seen_before = Counter[int](), Counter[int]()
+        self._told = False
+
+    def tell(self, places: Places) -> None:
+        """Says once which columns were taken for which fields, where the user did not."""
+        guessed = {each: names for each, names in places.items() if each not in self.layout.names}
+        said = [f"{each} from {'+'.join(names)}" for each, names in guessed.items() if plain(names[0]) != plain(each)]
+        if said and not self._told:
+            self._told = True
+            self.on_note(f"{self.source}: reading {', '.join(said)}; --map changes that")
+
+    def chunks(self, rows: Iterable[Row], last: bool = False) -> Iterator[Chunk]:
+        """Unless these are the `last` rows, one whose date reads in two ways is kept for `finish`."""
+        body, numbers, rejected = bytearray(), list[int](), list[Rejected]()
+        for number, row in rows:
+            try:
+                line = self._line(number, row, last) if isinstance(row, dict) else row
+            except ValueError as error:
+                line = Rejected(number, NOT_UTF8 if isinstance(error, UnicodeError) else str(error))
+            if isinstance(line, Rejected):
+                rejected.append(line)
+            elif line:
+                if body and len(body) + len(line) > self._size_bytes:
+                    yield Chunk(self.source, bytes(body), numbers, rejected)
+                    body, numbers, rejected = bytearray(), [], []
+                body += line
+                numbers.append(number)
+        if body or rejected:
+            yield Chunk(self.source, bytes(body), numbers, rejected)
+
+    def finish(self) -> Iterator[Chunk]:
+        """The rows that waited for the whole file's day order."""
+        if self._undecided:
+            with self._undecided as file:
+                end, _ = file.tell(), file.seek(0)
+                yield from self.chunks(iter(lambda: pickle.load(file) if file.tell() < end else None, None), last=True)
+
+    def _line(self, number: int, fields: Fields, last: bool) -> bytes:
+        if isinstance(ts := fields.get("ts"), str | int | Decimal):
+            if not isinstance(time := time_cell(str(ts).strip()), str):
+                if len(time) == 1:
+                    self._orders.update(time)
+                elif not last and not self.layout.day_order:
+                    self._undecided = self._undecided or tempfile.TemporaryFile()  # noqa: SIM115
+                    pickle.dump((number, fields), self._undecided)
+                    return b""
+                time = self._in_order(time, str(ts))
+            fields["ts"] = time
+        for name in _NAMES:
+            if isinstance(value := fields.get(name), Decimal):
+                digits = name_cell(name, str(value))
+                fields[name] = int(digits) if digits.isdecimal() else value
+        if not fields.get("same_as") and "text" in fields:
+            fields["text"] = _flat_text(fields["text"])
+            if fields.get("room") in (None, "") and (self.layout.room is not None or not self.has_rooms):
+                fields["room"] = self.layout.room or ""
+            if fields.get("id") in (None, "") and not self.has_ids:
+                fields["id"] = self._made_id(fields)
+        return _encode(fields) + b"\n"
+
+    def _in_order(self, readings: Mapping[DayOrder, str], cell: str) -> str:
+        orders = [self.layout.day_order] if self.layout.day_order else self._orders if len(readings) > 1 else readings
+        if len(orders) != 1:
+            others = "other rows disagree" if orders else "no other row settles it"
+            raise ValueError(
+                f'"ts" {cell:.40} does not say which is the day and which the month, and {others}; '
+                "give --day-order dmy or mdy"
+            )
+        (order,) = orders
+        if order not in readings:
+            raise ValueError(f'"ts" {cell:.40} is not a date in the order {order}')
+        return readings[order]
+
+    def _made_id(self, fields: Fields) -> str:
+        """The same in any export that holds the row, and from any relay. A repeat of the row gets its own."""
+        digest = xxhash.xxh3_64_intdigest(_encode([str(fields.get(name)) for name in ("ts", "room", "user", "text")]))
+        key = hash((digest, str(fields.get("relay"))))
+        if len(self._seen) >= REPEATS_WITHIN:
+            self._seen_before, self._seen = self._seen, Counter()
+        self._seen[key] = count = (self._seen[key] or self._seen_before[key]) + 1
+        return f"{digest:016x}-{count}"
+
+
+_encode = msgspec.json.Encoder(decimal_format="number").encode
+
+
+def _flat_text(text: object) -> object:
+    """Telegram and YouTube give a text with links as a list of pieces, and pandas one of digits as a number."""
+    if isinstance(text, list):
+        pieces = [piece.get("text", "") if isinstance(piece, dict) else piece for piece in text]
+        return "".join(pieces) if all(isinstance(piece, str) for piece in pieces) else text
+    return str(text) if type(text) in (int, Decimal) else text

@@ -1,0 +1,239 @@
+"""Files in the shapes that chat exporters, pandas and spreadsheets give them."""
+
+import gzip
+import json
+import tracemalloc
+
+import pytest
+
+from shoal.records.files import BadFile, chunks
+from shoal.records.layout import Layout
+from shoal.records.parse import parse
+from shoal.records.record import decode
+from tests.support.cluster import json_lines, shoal_json
+
+TS = 1768471200.0
+ISO = "2026-01-15T10:00:00Z"
+OWN = {"id": "1", "ts": TS, "room": "#a", "user": "ann", "text": "hi you"}
+
+
+@pytest.fixture
+def notes():
+    return []
+
+
+@pytest.fixture
+def read(tmp_path, notes):
+    def read(content, name="export", rejected=(), **layout):
+        (tmp_path / name).write_bytes(content.encode() if isinstance(content, str) else content)
+        messages, reasons = [], []
+        for chunk in chunks(str(tmp_path / name), 1 << 16, Layout(**layout), notes.append):
+            messages += map(decode, (parsed := parse(chunk.body)).records)
+            reasons += [each.reason for each in parsed.rejected + chunk.rejected]
+        assert len(reasons) == len(rejected), reasons
+        assert all(part in reason for part, reason in zip(rejected, reasons, strict=True)), reasons
+        return messages
+
+    return read
+
+
+def said(messages):
+    return [(each.ts, each.room, each.user, each.nick, each.text) for each in messages]
+
+
+DOCUMENTS = {
+    "Slack": (
+        [
+            {"type": "message", "subtype": "channel_join", "user": "U2", "text": "joined", "ts": "1768471100.000200"},
+            {"type": "message", "user": "U1", "text": "hi you", "ts": "1768471200.000000", "blocks": [{}]},
+        ],
+        ("", "u1", ""),
+    ),
+    "Discord": (
+        {
+            "guild": {"id": "9", "name": "Guild"},
+            "channel": {"id": "8", "name": "general"},
+            "messages": [
+                {
+                    "id": "1",
+                    "timestamp": "2026-01-15T11:00:00+01:00",
+                    "content": "hi you",
+                    "author": {"id": "7", "name": "Ann"},
+                }
+            ],
+            "messageCount": 1,
+        },
+        ("general", "7", "Ann"),
+    ),
+    "Twitch": (
+        {
+            "streamer": {"name": "lamp", "id": 5},
+            "video": {"chapters": [{"id": "c"}]},
+            "comments": [
+                {"_id": "1", "created_at": ISO, "commenter": {"_id": "7", "name": "ann"}, "message": {"body": "hi you"}}
+            ],
+        },
+        ("lamp", "7", "ann"),
+    ),
+    "YouTube": (
+        [
+            {
+                "message_id": "1",
+                "timestamp": 1768471200000000,
+                "message": "hi you",
+                "author": {"name": "Ann", "id": "UC7"},
+            }
+        ],
+        ("", "uc7", "Ann"),
+    ),
+    "Telegram": (
+        {
+            "chats": {
+                "list": [
+                    {"name": "Empty", "messages": []},
+                    {
+                        "name": "Docks",
+                        "messages": [
+                            {"id": 1, "type": "service", "date": "2026-01-15T12:00:00", "actor": "Bo", "text": ""},
+                            {"id": 2, "date": "2026-01-15T13:00:00", "date_unixtime": "1768471200", "from": "Ann"}
+                            | {"from_id": "user7", "text": ["hi ", {"type": "bold", "text": "you"}]},
+                        ],
+                    },
+                ]
+            }
+        },
+        ("Docks", "user7", "Ann"),
+    ),
+    "pandas": ({"schema": {"fields": []}, "data": [OWN | {"user": 7.0, "room": 3.0, "ts": TS * 1000}]}, ("3", "7", "")),
+    "jq": (OWN, ("#a", "ann", "")),
+}
+
+
+@pytest.mark.parametrize("indent", [None, 2])
+@pytest.mark.parametrize("exporter", DOCUMENTS)
+def test_a_json_export_opens_as_it_came(read, exporter, indent):
+    document, expected = DOCUMENTS[exporter]
+    assert said(read("\ufeff" + json.dumps(document, indent=indent))) == [(TS, *expected, "hi you")]
+
+
+def test_a_csv_export_opens_as_it_came_and_says_how(read, notes):
+    content = 'AuthorID,Author,Date,Content,Attachments\n"7","Ann","2026-01-15T10:00:00.0000000+00:00","hi you",""\n'
+    assert said(read(content, room="general")) == [(TS, "general", "7", "Ann", "hi you")]
+    assert "ts from Date, user from AuthorID, text from Content" in notes[0]
+
+
+def test_columns_and_deep_fields_are_mapped(read):
+    names = {"ts": "Tag+Uhr", "user": "wer", "text": "Was gesagt", "id": ""}
+    (message,) = read("id;Tag;Uhr;Wer;Was gesagt\n5;15.01.2026;10:00;ann;hi\n", names=names)
+    assert said([message]) == [(TS, "", "ann", "", "hi")]
+    assert message.id != "5"
+    row = {"a": [{"item": {"usec": "1768471200000000", "by": "ann", "runs": [{"text": "hi"}, {"emoji": {}}]}}]}
+    names = {"ts": "a.0.item.usec", "user": "a.0.item.by", "text": "a.0.item.runs"}
+    assert said(read(json_lines([row]), names=names)) == said([message])
+
+
+def test_made_ids_keep_repeats_apart_and_match_between_exports_and_relays(read):
+    def ids(*relays_and_texts):
+        return [each.id for each in read("ts,user,relay,text\n" + "".join(f"5,u,{x}\n" for x in relays_and_texts))]
+
+    first = ids("r1,a", "r1,b", "r1,b")
+    assert len(set(first)) == 3
+    assert ids("r2,b", "r3,b", "r2,b") == [first[1], first[1], first[2]]
+
+
+@pytest.mark.parametrize("field", ["id", "room", "text"])
+def test_in_a_file_that_has_a_field_a_row_without_it_is_rejected(read, field):
+    rows = [OWN, {name: value for name, value in OWN.items() if name != field}]
+    assert len(read(json_lines(rows), rejected=[f'"{field}" is missing'])) == 1
+
+
+@pytest.mark.parametrize("write", [json_lines, json.dumps])
+def test_ids_written_as_floats(read, write):
+    rows = [OWN | {"id": 1000.0 + number} for number in range(5000)]
+    assert [each.id for each in read(write(rows))] == [str(1000 + number) for number in range(5000)]
+    odd = [OWN | {"id": id} for id in (2**70, 9.007199254740993e17, 1.5)]
+    assert [each.id for each in read(write(odd), rejected=['"id" must be', "rounded"])] == [str(2**70)]
+
+
+@pytest.mark.parametrize(
+    "date",
+    [
+        "Thu, 15 Jan 2026 11:00:00 +0100",
+        "Thu Jan 15 10:00:00 +0000 2026",
+        "Thursday, January 15th, 2026 at 10:00\u202fa.m.",
+        "15-Jan-26 10:00 AM",
+        "1/15/26 10:00",
+        "15-01-2026 10:00:00",
+        "15.01.2026 13:00:00 UTC+03:00",
+        "2026-01-15 5:00:00 GMT-5",
+        "2026.01.15 10:00 UTC",
+        "20260115T100000Z",
+        "1768471200000000000",
+    ],
+)
+def test_date_spellings(read, date):
+    assert read(f'ts,user,text\n"{date}",u,x\n')[0].ts == read(json_lines([OWN | {"ts": date}]))[0].ts == TS
+
+
+def test_a_zone_by_name_is_not_dropped(read):
+    assert read("ts,user,text\n15 Jan 2026 10:00 CST,u,x\n", rejected=["is not a time"]) == []
+
+
+def test_other_rows_settle_the_day_order(read):
+    def days(*dates, **more):
+        rows = "".join(f"{date}/2026 10:00,u,x\n" for date in dates)
+        return sorted((each.ts - TS) / 86400 + 15 for each in read("ts,user,text\n" + rows, **more))
+
+    assert days("01/02", "01/13") == [2, 13]
+    assert days("01/02", "13/01") == [13, 32]
+    assert days("01/02", day_order="mdy") == [2]
+    assert days("01/13", "01/02", "14/01", rejected=["other rows disagree"]) == [13, 14]
+    with pytest.raises(BadFile, match="--day-order"):
+        days(*["01/02"] * 50)
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        ("[10:00] <ann> hi\n" * 5000, "is not JSON Lines, JSON, or CSV"),
+        ("<!DOCTYPE html>\n<html>", "HTML"),
+        (json_lines([{"when": 1, "user": "u", "text": "x"}] * 5000), "--map ts=NAME .*when, user, text"),
+        (json.dumps([{"ts": 1, "who": "u", "text": "x"}] * 50), "--map user=NAME"),
+        (json.dumps({name: {"0": value} for name, value in OWN.items()}, indent=1), 'orient="records"'),
+        (json.dumps([OWN] * 9)[:-20], "not valid JSON after item 8"),
+    ],
+    ids=lambda value: value[:20],
+)
+def test_a_file_in_the_wrong_format_gets_one_message(read, content, cause):
+    with pytest.raises(BadFile, match=cause):
+        read(content)
+
+
+def test_good_lines_after_many_bad_ones_are_read(read):
+    assert len(read("junk\n" * 20_000 + json_lines([OWN]), rejected=["not a JSON object"] * 20_000)) == 1
+
+
+def test_a_file_whose_texts_are_all_empty_is_warned_of(read, notes):
+    read(json_lines([OWN | {"text": ""}] * 3000 + [OWN]))
+    assert notes == []
+    assert len(read(json_lines([OWN | {"text": ""}] * 3000))) == 3000
+    assert "every text" in notes[0]
+
+
+def test_a_large_array_is_not_held_in_memory(tmp_path):
+    text = json.dumps({"messages": [OWN | {"unused": "x" * 1000}] * 40_000}).encode()
+    (path := tmp_path / "large.json.gz").write_bytes(gzip.compress(text, 1))
+    tracemalloc.start()
+    count = sum(len(chunk.lines) for chunk in chunks(str(path), 1 << 20))
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert count == 40_000
+    assert peak < len(text) / 3
+
+
+@pytest.mark.parametrize("where", [["--central"], []])
+def test_analyze_takes_the_flags(where):
+    content = "Tag,Wer,Was\n01/02/2026 10:00,ann,hi\n01/02/2026 10:00,ann,hi\n"
+    flags = "--map", "ts=Tag,user=Wer", "--map", "text=Was", "--day-order", "mdy"
+    result = shoal_json("analyze", "-", *flags, *where, stdin=content)
+    assert (result["messages"], result["from"]) == (2, TS - 13 * 86400)
