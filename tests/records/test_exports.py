@@ -138,6 +138,7 @@ def test_made_ids_keep_repeats_apart_and_match_between_exports_and_relays(read):
 
     first = ids("r1,a", "r1,b", "r1,b")
     assert len(set(first)) == 3
+    assert read("ts,user,text\n1970-01-01 00:00:05,u,a\n")[0].id == first[0]
     assert ids("r2,b", "r3,b", "r2,b") == [first[1], first[1], first[2]]
 
 

@@ -45,7 +45,7 @@ class Objects:
                 self._places[shape] = places
             self._converter.tell(places)
             fields = _fields(value, places)
-        if room and self._layout.room is None:
+        if room and self._layout.room is None and fields.get("room") is None:
             fields["room"] = room
         return fields
 

@@ -14,6 +14,7 @@ from shoal.records.cells import name_cell, time_cell
 from shoal.records.chunk import Chunk
 from shoal.records.layout import DayOrder, Layout, Places, plain
 from shoal.records.parse import NOT_UTF8, Rejected
+from shoal.records.times import epoch_seconds
 
 Fields = dict[str, Any]
 Row = tuple[int, Fields | Rejected | bytes]  # its number in the file; bytes are a line that needs no change
@@ -91,7 +92,7 @@ class Converter:
             fields["text"] = _flat_text(fields["text"])
             if fields.get("room") in (None, "") and (self.layout.room is not None or not self.has_rooms):
                 fields["room"] = self.layout.room or ""
-            if fields.get("id") in (None, "") and not self.has_ids:
+            if fields.get("id") in (None, "") and not self.has_ids and "ts" in fields:
                 fields["id"] = self._made_id(fields)
         return _encode(fields) + b"\n"
 
@@ -110,7 +111,8 @@ class Converter:
 
     def _made_id(self, fields: Fields) -> str:
         """The same in any export that holds the row, and from any relay. A repeat of the row gets its own."""
-        digest = xxhash.xxh3_64_intdigest(_encode([str(fields.get(name)) for name in ("ts", "room", "user", "text")]))
+        said = [epoch_seconds(str(fields.get("ts"))), *(str(fields.get(name)) for name in ("room", "user", "text"))]
+        digest = xxhash.xxh3_64_intdigest(_encode(said))
         key = hash((digest, str(fields.get("relay"))))
         if len(self._seen) >= REPEATS_WITHIN:
             self._seen_before, self._seen = self._seen, Counter()
