@@ -21,6 +21,7 @@ COMMANDS = {
     "node": "run one node",
     "etcd": "run one member of the ledger",
     "send": "send records to a cluster",
+    "listen": "send what an IRC server carries to a cluster",
     "groups": "show a published result",
     "query": "find the groups in any sealed range",
     "group": "show the evidence for one group",
