@@ -1,8 +1,11 @@
 """Loud senders are capped, by a rule that does not depend on windows or seats."""
 
+import msgspec
 import numpy as np
 import pytest
 
+from shoal.casework.report import Report
+from shoal.cli.render import describe
 from shoal.collectives.team import Team
 from shoal.detector.index.loud import MOST_LISTED, CappedUser, capped_in, merged, within_caps
 from shoal.detector.index.tokens import Index
@@ -12,7 +15,10 @@ from shoal.records.caps import BYTES_A_SECOND, KEYWORDS_A_QUARTER, MESSAGES_A_QU
 from shoal.records.keywords import MOST_KEYWORDS
 from shoal.records.record import Message, encode
 from shoal.records.table import Table
+from tests.support import scripted
 from tests.support.chat import PERIOD, START, Chat, central
+from tests.support.cluster import rig
+from tests.support.scripted import bots, chatter, sighting
 
 
 def said(user, count, text, seconds=900, first=0):
@@ -92,3 +98,19 @@ def test_pastes_put_few_words_in_the_tensor(chat):
     theirs = np.isin(np.array(index.table.names)[index.user[entries.message]], pasters)
     assert len(set(entries.word[theirs].tolist())) == WORDS_A_USER
     assert np.bincount(entries.message).max() <= WORDS_A_MESSAGE
+
+
+def test_a_cluster_counts_every_message_and_says_who_was_capped():
+    records = [
+        *chatter(400),
+        *bots(2),
+        *(sighting(f"x{at}", scripted.START + at / 5, "loud", "hi") for at in range(4000)),
+    ]
+    with rig(3, clock=float(scripted.START)) as cluster:
+        cluster.save(records)
+        cluster.close_through(scripted.END)
+        result = cluster.latest()
+    loud = {"user": "loud", "messages": 4000, "analyzed": 300, "shortened": 0}
+    assert result["capped"] == {"users": 1, "left_out": 3700, "loudest": [loud]}
+    assert result["messages"] == len(records)
+    assert "  loud: 300 of 4,000 messages analysed" in describe(msgspec.convert(result, Report)).splitlines()

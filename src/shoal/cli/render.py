@@ -11,10 +11,12 @@ import msgspec
 from shoal.casework.report import Report
 from shoal.cli import annotations, options
 from shoal.detector.findings import Group
+from shoal.detector.index.loud import Capped
 from shoal.refresh.result import Coverage, Result
 from shoal.runtime.terminal import counted, harmless, moment, some, table
 from shoal.windows.calendar import Outage
 
+CAPPED_SHOWN = 3
 # JSON leaves DEL and the C1 controls as they are, and terminals obey them.
 _RAW_CONTROLS = re.compile(rb"\x7f|\xc2[\x80-\x9f]")
 
@@ -50,9 +52,18 @@ def describe(result: Result, *, full: bool = False) -> str:
         body = _groups_table(result)
     if result.failure:
         body = f"{_failure(result)} This is what its last version found.\n\n{body}"
-    return "\n".join(
-        [headline(result), "", body, "", *annotations.hidden_lines(result), *coverage_lines(result.coverage)]
-    )
+    notes = [*annotations.hidden_lines(result), *_capped_lines(result.capped, full), *coverage_lines(result.coverage)]
+    return "\n".join([headline(result), "", body, "", *notes])
+
+
+def _capped_lines(capped: Capped, full: bool) -> Iterator[str]:
+    if not capped.users:
+        return
+    left_out = f"; {counted(capped.left_out, 'message')} counted but not analysed" if capped.left_out else ""
+    yield f"Capped: {counted(capped.users, 'loud user')}{left_out}."
+    for one in capped.loudest[: None if full else CAPPED_SHOWN]:
+        cut = f", {one.shortened:,} cut short" if one.shortened else ""
+        yield harmless(f"  {one.user}: {one.analyzed:,} of {counted(one.messages, 'message')} analysed{cut}")
 
 
 def _failure(result: Result) -> str:

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from shoal.detector.findings import Group
+from shoal.detector.index.loud import Capped
 from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings, Window
 
@@ -130,6 +131,7 @@ class Result(msgspec.Struct, kw_only=True):
     nicks: dict[str, list[str]] = {}
     tracking: dict[str, Track] = {}
     coverage: Coverage
+    capped: Capped = msgspec.field(default_factory=Capped)
     signature: str = ""
     cost: Cost | None = None
     failure: str | None = None

@@ -71,15 +71,6 @@ class Entries:
             self.word[which], self.message[which], self.weight[which], self.timed[which], self.phrased[which]
         )
 
-    def without(self, messages: list[Array]) -> "Entries":
-        return self.take(~np.isin(self.message, np.concatenate([self.message[:0], *messages])))
-
-    def for_bursts(self) -> "Entries":
-        """With more weight on entries in bursts, and less on the rest, above all the weak ones."""
-        weight = self.weight / FULL_WEIGHT
-        weight = np.where(self.timed, np.sqrt(weight), 0.6 * np.square(weight))
-        return replace(self, weight=np.ceil(FULL_WEIGHT * weight).astype(np.uint8))
-
 
 def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     """The entries, and for each of the index's tokens, whether it is its room's own talk."""

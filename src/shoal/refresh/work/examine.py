@@ -10,6 +10,7 @@ import xxhash
 
 from shoal import __version__
 from shoal.collectives.team import Team
+from shoal.detector.index import loud
 from shoal.detector.long_range import detect_in_range
 from shoal.identity import clocks
 from shoal.identity.names import nicks_of
@@ -21,6 +22,10 @@ from shoal.records.table import Table
 from shoal.refresh.result import AliasGap, Cost, Coverage, CoveredWindow, Result
 from shoal.refresh.work.hearing import Hearing, hear
 from shoal.windows.settings import Settings
+
+_decode_capped = msgspec.msgpack.Decoder(loud.Capped).decode
+_Ending = tuple[list[tuple[list[tuple[str, list[str], list[str]]], dict[str, int]]], bytes]
+"""Each seat's members' names and bytes received; and who was capped."""
 
 
 @dataclass(frozen=True)
@@ -61,9 +66,11 @@ def examine(
     with team.phase("names", "evidence"):
         members = team.broadcast([name for group in findings.groups for name in group.members] if findings else None)
         other_names = _other_names(people, set(members))
-        endings = team.collect([(other_names, team.received)], lambda parts: list(chain.from_iterable(parts)))
-    if findings is None or coverage is None or endings is None:
+        capped = msgspec.msgpack.encode(loud.capped_in(people.table))
+        ending = team.collect(([(other_names, team.received)], capped), _merged_endings)
+    if findings is None or coverage is None or ending is None:
         return None
+    endings, capped = ending
     for group in findings.groups:
         group.id = "g-" + xxhash.xxh3_64_hexdigest(msgspec.json.encode([group.members, group.keywords]))[:10]
     named = sorted(each for some, _ in endings for each in some)
@@ -81,9 +88,15 @@ def examine(
         other_names={person: names for person, names, _ in named if names},
         nicks={person: nicks for person, _, nicks in named if nicks},
         coverage=coverage,
+        capped=_decode_capped(capped),
         signature=signature,
         cost=_cost(team, [received for _, received in endings]),
     )
+
+
+def _merged_endings(parts: list[_Ending]) -> _Ending:
+    capped = loud.merged([_decode_capped(encoded) for _, encoded in parts])
+    return [each for some, _ in parts for each in some], msgspec.msgpack.encode(capped)
 
 
 def _hearing(holdings: Holdings, question: Question, settings: Settings, team: Team) -> Hearing:
