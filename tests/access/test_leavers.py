@@ -1,69 +1,12 @@
 """What a host's folder opens, while the host serves and after it has left."""
 
 import asyncio
-import json
 import shutil
-import ssl
 
 import aiohttp
 import pytest
 
-from shoal.node.rpc.dialler import PATH
-from tests.support.site import PATIENCE_S, START, Site, shoal
-
-
-class Folder:
-    """A copy of a host's folder, used as its node would use it."""
-
-    def __init__(self, site, number, prefix=""):
-        self.site, self.context = site, ssl.create_default_context(cafile=site.operator / "ca.pem")
-        self.context.load_cert_chain(*(site.root / f"machine{number}" / f"{prefix}{f}.pem" for f in ("cert", "key")))
-
-    def session(self):
-        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self.context, keepalive_timeout=600))
-
-    def link(self, session, name, to, number):
-        return session.ws_connect(f"https://{self.site.address(number)}{PATH}?from={name}&to={to}")
-
-    async def links(self, name, nodes):
-        """The nodes that take a link from it, under that name."""
-        taken = set()
-        for to, number in nodes.items():
-            try:
-                async with self.session() as session, self.link(session, name, to, number):
-                    taken.add(to)
-            except aiohttp.WSServerHandshakeError as error:
-                assert error.status in (403, 503)
-        return taken
-
-    async def members(self):
-        """The hosts whose etcd member answers it."""
-        taken = set()
-        for number in (1, 2, 3):
-            try:
-                async with self.session() as session, session.get(self.etcd(number, "version")):
-                    taken.add(number)
-            except aiohttp.ClientError:
-                pass
-        return taken
-
-    def etcd(self, number, path):
-        return f"https://127.0.0.{number}:{self.site.port + 1}/{path}"
-
-
-async def eventually(look, expected):
-    async with asyncio.timeout(PATIENCE_S):
-        while await look() != expected:
-            await asyncio.sleep(0.2)
-
-
-async def all_up(site):
-    async def healthy():
-        return all(
-            node["state"] == "up" for node in json.loads(await site.request("admin", "GET", "/v1/status"))["nodes"]
-        )
-
-    await eventually(healthy, True)
+from tests.support.site import PATIENCE_S, START, Folder, Site, all_up, eventually, shoal
 
 
 @pytest.fixture

@@ -7,7 +7,9 @@ import shutil
 import pytest
 
 from shoal.client.cluster import Refused
-from tests.support.site import START, Site, shoal
+from tests.support.cluster import json_lines
+from tests.support.scripted import END, bot_names, bots, chatter, member_lists
+from tests.support.site import START, Site, all_up, eventually, shoal
 
 
 @pytest.fixture
@@ -51,3 +53,48 @@ async def test_messages_outlive_a_restart_and_the_hosts_that_first_held_them(sit
     await site.stop(1)
     assert await site.saved_ids() == list(range(200))
     ticking.cancel()
+
+
+async def test_a_backup_of_stopped_hosts_comes_back_whole(site):
+    hosts, backup = (1, 2, 3), site.root / "backup"
+    await shoal("init", *map(site.address, hosts), "--dir", site.operator, "--clock", START)
+
+    async def publish(start):
+        await site.request("relay", "POST", "/v1/records", body=json_lines(bots(2, start)).encode())
+        await site.request("admin", "POST", "/v1/clock", json={"now": start + 902})
+
+        async def newest_end():
+            return [each["to"] for each in (await read("/v1/results"))["versions"][:1]]
+
+        await eventually(newest_end, [start + 900])
+
+    async def read(path):
+        return json.loads(await site.request("admin", "GET", path))
+
+    async def restart(meanwhile):
+        await asyncio.gather(*map(site.stop, hosts))
+        for number in hosts:
+            meanwhile(site.root / f"machine{number}")
+        for number in hosts:
+            site.start(number, copy=False)
+        await all_up(site)
+
+    def restore(folder):
+        shutil.rmtree(folder)
+        shutil.copytree(backup / folder.name, folder)
+
+    for number in hosts:
+        site.start(number)
+    await site.request("relay", "POST", "/v1/records", body=json_lines(chatter(200)).encode())
+    await publish(START)
+    group = (await read("/v1/report"))["groups"][0]["id"]
+    await site.request("analyst", "PUT", f"/v1/verdicts/{group}", json={"verdict": "watch", "reason": "odd"})
+    report, audit = await read("/v1/report"), await read("/v1/audit?name=analyst")
+    await restart(lambda folder: shutil.copytree(folder, backup / folder.name))
+    await publish(END)
+
+    await restart(restore)
+    assert (await read("/v1/report"), await read("/v1/audit?name=analyst")) == (report, audit)
+    assert member_lists(report) == [bot_names(0), bot_names(1)] and report["verdicts"] and audit
+    assert (await shoal("verify", "--cluster", site.operator))[0] == 0
+    await publish(END)

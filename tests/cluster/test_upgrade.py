@@ -1,5 +1,6 @@
 """A cluster that the last release made opens whole. That release is taken from the repository's history."""
 
+import asyncio
 import json
 import os
 import subprocess
@@ -7,7 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from shoal.client.cluster import Refused
 from shoal.deploy.etcd_config import etcd_program
+from tests.support import site as sites
 from tests.support.cluster import call, json_lines, shoal, shoal_json, up, wait_for
 from tests.support.etcd import require_etcd
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
@@ -84,3 +87,39 @@ def test_a_released_cluster_opens_whole(tmp_path, released, flags):
         assert report["verdicts"][group]["verdict"] == "coordinated"
         assert member_lists(report) == [bot_names(0), bot_names(1)[1:]]
         assert shoal_json("verify", "--cluster", folder)["ok"]
+
+
+async def test_released_hosts_keep_their_tokens_until_those_are_revoked(tmp_path, released):
+    with sites.Site.at(tmp_path) as site:
+        hosts, where, nodes = (1, 2, 3, 4, 5), ("--cluster", site.operator), {"n1": 2, "n2": 3, "n3": 4}
+        settings = "--clock", START, "--window", 10, "--every", 600
+        shoal("init", *map(site.address, hosts), "--dir", site.operator, *settings, env=released)
+        for number in hosts:
+            site.start(number, environment=released)
+        await sites.all_up(site)
+        ticking = asyncio.create_task(site.tick())
+        assert (await sites.shoal("nodes", "drain", "n4", *where, env=released))[0] == 0
+        await asyncio.gather(*map(site.stop, hosts))
+        ticking.cancel()
+        for number in hosts[:4]:
+            site.start(number, copy=False)
+        await sites.all_up(site)
+        await site.request("analyst", "GET", "/v1/allowlist")
+
+        gone, with_member = sites.Folder(site, 5), sites.Folder(site, 1)
+        assert await gone.links("n4", nodes) | await gone.links("n0", nodes) == set()
+        assert "Replace and revoke: relay, analyst, admin" in shoal("nodes", "tidy", *where).stderr
+        await sites.eventually(gone.members, set())
+        shoal("token", "add", "ops", "--role", "admin", "--dir", site.operator, *where)
+        for name in ("admin", "analyst"):
+            shoal("token", "revoke", name, *where)
+        clock = json.loads(await site.request("admin", "GET", "/v1/status"))["now"]
+        ticking = asyncio.create_task(site.tick(clock))
+        assert (await site.nodes("drain", "n0"))[0] == 0
+        ticking.cancel()
+        assert (await with_member.links("n0", nodes), await with_member.members()) == (set(), {1, 2, 3})
+        assert [token["name"] for token in shoal_json("token", "list", *where)] == ["relay", "ops"]
+        with pytest.raises(Refused, match="revoked"):
+            async with asyncio.timeout(sites.PATIENCE_S):
+                while await site.request("analyst", "GET", "/v1/allowlist"):
+                    await asyncio.sleep(0.1)
