@@ -30,7 +30,11 @@ def examples(cluster):
     result, span = cluster.latest(), f"?from={START}&to={END}"
     group, window = result["groups"][0], result["coverage"]["windows"][0]
     places = {"version": 1, "group": group["id"], "digest": window["digest"], "name": "n3", "file": "main.js"}
+    places |= {"token": "ana", "webhook": "ab"}
     return places, {
+        "addToken": ("", {"role": "analyst", "sha256": "ab" * 32}),
+        "revokeCertificates": ("", {"serials": ["1f"]}),
+        "addWebhook": ("", {"url": cluster.url("n0") + "/hook"}),
         "saveRecords": ("", json_lines([sighting("new", END + 901), {}]).encode()),
         "giveVerdict": ("", {"verdict": "watch", "reason": "odd"}),
         "changeAllowlist": ("", {"add": group["members"][:1], "reason": "ours"}),
@@ -82,7 +86,7 @@ def test_every_call_answers_as_described_and_only_to_its_roles(cluster):
     for (method, path), operation in sorted(OPERATIONS.items(), key=lambda item: last_place[item[1]["operationId"]]):
         query, body = given.get(operation["operationId"], ("", None))
         roles = [role for each in operation["security"] for role in each["token"]]
-        for role in (None, "relay", "analyst", "admin"):
+        for role in (None, "relay", "metrics", "analyst", "admin"):
             answer = cluster.call(method, path.format(**places) + query, body, role=role)
             expected = 200 if role in roles or not roles else 403 if role else 401
             assert answer.status == expected, (method, path, role, answer.body)

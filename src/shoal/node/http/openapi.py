@@ -17,6 +17,8 @@ _PATH_PARAMETERS = {
     "version": "A version's number, or `latest`",
     "group": "A group's id",
     "name": "A node's name",
+    "token": "A token's name",
+    "webhook": "A webhook's id",
     "digest": "A sealed object's digest",
     "file": "A file's name",
 }

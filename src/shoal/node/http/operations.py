@@ -5,21 +5,26 @@ from typing import Any
 
 import msgspec
 
+from shoal.access.audit import Event
 from shoal.casework.case import Case
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, NewVerdict, Verdicts
 from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.report import Report
+from shoal.casework.webhooks import Webhook
+from shoal.node.http.access import AuditAsked, ListedToken, NewToken, Revocation
 from shoal.node.http.casework import CaseAsked, EvidenceAsked, LookUp, Page, ReportAsked, Revision
+from shoal.node.http.cluster import Newcomers
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
+from shoal.node.http.webhooks import NewWebhook
 from shoal.node.status import Status
 from shoal.refresh.result import Result
 from shoal.windows.placement import Roster
 from shoal.windows.save.intake import Receipt
-from shoal.windows.settings import Member
 
 ANYONE, ADMIN, READERS, SENDERS = (), ("admin",), ("analyst", "admin"), ("relay", "admin")
+MONITORS = ("metrics", *READERS)
 
 
 class Health(msgspec.Struct):
@@ -97,9 +102,9 @@ OPERATIONS = [
     Operation("changeAllowlist", "PATCH /v1/allowlist", "Add names to the allowlist, or take them off",
               READERS, ChangedAllowlist, body=AllowlistChange),
     Operation("readStatus", "GET /v1/status", "Read the cluster's health",
-              READERS, Status),
+              MONITORS, Status),
     Operation("readMetrics", "GET /metrics", "Read this node's Prometheus metrics",
-              READERS, "text/plain"),
+              MONITORS, "text/plain"),
     Operation("listMessages", "GET /v1/messages", "List each counted message of a range once",
               ADMIN, "application/jsonl", query=Export, errors=(409, 410)),
     Operation("listSeals", "GET /v1/seals", "List a range's sealed windows that hold records",
@@ -108,10 +113,28 @@ OPERATIONS = [
               ADMIN, "application/octet-stream", query=Holders, errors=(404,)),
     Operation("moveClock", "POST /v1/clock", "Move a replay clock forward",
               ADMIN, Clock, body=Clock),
-    Operation("addNode", "POST /v1/nodes", "Add a node, or move its name to a new address",
-              ADMIN, Roster, body=Member),
+    Operation("addNode", "POST /v1/nodes", "Add nodes, or move a node's name to a new address",
+              ADMIN, Roster, body=Newcomers),
     Operation("drainNode", "DELETE /v1/nodes/{name}", "Drain a node",
               ADMIN, Roster, errors=(400, 404)),
+    Operation("listTokens", "GET /v1/tokens", "List the tokens that work",
+              ADMIN, list[ListedToken]),
+    Operation("addToken", "PUT /v1/tokens/{token}", "Add a token, by the SHA-256 of a random secret",
+              ADMIN, list[ListedToken], body=NewToken),
+    Operation("revokeToken", "DELETE /v1/tokens/{token}", "Revoke a token",
+              ADMIN, list[ListedToken], errors=(400, 404)),
+    Operation("listRevocations", "GET /v1/revocations", "List the certificates that have been revoked",
+              ADMIN, Revocation),
+    Operation("revokeCertificates", "POST /v1/revocations", "Revoke hosts' certificates",
+              ADMIN, Revocation, body=Revocation),
+    Operation("readAudit", "GET /v1/audit", "Read the newest matching events of the audit log, oldest first",
+              ADMIN, list[Event], query=AuditAsked),
+    Operation("listWebhooks", "GET /v1/webhooks", "List the webhooks",
+              ADMIN, list[Webhook]),
+    Operation("addWebhook", "POST /v1/webhooks", "Post each new group to a URL",
+              ADMIN, list[Webhook], body=NewWebhook),
+    Operation("removeWebhook", "DELETE /v1/webhooks/{webhook}", "Remove a webhook, if it is there",
+              ADMIN, list[Webhook]),
     Operation("readHealth", "GET /healthz", "Say whether this node is ready",
               ANYONE, Health, errors=(503,)),
     Operation("readDescription", "GET /openapi.json", "Read this description",
