@@ -16,6 +16,7 @@ from benchmarks.collectives import describe
 from benchmarks.seats import run_seats
 from shoal.detector.index.tokens import Index, message_of, word_of
 from shoal.detector.screen.entries import screen
+from shoal.records.keywords import ADDRESS
 from shoal.records.question import Question
 from shoal.records.record import mixed
 from shoal.records.table import Table
@@ -49,7 +50,7 @@ def table_of(network, seat, seats):
     planted = text.with_keywords(acts, text.chat(acts, people, chance), lines.filler[at], lines.keywords[at])
     key, ms, user, room = map(np.concatenate, zip(chatter, acts, strict=True))
     lengths, tokens = map(np.concatenate, zip(text.chat(chatter, people, chance), planted, strict=True))
-    words, starts = hashed(tokens), np.cumulative_sum(lengths, include_initial=True)
+    words, starts = hashed(tokens) & ~np.uint64(ADDRESS), np.cumulative_sum(lengths, include_initial=True)
     texts = np.add.reduceat(mixed(words + hashed(runs(lengths)[1])), starts[:-1])
     names, user = np.unique(user, return_inverse=True)
     return Table(

@@ -3,7 +3,10 @@
 A sample is the messages that come first by the hash of their id, so it is the same in any order and on any seat.
 """
 
+from collections.abc import Callable, Sequence
+
 import numpy as np
+import xxhash
 
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts, runs
@@ -17,27 +20,31 @@ MESSAGES_A_QUARTER, KEYWORDS_A_QUARTER = 300, 4096
 """Of one person, that the detector sees: a line of usual length every 3 s, which nobody who types keeps up."""
 
 
-def beyond_rate(user: Array, ts: Array, id_: Array, text: Array, size: Array) -> Array:
+def beyond_rate(user: Array, ts: Array, id_: Array, size: Array, record: Callable[[int], bytes]) -> Array:
     """The rows whose name has spent its bytes for their second. Adding rows never brings one back within it."""
-    rows = _in_order(np.bincount(user, size)[user] > BYTES_A_SECOND, user, ts, 1, id_, text)
-    starts = firsts(user[rows]) | firsts(ts[rows] // 1)
-    is_new = starts | firsts(id_[rows]) | firsts(text[rows])
+    rows = np.flatnonzero(np.bincount(user, size)[user] > BYTES_A_SECOND)
+    rows = rows[np.lexsort((ts[rows], user[rows]))]
+    second = np.cumsum(firsts(user[rows]) | firsts(ts[rows] // 1))
+    crowded = np.bincount(second, size[rows])[second] > BYTES_A_SECOND
+    rows, second = rows[crowded], second[crowded]
+    content = np.fromiter((xxhash.xxh3_64_intdigest(record(row)) for row in rows.tolist()), np.uint64, len(rows))
+    rows = rows[np.lexsort((content, size[rows], id_[rows], second))]
+    is_new = firsts(second) | firsts(id_[rows]) | firsts(size[rows])
     cost = size[rows] * np.where(is_new, COPIES_FOR_ONE, 1)
-    return np.asarray(rows[_spent(cost, starts) >= BYTES_A_SECOND * COPIES_FOR_ONE])
+    return np.asarray(rows[_spent(cost, firsts(second)) >= BYTES_A_SECOND * COPIES_FOR_ONE])
 
 
-def beyond_share(user: Array, ts: Array, id_: Array, text: Array, lengths: Array, read: Array) -> Array:
-    """Of the rows that were `read`, those whose person has spent their messages or keywords for their quarter hour."""
+def beyond_share(user: Array, ts: Array, order: Sequence[Array], lengths: Array, read: Array) -> Array:
+    """Of the rows that were `read`, those whose person has spent their messages or keywords for their quarter hour.
+
+    `order` is the id's hash, and then any columns that break its ties.
+    """
     loud = (np.bincount(user) > MESSAGES_A_QUARTER) | (np.bincount(user, lengths) > KEYWORDS_A_QUARTER)
-    rows = _in_order(loud[user] & read, user, ts, QUARTER_S, id_, text)
+    rows = np.flatnonzero(loud[user] & read)
+    rows = rows[np.lexsort((*(column[rows] for column in reversed(order)), ts[rows] // QUARTER_S, user[rows]))]
     starts = firsts(user[rows]) | firsts(ts[rows] // QUARTER_S)
     messages, words = _spent(np.ones(len(rows), np.int64), starts), _spent(lengths[rows], starts)
     return np.asarray(rows[(messages >= MESSAGES_A_QUARTER) | (words >= KEYWORDS_A_QUARTER)])
-
-
-def _in_order(chosen: Array, user: Array, ts: Array, span_s: int, id_: Array, text: Array) -> Array:
-    rows = np.flatnonzero(chosen)
-    return rows[np.lexsort((ts[rows], text[rows], id_[rows], ts[rows] // span_s, user[rows]))]
 
 
 def _spent(cost: Array, starts: Array) -> Array:

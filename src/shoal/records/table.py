@@ -13,6 +13,7 @@ from shoal.records.bulk import keyword_hashes
 from shoal.records.caps import beyond_rate
 from shoal.records.record import Message, decode_message, stable_hashes
 
+UNREAD = np.uint64(1)
 _BATCH = 1024  # messages held as Python objects at once: few enough to stay in the CPU's cache
 _NAME_BYTES = 72  # a short string and its place in a list
 _STORE = 1 << 32  # a row's place is its store's number times this, plus its record's number in that store
@@ -45,7 +46,7 @@ class Table:
 
     `names` are distinct and each has a row; `user` indexes them. `id`, `room` and `words` are stable hashes.
     Row r's keywords are `words[word_starts[r] : word_starts[r + 1]]`, and `text` hashes their letters (0 if none).
-    A row beyond its name's rate has its `text`, but no keywords.
+    A row beyond its name's rate has no keywords, and its `text` is UNREAD.
     """
 
     names: list[str]
@@ -63,11 +64,15 @@ class Table:
     def of(cls, records: Sequence[bytes]) -> "Table":
         """One row for each encoded Message, in order."""
         numbers: dict[str, int] = defaultdict(count().__next__)
-        batches = [_columns(records[first : first + _BATCH], numbers) for first in range(0, len(records) or 1, _BATCH)]
-        user, id_, ts, room, text, lengths, words = map(np.concatenate, zip(*batches, strict=True))
+        batches = [slice(first, first + _BATCH) for first in range(0, len(records) or 1, _BATCH)]
+        user, id_, ts, room = map(np.concatenate, zip(*(_columns(records[at], numbers) for at in batches), strict=True))
+        store, unread = Store.of(records), np.zeros(len(records), np.bool_)
+        unread[beyond_rate(user, ts, id_, np.diff(store.starts), records.__getitem__)] = True
+        hashes = (keyword_hashes(_texts(records[at], unread[at])) for at in batches)
+        words, lengths, text = map(np.concatenate, zip(*hashes, strict=True))
+        text[unread] = UNREAD
         places = np.arange(len(records), dtype=np.int64)
-        table = cls(list(numbers), user, id_, ts, room, text, _offsets(lengths), words, places, [Store.of(records)])
-        return table._within_rate()
+        return cls(list(numbers), user, id_, ts, room, text, _offsets(lengths), words, places, [store])
 
     @classmethod
     def concat(cls, tables: Sequence["Table"]) -> "Table":
@@ -81,11 +86,12 @@ class Table:
         sizes = [np.diff(store.starts) for store in self.stores]
         stores, numbers = np.divmod(self.places, _STORE)
         size = np.concatenate(sizes)[_offsets(list(map(len, sizes)))[stores] + numbers]
-        if not len(beyond := beyond_rate(self.user, self.ts, self.id, self.text, size)):
+        if not len(beyond := beyond_rate(self.user, self.ts, self.id, size, self.record)):
             return self
         lengths, read = np.diff(self.word_starts), np.ones(len(self), np.bool_)
         read[beyond] = False
-        return replace(self, word_starts=_offsets(lengths * read), words=self.words[np.repeat(read, lengths)])
+        text, words = np.where(read, self.text, UNREAD), self.words[np.repeat(read, lengths)]
+        return replace(self, text=text, word_starts=_offsets(lengths * read), words=words)
 
     def take(self, rows: NDArray[Any] | Sequence[int]) -> "Table":
         """The rows with these numbers, or where this mask is true. Names that are left with no row are dropped."""
@@ -199,18 +205,18 @@ class Stack:
 
 
 def _columns(records: Sequence[bytes], numbers: dict[str, int]) -> tuple[NDArray[Any], ...]:
-    """user, id, ts, room, text, each row's count of keywords, and words. `numbers` gives a new name the next one."""
+    """user, id, ts and room. `numbers` gives a new name the next one."""
     messages = list(map(decode_message, records))
-    words, lengths, texts = keyword_hashes([message.text for message in messages])
     return (
         np.fromiter([numbers[message.user] for message in messages], np.int32, len(messages)),
         stable_hashes([message.id for message in messages]),
         np.fromiter([message.ts for message in messages], np.float64, len(messages)),
         stable_hashes([message.room for message in messages]),
-        texts,
-        lengths,
-        words,
     )
+
+
+def _texts(records: Sequence[bytes], unread: NDArray[np.bool_]) -> list[str]:
+    return ["" if skip else decode_message(record).text for record, skip in zip(records, unread.tolist(), strict=True)]
 
 
 def _in_use(names: list[str], user: NDArray[np.int32]) -> tuple[list[str], NDArray[np.int32]]:

@@ -8,7 +8,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.records.caps import beyond_share
 from shoal.records.keywords import MOST_KEYWORDS
-from shoal.records.table import Table
+from shoal.records.table import UNREAD, Table
 
 MOST_LISTED = 100
 
@@ -33,8 +33,8 @@ class Capped(msgspec.Struct):
 def within_caps(table: Table) -> Array:
     """Which rows to analyse. A person's rows are all on one seat."""
     lengths = np.diff(table.word_starts)
-    keep = (lengths > 0) | (table.text == 0)
-    keep[beyond_share(table.user, table.ts, table.id, table.text, lengths, keep)] = False
+    keep = table.text != UNREAD
+    keep[beyond_share(table.user, table.ts, (table.id, table.room, table.ts, table.text), lengths, keep)] = False
     return np.asarray(keep)
 
 
