@@ -145,3 +145,8 @@ def test_every_damaged_line_is_accepted_or_rejected(at, cut, junk):
     parsed = parse(body)
     filled = [number for number, text in enumerate(body.split(b"\n"), 1) if text.strip()]
     assert sorted(parsed.lines + [rejected.line for rejected in parsed.rejected]) == filled
+
+
+def test_a_whole_float_is_read_as_its_digits_while_they_are_exact():
+    assert parse(line(id=1000.0, user=7.0, nick=8.0)).records == parse(line(id="1000", user="7", nick="8")).records
+    assert len(parse(line(id=2.0**53)).rejected) == 1

@@ -15,6 +15,7 @@ from shoal.records.times import LATEST_S, epoch_seconds
 LONGEST_LINE_BYTES = 1 << 20
 LONGEST_TEXT = 1 << 17
 LONGEST_NAME = 1024  # also of an id, a room, a relay and a nick
+EXACT_BELOW = 1 << 53  # a larger float may have lost its last digits
 
 LINE_TOO_LONG = f"the line is longer than {LONGEST_LINE_BYTES:,} bytes"
 NOT_UTF8 = "the line is not valid UTF-8; save or send it as UTF-8"
@@ -43,14 +44,14 @@ _Label = Annotated[str, msgspec.Meta(max_length=LONGEST_NAME)]
 
 
 class _Line(msgspec.Struct, gc=False):
-    user: _Name | int
+    user: _Name | int | float
     ts: float | str
-    id: _Label | int | None = None
-    room: _Label | int | None = None
+    id: _Label | int | float | None = None
+    room: _Label | int | float | None = None
     text: Annotated[str, msgspec.Meta(max_length=LONGEST_TEXT)] | None = None
-    relay: _Label | int | None = None
-    same_as: _Label | int | None = None
-    nick: _Label | int | None = None
+    relay: _Label | int | float | None = None
+    same_as: _Label | int | float | None = None
+    nick: _Label | int | float | None = None
 
 
 _decode_line = msgspec.json.Decoder(_Line).decode
@@ -106,7 +107,7 @@ def parse(body: bytes, first_line: int = 1) -> Parsed:
             continue
         times.append(ts)
         names.append(user)
-        ids.append(id_ if type(id_) is str else str(id_))
+        ids.append(id_ if type(id_) is str else str(id_).removesuffix(".0"))
         relays.append(relay or None)
         lines.append(number)
     hashes = stable_hashes(names), stable_hashes(ids)
@@ -126,11 +127,15 @@ def _record(fields: _Line, user: str, ts: float, nick: str) -> Message | Alias:
     return Message(user, id_, ts, room, text, nick)
 
 
-def _string(field: str, value: str | int | None) -> str:
+def _string(field: str, value: str | float | None) -> str:
     if value is None:
         raise ValueError(_missing(field))
     if isinstance(value, str):
         return value
+    if isinstance(value, float):  # as a data frame writes a column of integers that has gaps
+        if not value.is_integer() or abs(value) >= EXACT_BELOW:
+            raise ValueError(_must(field))
+        value = int(value)
     digits = str(value)
     if len(digits) > LONGEST_NAME:
         raise ValueError(f'"{field}" has more than {LONGEST_NAME:,} digits')
