@@ -41,6 +41,10 @@ def cluster():
 
 @pytest.fixture
 def page(cluster):
+    for each in read(cluster, "/v1/verdicts"):
+        cluster.call("DELETE", f"/v1/verdicts/{each['group']}")
+    listed = [user for entry in read(cluster, "/v1/allowlist")["entries"] for user in entry["users"]]
+    cluster.call("PATCH", "/v1/allowlist", {"remove": listed})
     with browser_page(width=1024) as page:
         page.goto(f"{cluster.url('n0')}/#/groups?version=1&token={cluster.local.tokens['analyst']}")
         expect(page.locator("h1")).to_have_text(f"Version 1: {SMALL_GROUPS + 1} groups")
@@ -108,7 +112,7 @@ def test_a_double_click_takes_one_row_and_names_that_hide_nobody_say_so(cluster,
     page.get_by_label("Names").fill(f"{BOT}, {HORDE[0]}\nstranger")
     page.get_by_label("Reason").fill("ours")
     press(page, "Add to the allowlist")
-    expect(page.get_by_role("alert")).to_have_text(re.compile("^stranger is in no group"))
+    expect(page.get_by_role("alert").last).to_have_text(re.compile("^stranger is in no group"))
 
     for name, outcome in (("Undo", "Undone"), ("Remove", "Taken off")):
         button = page.get_by_role("button", name=name).first
@@ -121,9 +125,6 @@ def test_a_double_click_takes_one_row_and_names_that_hide_nobody_say_so(cluster,
     assert read(cluster, "/v1/allowlist")["entries"][0]["users"] == [HORDE[0], "stranger"]
     look_up(page, "user", BOT)
     expect(page.locator("main")).to_contain_text("Taken off the allowlist")
-    cluster.call("PATCH", "/v1/allowlist", {"remove": [HORDE[0], "stranger"]})
-    for id in ids:
-        cluster.call("DELETE", f"/v1/verdicts/{id}")
 
 
 def test_filters_are_exact_and_going_back_keeps_them_and_the_place(cluster, page):
@@ -180,10 +181,34 @@ def test_a_group_marks_its_keywords_and_explains_its_terms(cluster, page):
     assert cells(page.locator("tbody tr"))[0][2:4] == [cluster.horde, HORDE[7]]
 
 
+def test_whatever_makes_a_result_less_than_whole_is_shown(cluster, page):
+    report = read(cluster, "/v1/report", version=1)
+    report["coverage"] |= {"outages": [{"from": START, "to": START + 150}], "wrong_clocks": {"r2": [-600]}}
+    report["coverage"]["windows"][0]["state"] = "down"
+    report |= {"failure": "<b>out of memory</b>", "capped": {"users": 1, "left_out": 9, "loudest": [{"user": "loud"}]}}
+    report["groups"][0] |= {"probability": 0.97, "reasons": ["They send one text."]}
+    page.route("**/v1/report*", lambda route: route.fulfill(json=report))
+    page.reload()
+    for words in (
+        "could not be analysed: <b>out of memory</b>. This is what its last version found.",
+        "The cluster was down from 2026-01-01 00:00:00 to 00:02:30 UTC",
+        "71 of 72 windows sealed",
+        "r2 (-600 s)",
+        "9 messages left out, but counted. The loudest: loud.",
+    ):
+        expect(page.locator("main")).to_contain_text(words)
+    go(page, report["groups"][0]["id"], report["groups"][0]["id"])
+    expect(page.locator("main")).to_contain_text("with a likelihood of 97%:They send one text.")
+
+
 def test_a_query_says_what_is_wrong_and_its_part_of_a_group_takes_no_verdict(cluster, page):
     query(page, "00:15", "00:05")
     expect(page.get_by_role("alert")).to_contain_text(
         "2026-01-01T00:15:00Z to 2026-01-01T00:05:00Z is empty or backward"
+    )
+    query(page, "00:00", "02:00")
+    expect(page.get_by_role("alert")).to_contain_text(
+        "closes at 2026-01-01T02:00:02Z; ask again then, or end the range"
     )
     query(page, "00:00", "00:15", "DEN")
     expect(page.locator("main")).to_contain_text("No such room in this range: DEN")
@@ -229,6 +254,8 @@ def test_a_hung_node_gives_a_warning_and_another_node(cluster, page):
         page.locator("aside").get_by_role("link", name="n2").click()
         page.wait_for_url(f"{cluster.url('n2')}/#/groups?version=1")
         expect(page.locator("tbody tr")).to_have_count(SMALL_GROUPS + 1)
+        go(page, "Not healthy", re.compile(": coverage$"))
+        expect(page.get_by_role("listitem").first).to_contain_text("nodes is down (n0)")
     finally:
         cluster.resume("n0")
 

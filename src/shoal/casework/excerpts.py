@@ -14,7 +14,7 @@ from shoal.identity.names import founding_name
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, stable_hash
+from shoal.records.record import Alias, decode_message, stable_hash, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
@@ -38,7 +38,10 @@ class Excerpt(msgspec.Struct, array_like=True):
 
 
 class ReadNames(Call[Excerpt]):
-    """These names' aliases, and their messages if asked, from all the lane's windows but the `unread` slots."""
+    """These names' aliases, and their messages if asked, from all the lane's windows but the `unread` slots.
+
+    Messages outside `rooms` may be left out. Copies share a room, so those never decide which of the rest count.
+    """
 
     traffic = "casework"
     lane: int
@@ -46,6 +49,7 @@ class ReadNames(Call[Excerpt]):
     unread: list[int]
     names: list[str]
     with_messages: bool
+    rooms: tuple[str, ...] | None = None
 
 
 class Excerpts:
@@ -60,7 +64,7 @@ class Excerpts:
             *map(founding_name, people),
             *(name for person in people for name in result.other_names.get(person, ())),
         }
-        excerpts = await self._ask(asked, result, with_messages=True)
+        excerpts = await self._ask(asked, result, rooms, with_messages=True)
         records = [record for excerpt in excerpts for record in excerpt.messages]
         aliases: list[Alias] = []
         while excerpts:
@@ -68,7 +72,7 @@ class Excerpts:
             aliases += reached
             further = {alias.same_as for alias in reached} - asked
             asked |= further
-            excerpts = await self._ask(further, result, with_messages=False)
+            excerpts = await self._ask(further, result, rooms, with_messages=False)
 
         def count() -> Table:
             settings, question = self._keeper.calendar.settings, Question(result.start, result.end, rooms)
@@ -84,7 +88,9 @@ class Excerpts:
         if page.settings.slot(result.since) < page.floor:
             raise NotRetained("the messages behind this result are no longer retained")
 
-    async def _ask(self, names: Iterable[str], result: Result, *, with_messages: bool) -> list[Excerpt]:
+    async def _ask(
+        self, names: Iterable[str], result: Result, rooms: tuple[str, ...] | None, *, with_messages: bool
+    ) -> list[Excerpt]:
         settings = self._keeper.calendar.settings
         by_lane, unread = defaultdict[int, list[str]](list), defaultdict[int, list[int]](list)
         for name in names:
@@ -97,10 +103,12 @@ class Excerpts:
             slots = OpenSlots(tuple(settings.slot(each.start) for each in peeked), self._keeper.calendar.page.roster)
             return Scope(result.start, result.end, result.read_through, result.since, slots)
 
-        calls = (ReadNames(lane, scope(lane), unread[lane], some, with_messages) for lane, some in by_lane.items())
-        return await together(map(self._ask_crew, calls))
+        calls = (
+            ReadNames(lane, scope(lane), unread[lane], some, with_messages, rooms) for lane, some in by_lane.items()
+        )
+        return await together(map(self.ask_crew, calls))
 
-    async def _ask_crew(self, call: ReadNames) -> Excerpt:
+    async def ask_crew(self, call: ReadNames) -> Excerpt:
         network = self._keeper.network
         crew = sorted(self._keeper.calendar.placement().crews[call.lane], key=network.is_down)
         nodes = dict.fromkeys((*crew, self._keeper.name))
@@ -112,7 +120,7 @@ class Excerpts:
         seals, names = await self._seals(call), set(call.names)
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
         holding = [seal for seal in seals if seal.records and (seal.slot in own or seal.holds_late(own))]
-        runs = await together(self._messages(seal, names) for seal in holding if call.with_messages)
+        runs = await together(self._messages(seal, names, call.rooms) for seal in holding if call.with_messages)
         for late in await together(self._reader.late(Window(call.lane, slot), scope) for slot in scope.open.slots):
             aliases.append(late.aliases)
             runs += (messages_among(late.messages, name) for name in names if call.with_messages)
@@ -130,15 +138,17 @@ class Excerpts:
         await keeper.seals.catch_up(call.lane, slots)
         return [await keeper.sealer.settled(Window(call.lane, slot)) for slot in slots]
 
-    async def _messages(self, seal: Seal, names: Set[str]) -> list[bytes]:
+    async def _messages(self, seal: Seal, names: Set[str], rooms: tuple[str, ...] | None) -> list[bytes]:
         """A table that a refresh has left in memory is ten times as quick to search as the sealed object."""
 
         def from_table(table: Table) -> list[bytes]:
-            return list(map(table.record, np.flatnonzero(is_of(table, names)).tolist()))
+            in_rooms = rooms is None or np.isin(table.room, stable_hashes(rooms))
+            return table.records(np.flatnonzero(is_of(table, names) & in_rooms))
 
         def from_object(blob: bytes) -> list[bytes]:
             messages = unpack(blob).messages
-            return [record for name in names for record in messages_among(messages, name)]
+            theirs = [record for name in names for record in messages_among(messages, name)]
+            return theirs if rooms is None else [record for record in theirs if decode_message(record).room in rooms]
 
         async with self._room:
             if loaded := self._tables.if_ready(seal):

@@ -2,21 +2,19 @@
 
 from collections import defaultdict
 from collections.abc import Set
-from functools import partial
 
-from shoal.casework.excerpts import HOLDER_PATIENCE_S, Excerpt, ReadNames
+from shoal.casework.excerpts import Excerpts, ReadNames
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases
 from shoal.records.record import Alias, stable_hash
 from shoal.refresh.work.reading import Scope
-from shoal.runtime.network import Network
-from shoal.runtime.tasks import first_answer, together
+from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 
 
 class Names:
-    def __init__(self, calendar: Calendar, network: Network) -> None:
-        self._calendar, self._network = calendar, network
+    def __init__(self, calendar: Calendar, excerpts: Excerpts) -> None:
+        self._calendar, self._excerpts = calendar, excerpts
 
     async def people_behind(self, names: Set[str]) -> dict[str, list[str]]:
         """For each folded name that is or was an alias in a closed window, the other people who have held it."""
@@ -41,8 +39,4 @@ class Names:
         for name in names:
             by_lane[stable_hash(name) % self._calendar.settings.lanes].append(name)
         calls = (ReadNames(lane, scope, [], some, with_messages=False) for lane, some in by_lane.items())
-        return [alias for excerpt in await together(map(self._ask_crew, calls)) for alias in excerpt.aliases]
-
-    async def _ask_crew(self, call: ReadNames) -> Excerpt:
-        crew = sorted(self._calendar.placement().crews[call.lane], key=self._network.is_down)
-        return await first_answer((partial(self._network.call, name, call) for name in crew), HOLDER_PATIENCE_S)
+        return [alias for excerpt in await together(map(self._excerpts.ask_crew, calls)) for alias in excerpt.aliases]

@@ -35,7 +35,7 @@ class Casework:
         self._search = Search(keeper.name, keeper.calendar, keeper.network, keeper.disk, refresher.archive)
         self.sightings = Sightings(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar.settings.lanes)
-        self._names = Names(keeper.calendar, keeper.network)
+        self._names = Names(keeper.calendar, excerpts)
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
         self.handlers: Handlers = excerpts.handlers | self._search.handlers | self.sightings.handlers

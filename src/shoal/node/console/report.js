@@ -27,7 +27,8 @@ export async function readReport(parameters, view, more = {}) {
 
 export const titleOf = (report) => (report.version ? `Version ${report.version}` : "Query");
 
-export const missingWindows = (report) => report.coverage.windows.filter((window) => window.state === "missing");
+export const missingWindows = ({ coverage }) =>
+  [...coverage.windows, ...coverage.open_windows].filter((window) => window.state === "missing");
 
 export const silentRelays = (report) => [...new Set(report.coverage.relays.flatMap((slot) => slot.silent))].sort();
 
@@ -67,19 +68,20 @@ export function exports(source) {
   return el("div.exports", el("span.note", "Export"), whole, buttons);
 }
 
-export const outages = (stretches = []) =>
+export const outages = (stretches) =>
   stretches.map((each) => el("p.callout.bad", `The cluster was down from ${span(each)} UTC, and took nothing in.`));
 
 /** Whether the picture is whole. */
 export function wholeness(report, ...more) {
-  const { windows, alias_gaps: gaps, outages: down = [], wrong_clocks: clocks = {} } = report.coverage;
+  const { windows, alias_gaps: gaps, outages: down, wrong_clocks: clocks } = report.coverage;
   const [missing, silent, all] = [missingWindows(report), silentRelays(report), counted(windows.length, "window")];
   const sealed = windows.filter((window) => window.state === "sealed").length;
-  const kind = sealed < windows.length || gaps.length || report.failure ? "bad" : silent.length ? "warn" : "good";
+  const kind = sealed < windows.length || missing.length || gaps.length || report.failure ? "bad" : silent.length ? "warn" : "good";
   const whole = sealed < windows.length ? `${count(sealed)} of ${all} sealed. ` : `All ${all} sealed. `;
+  const stale = report.messages > 0 && ". This is what its last version found.";
   const offBy = ([relay, offsets]) => el("span", said(relay), ` (${offsets.map(count).join(", ")} s)`);
   return [
-    report.failure && el("p.callout.bad", el("strong", "This range could not be analysed: "), said(report.failure)),
+    report.failure && el("p.callout.bad", el("strong", "This range could not be analysed: "), said(report.failure), stale),
     outages(down),
     el(
       `p.callout.${kind}`,
@@ -107,6 +109,6 @@ function capped(report) {
 export const keywordLink = (keyword) => el("a.chip", { href: address("lookup", { keyword }) }, said(keyword));
 
 /** The names that a member showed, when the feed knows them by a key. */
-export const nicksOf = (report, member) => (Object.hasOwn(report.nicks ?? {}, member) ? report.nicks[member] : []);
+export const nicksOf = (report, member) => (Object.hasOwn(report.nicks, member) ? report.nicks[member] : []);
 
 export const userLink = (user) => link("lookup", { user }, said(user));
