@@ -53,15 +53,14 @@ def test_no_text_stays_on_disk_after_a_kill(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("sightings", "cores", "merge", "nodes"),
+    ("sightings", "cores", "nodes"),
     [
-        (0, 32, "rounds", 3),
-        (550_000, 32, "rounds", 5),
-        (7_000_000, 1, "rounds", 3),
-        (7_000_000, 8, "rounds", 8),
-        (7_000_000, 32, "rounds", 12),
-        (7_000_000, 32, "once", 3),
+        (0, 32, 3),
+        (550_000, 32, 5),
+        (7_000_000, 1, 3),
+        (7_000_000, 8, 8),
+        (7_000_000, 32, 12),
     ],
 )
-def test_the_default_cluster_grows_with_the_input_and_the_cores(sightings, cores, merge, nodes):
-    assert fitting_nodes(sightings, cores, merge) == nodes
+def test_the_default_cluster_grows_with_the_input_and_the_cores(sightings, cores, nodes):
+    assert fitting_nodes(sightings, cores) == nodes

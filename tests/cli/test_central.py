@@ -13,7 +13,7 @@ START = 1767225600
 def analysed(tmp_path, records):
     path = tmp_path / "chat.jsonl"
     path.write_text("".join(json.dumps(record) + "\n" for record in records))
-    return central_result([str(path)], "rounds", lambda *rejection: pytest.fail(str(rejection)))
+    return central_result([str(path)], lambda *rejection: pytest.fail(str(rejection)))
 
 
 def said(user, ts, id="m", relay="r0"):

@@ -29,7 +29,7 @@ RECORDS = [
 class StandIn:
     def __init__(self, folder):
         (folder / "chat.jsonl").write_text(json_lines(RECORDS))
-        self.result = msgspec.to_builtins(central_result([str(folder / "chat.jsonl")], "rounds", print))
+        self.result = msgspec.to_builtins(central_result([str(folder / "chat.jsonl")], print))
         self.objects, self.seals = {}, []
         self.seal(RECORDS)
 

@@ -70,17 +70,14 @@ def test_a_team_proposes_the_central_seeds_in_ten_hops(network, central):
     assert max(hops) == 10
 
 
-def test_the_factors_name_each_groups_members(network, central):
+def test_the_user_factors_span_each_group(network, central):
     table, groups = network
     model = factors_of(Index.of(table, PERIOD, Team.solo()))
     assert model.fit == central[2]
-    components = [
-        {table.names[user] for user in block.users[scores > 0.4 * scores.max()]}
-        for block in model.blocks
-        for scores in block.user_factor.T
-    ]
-    for group in map(set, groups):
-        assert any(users <= group and 2 * len(users) >= len(group) for users in components)
+    for group in groups:
+        member = np.isin(table.names, group)
+        held = max(np.square(member[block.users] @ block.user_factor).sum() for block in model.blocks)
+        assert held > 0.7 * len(group)
 
 
 @pytest.mark.parametrize("timed", [False, True])

@@ -17,7 +17,6 @@ from shoal.deploy.local import cluster as local
 from shoal.deploy.local.replay import drive, is_one_refresh, whole_result
 from shoal.records.files import BadFile, Chunk, chunks
 from shoal.records.layout import Layout
-from shoal.records.question import Merge
 from shoal.records.rows import OnNote
 from shoal.records.workers import usable_cores
 from shoal.refresh.result import Result
@@ -28,10 +27,10 @@ from shoal.windows.settings import LEAST_LANES
 SIGHTINGS_WORTH_A_NODE = 100_000
 
 
-def replayed_result(paths: Sequence[str], layout: Layout, nodes: int | None, merge: Merge) -> tuple[Result, int]:
+def replayed_result(paths: Sequence[str], layout: Layout, nodes: int | None) -> tuple[Result, int]:
     """The result, and how many lines were rejected."""
     with contextlib.ExitStack() as stack:
-        return _on_cluster([stack.enter_context(_rereadable(path)) for path in paths], layout, nodes, merge)
+        return _on_cluster([stack.enter_context(_rereadable(path)) for path in paths], layout, nodes)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -67,18 +66,18 @@ def _rereadable(path: str) -> Iterator[_Input]:
             raise CommandError(str(error).replace(reopened, name)) from None
 
 
-def fitting_nodes(sightings: int, cores: int, merge: Merge) -> int:
-    """A node uses one core. The groups of `once` depend on the number of nodes, so there it is the same anywhere."""
-    useful = 0 if merge == "once" else min(sightings // SIGHTINGS_WORTH_A_NODE, cores, LEAST_LANES)
+def fitting_nodes(sightings: int, cores: int) -> int:
+    """A node uses one core."""
+    useful = min(sightings // SIGHTINGS_WORTH_A_NODE, cores, LEAST_LANES)
     return max(useful, local.DEFAULT_NODES)
 
 
-def _on_cluster(inputs: Sequence[_Input], layout: Layout, nodes: int | None, merge: Merge) -> tuple[Result, int]:
+def _on_cluster(inputs: Sequence[_Input], layout: Layout, nodes: int | None) -> tuple[Result, int]:
     with progress("finding the files' first and last times"):
         counts = survey(chunk for each in inputs for chunk in each.chunks(layout, lambda _: None))
     settings, start, end = plan_for(counts)
-    nodes = nodes or fitting_nodes(counts.total(), usable_cores(), merge)
-    settings = msgspec.structs.replace(settings, merge=merge, lanes=max(settings.lanes, nodes))
+    nodes = nodes or fitting_nodes(counts.total(), usable_cores())
+    settings = msgspec.structs.replace(settings, lanes=max(settings.lanes, nodes))
     if not is_one_refresh(settings, start, end):
         # A query will answer, so no refresh may fall due and do the work again.
         settings = msgspec.structs.replace(settings, every_s=2 * end)

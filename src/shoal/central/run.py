@@ -13,7 +13,7 @@ from shoal.identity.nearby import Nearby
 from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.periods import by_period
 from shoal.records.pool import OnProgress, OnRejected, Pool, pooled
-from shoal.records.question import Merge, Question
+from shoal.records.question import Question
 from shoal.records.record import Heard
 from shoal.records.workers import MOST_WORKERS, Workers
 from shoal.refresh.result import CoveredWindow, Result
@@ -25,7 +25,6 @@ from shoal.windows.settings import Settings
 
 def central_result(
     paths: Sequence[str],
-    merge: Merge,
     on_rejected: OnRejected,
     on_progress: OnProgress = lambda _: None,
     layout: Layout = OWN_LAYOUT,
@@ -42,7 +41,7 @@ def central_result(
     holdings = Holdings(
         pool.tables, aliases, list(heard), pool.stamps, Nearby(look_back(start, settings), end), windows
     )
-    result = examine(holdings, Question(start, end, merge=merge), settings, Team.solo())
+    result = examine(holdings, Question(start, end), settings, Team.solo())
     assert result is not None  # a team of one is its own root
     return msgspec.structs.replace(result, version=1, cost=None)
 

@@ -12,7 +12,6 @@ SETTING_FLAGS = {
     "grace_s": "--grace",
     "retain_s": "--retain",
     "clock": "--clock",
-    "merge": "--merge",
     "lanes": "--lanes",
 }
 

@@ -1,10 +1,6 @@
 """Which messages an analysis is asked about."""
 
-from typing import Literal
-
 import msgspec
-
-Merge = Literal["rounds", "once"]
 
 
 class Question(msgspec.Struct, frozen=True):
@@ -13,4 +9,3 @@ class Question(msgspec.Struct, frozen=True):
     start: int
     end: int
     rooms: tuple[str, ...] | None = None
-    merge: Merge = "rounds"

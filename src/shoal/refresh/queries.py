@@ -38,7 +38,7 @@ class Queries:
         for failure in self._archive.head.deadly_within(start, end, settings.horizon_s):
             span = f"{moment(failure.end - settings.horizon_s)} to {moment(failure.end)}"
             raise CannotAnalyse(f"it overlaps {span}, which failed: {failure.reason}")
-        job = Job(Question(start, end, rooms, settings.merge), scope.read_through, is_query=True, open=scope.open)
+        job = Job(Question(start, end, rooms), scope.read_through, is_query=True, open=scope.open)
         result = await self._run_job(job, Casualties(self._keeper))
         assert result is not None
         coverage = result.coverage

@@ -4,8 +4,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from shoal.records.question import Merge
-
 CREW_SIZE = 3
 QUORUM = 2
 LEAST_LANES = 12
@@ -35,7 +33,6 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     alias_s: int | None = None
     oldest_s: int = 0
     clock: float | None = None
-    merge: Merge = "rounds"
 
     def __post_init__(self) -> None:
         if min(self.lanes, self.window_s, self.every_s, self.horizon_s) < 1 or self.grace_s < 0:

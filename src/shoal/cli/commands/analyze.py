@@ -10,7 +10,6 @@ from shoal.cli import files, options, render
 from shoal.client.rejects import Rejects
 from shoal.deploy.local import cluster as local
 from shoal.records.layout import Layout
-from shoal.records.question import Merge
 from shoal.refresh.result import Result
 from shoal.runtime.signals import stop_on_signals
 from shoal.runtime.terminal import counted, note, progress
@@ -36,9 +35,9 @@ def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
     layout = files.layout(arguments)
     if arguments.central:
-        result, rejected = _centrally(arguments.files, layout, arguments.merge)
+        result, rejected = _centrally(arguments.files, layout)
     else:
-        result, rejected = replayed_result(arguments.files, layout, arguments.nodes, arguments.merge)
+        result, rejected = replayed_result(arguments.files, layout, arguments.nodes)
     if rejected:
         note(f"{counted(rejected, 'line')} rejected")
     if not result.messages:
@@ -47,9 +46,9 @@ def run(arguments: argparse.Namespace) -> int:
     return int(rejected > 0 and result.messages == 0)
 
 
-def _centrally(paths: Sequence[str], layout: Layout, merge: Merge) -> tuple[Result, int]:
+def _centrally(paths: Sequence[str], layout: Layout) -> tuple[Result, int]:
     from shoal.central.run import central_result  # slow to load, and a cluster's client has no use for it
 
     rejects = Rejects()
     with progress("reading and analysing", unit="B") as bar:
-        return central_result(paths, merge, rejects.report, bar.update, layout), rejects.count
+        return central_result(paths, rejects.report, bar.update, layout), rejects.count

@@ -67,7 +67,7 @@ def _demonstrate(cluster: local.LocalCluster, scenario: Scenario) -> bool:
     with _step("Ending the period: the nodes seal their windows, merge their summaries and publish"):
         result = drive(cluster, partial(whole_result, settings=cluster.settings, start=truth.start, end=truth.end))
     with _step("Pooling the same traffic for a central run"), progress("pooling", unit="B") as bar:
-        central = central_result(paths, "rounds", Rejects().report, bar.update)
+        central = central_result(paths, Rejects().report, bar.update)
 
     say(f"\n{render.headline(result)}\n\n{_beside_planted(result, truth)}\n")
     say("\n".join(render.coverage_lines(result.coverage)))

@@ -65,7 +65,7 @@ class Ranges:
         self, head: Head, end: int, read_through: int, casualties: Casualties, unless: str | None = None
     ) -> Result | None:
         settings, started = self._calendar.settings, asyncio.get_running_loop().time()
-        question = Question(end - settings.horizon_s, end, merge=settings.merge)
+        question = Question(end - settings.horizon_s, end)
         for failure in head.deadly_within(question.start, end, settings.horizon_s):
             if failure.end != end and any(name in self._calendar.page.away for name in failure.casualties):
                 raise CannotAnalyse(f"it overlaps the range that ends at {moment(failure.end)}: {failure.reason}")
