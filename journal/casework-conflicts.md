@@ -33,6 +33,9 @@ stored. The node instead recounts the members' messages, as it does for evidence
 That put the filter on the node, where the console, the commands and the exports share it. Counting any message of a
 member would put a large group whose members also chat in nearly every room, so only messages with its keywords count.
 
+The first version fetched all the members' messages, and took 2.6 s with 100 groups among 100,000 users. Copies share a
+room, so the holders can pick the room's messages before any are counted: 0.6 s, among 200,000 users.
+
 ## A newer name
 
 A result knows the names used in its own range, so a later rename was "in no group". A look-up now reads the name's saved
