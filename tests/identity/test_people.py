@@ -13,7 +13,7 @@ from shoal.identity.people import counted
 from shoal.records.question import Question
 from shoal.records.record import Alias, Message, encode, fold, stable_hash
 from shoal.records.stubs import Stubs
-from shoal.records.table import Table
+from shoal.records.table import UNREAD, Table
 from tests.promises.oracle import resolve
 
 QUESTION = Question(100, 200)
@@ -238,3 +238,9 @@ def test_the_fingerprint_follows_what_counts():
     assert len({fingerprint(messages) for messages in [*changed, [said("a", text="bye")]]}) == 7
     assert fingerprint([said("a"), said("a", 160.0), said("c", 300.0)]) == fingerprint([said("a")])
     assert fingerprint([said("b")], [Alias("b", 100.0, "a")]) == fingerprint([said("a")])
+
+
+def test_texts_under_one_id_are_told_apart_beyond_their_names_rate():
+    messages = [said("a", 150 + n / 1000, text=f"{n} " + "flood " * 2000) for n in range(300)]
+    (part,) = count(messages + messages[::7], [])
+    assert (part.messages, UNREAD in part.table.text) == (300, True)
