@@ -85,7 +85,7 @@ def test_a_range_that_kills_its_leads_is_given_up_and_refuses_queries(restarts):
         world.poison, world.promises.may_fail = poison, True
         await period(stage, 1, 1)
         assert "went down while analysing it" in stage.history.results[1].failure
-        assert len(set(dead)) in (2, 3)
+        assert len(dead) in ((4,) if restarts else (2, 3))
         died = len(dead)
         await period(stage, 2, 11)
         assert not stage.history.results[2].failure
@@ -98,3 +98,19 @@ def test_a_range_that_kills_its_leads_is_given_up_and_refuses_queries(restarts):
         await period(stage, 11, 21)
 
     perform(script, nodes=8)
+
+
+def test_leads_that_are_restarted_one_after_another_fail_no_range():
+    async def script(stage):
+        stage.world.analysis_s = 0.0
+        stage.world.poison = lambda *_: asyncio.sleep(25)
+        assert await stage.save(stage.record())
+        await stage.close()
+        for _ in range(3):
+            await asyncio.sleep(10)
+            await stage.restart(next(each for each in stage.world.listed() if each.name == stage.history.head.lead))
+        await asyncio.sleep(40)
+        assert [(result.failure, result.messages) for result in stage.history.results.values()] == [(None, 1)]
+        cure(stage)
+
+    perform(script)

@@ -1,6 +1,7 @@
 """Tells a range that kills the nodes that analyse it from nodes that merely fail while they do.
 
-One death says nothing. When the node that takes over from the dead one dies too, the range is given up. The dead are
+One death says nothing. Nor do two, if the first node was back before the second died, as in a rolling restart. The
+range is given up when the node that took over dies while the first is still down, or when deaths go on. The dead are
 noted in the ledger, because the lead may be next. None of this is on the path of a refresh in which no node fails.
 """
 
@@ -14,8 +15,8 @@ from shoal.runtime.tasks import spawn, together
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import CREW_SIZE
 
-MOST_ANYWHERE = 3  # a range that kills its lead has stand-ins from all over the ring
-MOST_REMEMBERED = 8
+MOST_DOWN = 3  # a range that kills its lead has stand-ins from all over the ring
+MOST_DEATHS = 4  # for nodes that are started again at once
 LONGEST_REASON = 200
 
 
@@ -59,7 +60,7 @@ class Casualties:
         if is_dead is None:  # nobody is left to ask, which is how a second death among three nodes looks
             is_dead = bool(self.names) and self._keeper.name not in self.names
         if is_dead:
-            self.names = [*self.names, name][-MOST_REMEMBERED:]
+            self.names = [*self.names, name][-MOST_DEATHS:]
             if self._end is not None:
                 entry = await self._keeper.ledger.get(key := casualties_key(self._end))
                 await self._keeper.ledger.swap(key, entry.revision if entry else 0, msgspec.json.encode(self.names))
@@ -69,12 +70,14 @@ class Casualties:
         if len(self.names) + sum(not each.done() for each in self._inquests) < (1 if self._on_probation else 2):
             return
         await together(asyncio.shield(each) for each in self._inquests if not each.done())
-        if dead := tuple(dict.fromkeys(self.names)) if self._died_in_turn() else ():
+        if dead := await self._died_in_turn():
             raise CannotAnalyse(f"{' and '.join(dead)} went down while analysing it, perhaps for want of memory", dead)
 
-    def _died_in_turn(self) -> bool:
-        layout, dead = self._keeper.calendar.placement(), set(self.names)
-        if self._on_probation or len(layout.names) == 1:
-            return len(self.names) >= (1 if self._on_probation else 2)
-        heirs = {heir for name in dead & set(layout.names) for heir in islice(layout.ring_from(name), 1, CREW_SIZE)}
-        return len(dead) >= MOST_ANYWHERE or not heirs.isdisjoint(dead)
+    async def _died_in_turn(self) -> tuple[str, ...]:
+        layout, names = self._keeper.calendar.placement(), tuple(dict.fromkeys(self.names))
+        if len(self.names) >= (1 if self._on_probation else MOST_DEATHS):
+            return names
+        fates = await together(map(self._keeper.second_opinion.is_gone, names)) if names[1:] else ()
+        down = tuple(name for name, is_gone in zip(names, fates, strict=False) if is_gone is not False)
+        heirs = {heir for name in down if name in layout.seats for heir in islice(layout.ring_from(name), 1, CREW_SIZE)}
+        return down if len(down) >= MOST_DOWN or not heirs.isdisjoint(down) else ()
