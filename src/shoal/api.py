@@ -1,0 +1,158 @@
+"""What `import shoal` gives. Calls block, and also work inside a running event loop, as in a notebook."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+import os
+import warnings
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from datetime import datetime
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import msgspec
+
+from shoal.casework.evidence import Evidence
+from shoal.casework.report import Report
+from shoal.central.factors import Tucker3, factors_behind
+from shoal.central.pooling import saved_data
+from shoal.central.run import central_result
+from shoal.client.cluster import PATIENCE_S, Cluster, Refused, Unavailable
+from shoal.client.results import published, queried, reported
+from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
+from shoal.detector.findings import Group
+from shoal.node.status import Status
+from shoal.records.files import BadFile, chunks
+from shoal.records.layout import OWN_LAYOUT, Layout
+from shoal.records.times import epoch_seconds
+from shoal.records.workers import Workers
+from shoal.refresh.result import Result
+from shoal.runtime.children import scratch_folder
+from shoal.runtime.errors import CommandError as Error
+from shoal.runtime.terminal import counted
+
+__all__ = ["BadFile", "Client", "Error", "Group", "Layout", "Refused", "Result", "Unavailable", "analyze"]
+
+T = TypeVar("T")
+File = str | os.PathLike[str]
+Source = File | Iterable[File] | Iterable[Mapping[str, Any]]
+Time = float | str | datetime
+
+MOST_REJECTS_NAMED = 5
+
+
+def analyze(source: Source, *, layout: Layout = OWN_LAYOUT, processes: int = 1) -> Result:
+    """The groups in a file, several files or some records, as `shoal analyze --central` finds them.
+
+    Rejected lines give one warning. With more `processes` for reading, a script needs multiprocessing's usual
+    `if __name__ == "__main__"`.
+    """
+    named, counter = list[str](), itertools.count()
+
+    def on_rejected(file: str, line: int, reason: str) -> None:
+        if next(counter) < MOST_REJECTS_NAMED:
+            named.append(f"{os.path.basename(file)}:{line}: {reason}")
+
+    with _as_files(source) as paths:
+        result = central_result(paths, "rounds", on_rejected, layout=layout, processes=processes)
+    if named:
+        problem = "\n".join([f"{counted(next(counter), 'line')} rejected", *named])
+        if not result.messages:
+            raise BadFile(problem)
+        warnings.warn(problem, stacklevel=2)
+    return result
+
+
+class Client:
+    """The cluster that `folder/cluster.json` describes. Calls fail over between its nodes."""
+
+    def __init__(self, folder: File) -> None:
+        self.folder = Path(folder)
+
+    def send(self, source: Source, *, layout: Layout = OWN_LAYOUT, timeout_s: float = 3 * PATIENCE_S) -> Sent:
+        """Returns once each line is saved, or named on standard error as rejected. Sending again is safe."""
+        with _as_files(source) as paths:
+            every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES, layout))
+            return self._call(lambda cluster: send_chunks(cluster, every_chunk, timeout_s))
+
+    def result(self, version: int | None = None, *, wait_s: float = 0) -> Report:
+        """A published version or the latest, less the allowlist and with its verdicts."""
+        return self._report(lambda cluster: published(cluster, version, wait_s))
+
+    def query(
+        self, start: Time, end: Time, *, rooms: Sequence[str] = (), allow_missing: bool = False, wait_s: float = 10
+    ) -> Report:
+        """The same for any sealed range, and maybe only inside some rooms."""
+        rooms = [rooms] if isinstance(rooms, str) else rooms
+        query = {"from": _epoch(start), "to": _epoch(end), "rooms": rooms, "allow_missing": allow_missing}
+        return self._report(lambda cluster: queried(cluster, query, wait_s))
+
+    def evidence(self, group: str, version: int | None = None) -> Evidence:
+        """A recount of one published group's messages, with samples."""
+        params = {"group": group, **({"version": str(version)} if version else {})}
+        return self._call(lambda cluster: cluster.get("/v1/evidence", Evidence, params))
+
+    def status(self) -> Status:
+        return self._call(lambda cluster: cluster.get("/v1/status", Status))
+
+    def factors(self, version: int | None = None, *, processes: int = 1) -> Tucker3:
+        """The Tucker3 model of a version. No node ships user factors, so this pools its messages, as an admin."""
+        with scratch_folder() as folder, Workers(folder, processes) as workers:
+            return factors_behind(*self._call(lambda cluster: saved_data(cluster, version, folder)), workers)
+
+    def request(self, method: str, path: str, *, params: Mapping[str, str] | None = None, json: object = None) -> Any:
+        """Any other call of the HTTP interface that answers with JSON."""
+        return msgspec.json.decode(self._call(lambda cluster: cluster.request(method, path, params=params, json=json)))
+
+    def _report(self, ask: Callable[[Cluster], Awaitable[bytes]]) -> Report:
+        async def asked(cluster: Cluster) -> bytes:
+            return await reported(cluster, await ask(cluster))
+
+        return msgspec.json.decode(self._call(asked), type=Report)
+
+    def _call(self, work: Callable[[Cluster], Awaitable[T]]) -> T:
+        """In a thread, since the caller's may be running a loop. An interrupt cancels the work."""
+        interrupted = Future[None]()
+
+        async def call() -> T:
+            async with Cluster.open(self.folder) as cluster:
+                working = asyncio.ensure_future(work(cluster))
+                asyncio.wrap_future(interrupted).add_done_callback(lambda _: working.cancel())
+                return await working
+
+        with ThreadPoolExecutor(1) as thread:
+            try:
+                return thread.submit(asyncio.run, call()).result()
+            except KeyboardInterrupt:
+                interrupted.set_result(None)
+                raise
+
+
+@contextlib.contextmanager
+def _as_files(source: Source) -> Iterator[list[str]]:
+    """Records are written to a file, so that they are read by the same rules."""
+    if hasattr(source, "to_dict"):
+        source = source.to_dict("records")  # a pandas DataFrame
+    items: Iterator[Any] = iter([source] if isinstance(source, str | os.PathLike | Mapping) else source)
+    first = list(itertools.islice(items, 1))
+    if not first or not isinstance(first[0], Mapping):
+        yield [os.fspath(path) for path in itertools.chain(first, items)]
+        return
+    encode = msgspec.json.Encoder(enc_hook=_plain).encode
+    with scratch_folder() as folder:
+        with (folder / "records").open("wb") as file:
+            file.writelines(encode(record) + b"\n" for record in itertools.chain(first, items))
+        yield [str(folder / "records")]
+
+
+def _plain(value: Any) -> object:
+    """What JSON has no type for: other mappings, numpy's scalars and pandas' times."""
+    if isinstance(value, Mapping):
+        return dict(value)
+    return value.item() if hasattr(value, "item") else str(value)
+
+
+def _epoch(time: Time) -> float:
+    return epoch_seconds(time if isinstance(time, float) else str(time))
