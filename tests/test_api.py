@@ -59,6 +59,8 @@ async def test_a_client_sends_reads_and_gives_the_factors_inside_a_running_loop(
     assert tensor.shape == (len(users), len(keywords), len(model.bins))
     user, keyword, bin_ = np.unravel_index(tensor.argmax(), tensor.shape)
     assert any(
-        each["user"] == users[user] and keywords[keyword] in each["text"] and 0 <= each["ts"] - model.bins[bin_] < model.bin_s
+        each["user"] == users[user]
+        and keywords[keyword] in each["text"]
+        and 0 <= each["ts"] - model.bins[bin_] < model.bin_s
         for each in BOTS
     )

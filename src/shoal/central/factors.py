@@ -65,7 +65,7 @@ def factors_behind(result: Result, settings: Settings, lanes: list[list[Path]], 
 
 
 def _spelt(index: Index, words: Array) -> list[str]:
-    starts, uses = index.find(words)
-    sampled = distinct(message_of(index.tokens[ranges(starts, np.minimum(uses, SAMPLED_USES))]))
+    places, uses = index.find(words)
+    sampled = distinct(message_of(index.tokens[places[ranges(np.cumsum(uses) - uses, np.minimum(uses, SAMPLED_USES))]]))
     shown = shown_spellings(spellings(index, sampled, words))
     return [shown[place] for place in range(len(words))]

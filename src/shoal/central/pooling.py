@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from shoal.client.cluster import Cluster
+from shoal.client.results import published
 from shoal.collectives.team import Team
 from shoal.identity import clocks
 from shoal.identity.nearby import Nearby
@@ -23,7 +24,7 @@ from shoal.records.workers import Parcel, Workers
 from shoal.refresh.result import Result
 from shoal.refresh.work.reading import listed_in_full, look_ahead
 from shoal.runtime.errors import CommandError
-from shoal.runtime.terminal import moment, progress
+from shoal.runtime.terminal import harmless, moment, progress
 from shoal.windows.seal.contents import digest_of, unpack
 from shoal.windows.settings import Settings
 
@@ -45,6 +46,27 @@ class _Seal(msgspec.Struct):
     aliases: str | None
     holders: list[str]
     late: list[int] = []
+
+
+class _Status(msgspec.Struct):
+    settings: Settings
+
+
+class _Range(msgspec.Struct):
+    to: int
+
+
+async def saved_data(cluster: Cluster, version: int | None, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
+    """A version, the cluster's settings, and the files of each lane behind the version, fetched into `folder`."""
+    result = msgspec.json.decode(await published(cluster, version, wait_s=0), type=Result)
+    if result.failure:
+        raise CommandError(harmless(f"version {result.version} could not be analysed: {result.failure}"))
+    settings = (await cluster.get("/v1/status", _Status)).settings
+    newest = result.end if version is None else (await cluster.get("/v1/results/latest", _Range)).to
+    if settings.slot(result.since) < settings.floor_at(newest):
+        raise CommandError(f"the messages behind version {result.version} are no longer retained")
+    objects = await objects_behind(result, settings, cluster)
+    return result, settings, await fetch(objects, cluster, folder)
 
 
 async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -> list[SavedObject]:

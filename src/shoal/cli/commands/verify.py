@@ -10,7 +10,6 @@ from shoal import __version__
 from shoal.central import pooling as audit
 from shoal.cli import options
 from shoal.client.cluster import Cluster
-from shoal.client.results import published
 from shoal.collectives.team import Team
 from shoal.detector.agreement import FIT_TOLERANCE, LEAST_F1, TOLERANCE, Agreement, compare
 from shoal.detector.detect import detect
@@ -20,18 +19,9 @@ from shoal.records.question import Question
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result
 from shoal.runtime.children import raise_open_file_limit, scratch_folder
-from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import stop_on_signals
 from shoal.runtime.terminal import counted, harmless, moment, progress, some, table
 from shoal.windows.settings import Settings
-
-
-class _Status(msgspec.Struct):
-    settings: Settings
-
-
-class _Range(msgspec.Struct):
-    to: int
 
 
 class Totals(msgspec.Struct):
@@ -83,15 +73,7 @@ def run(arguments: argparse.Namespace) -> int:
 
 async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
     async with Cluster.open(directory) as cluster:
-        result = msgspec.json.decode(await published(cluster, version, wait_s=0), type=Result)
-        if result.failure:
-            raise CommandError(harmless(f"version {result.version} could not be analysed: {result.failure}"))
-        settings = (await cluster.get("/v1/status", _Status)).settings
-        newest = result.end if version is None else (await cluster.get("/v1/results/latest", _Range)).to
-        if settings.slot(result.since) < settings.floor_at(newest):
-            raise CommandError(f"the messages behind version {result.version} are no longer retained")
-        objects = await audit.objects_behind(result, settings, cluster)
-        return result, settings, await audit.fetch(objects, cluster, folder)
+        return await audit.saved_data(cluster, version, folder)
 
 
 def _report(result: Result, people: Counted, central: Findings) -> Report:
