@@ -74,7 +74,7 @@ class Converter:
                 yield from self.chunks(iter(lambda: pickle.load(file) if file.tell() < end else None, None), last=True)
 
     def _line(self, number: int, fields: Fields, last: bool) -> bytes:
-        if isinstance(ts := fields.get("ts"), str | int | Decimal):
+        if type(ts := fields.get("ts")) in (str, int, Decimal):
             if not isinstance(time := time_cell(str(ts).strip()), str):
                 if len(time) == 1:
                     self._orders.update(time)
@@ -84,12 +84,13 @@ class Converter:
                     return b""
                 time = self._in_order(time, str(ts))
             fields["ts"] = time
-        for name in _NAMES:
+        for name in _NAMES if Decimal in map(type, fields.values()) else ():
             if isinstance(value := fields.get(name), Decimal):
                 digits = name_cell(name, str(value))
                 fields[name] = int(digits) if digits.isdecimal() else value
         if not fields.get("same_as") and "text" in fields:
-            fields["text"] = _flat_text(fields["text"])
+            if not isinstance(fields["text"], str):
+                fields["text"] = _flat_text(fields["text"])
             if fields.get("room") in (None, "") and (self.layout.room is not None or not self.has_rooms):
                 fields["room"] = self.layout.room or ""
             if fields.get("id") in (None, "") and not self.has_ids and "ts" in fields:

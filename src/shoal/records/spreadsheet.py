@@ -86,12 +86,15 @@ def chunks(converter: Converter, blocks: Iterator[bytes]) -> Iterator[Chunk]:
     header = _find_header(converter.source, lines, converter.layout)
     converter.tell(header.places)
     converter.has_ids, converter.has_rooms = "id" in header.places, "room" in header.places
-    arrived = list[Row]()
-    for row in _rows(lines, header):
-        arrived.append((lines.row_line, row))
-        if not lines.waiting:
-            yield from converter.chunks(arrived)
-            arrived = []
+    rows = ((lines.row_line, row) for row in _rows(lines, header))
+
+    def arrived(first: Row) -> Iterator[Row]:
+        yield first
+        while lines.waiting:
+            yield next(rows)
+
+    for row in rows:
+        yield from converter.chunks(arrived(row))
 
 
 def _find_header(source: str, lines: _Lines, layout: Layout) -> _Header:
