@@ -3,14 +3,13 @@
 import asyncio
 import contextlib
 import itertools
-import math
 import os
 import warnings
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -56,7 +55,7 @@ def analyze(source: Source, *, layout: Layout = OWN_LAYOUT, processes: int = 1) 
             named.append(f"{os.path.basename(file)}:{line}: {reason}")
 
     with _as_files(source) as paths:
-        result = central_result(paths, "rounds", on_rejected, layout=layout, processes=processes)
+        result = central_result(paths, on_rejected, layout=layout, processes=processes)
     if named:
         problem = "\n".join([f"{counted(next(counter), 'line')} rejected", *named])
         if not result.messages:
