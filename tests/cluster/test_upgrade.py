@@ -87,6 +87,8 @@ def test_a_released_cluster_opens_whole(tmp_path, released, flags):
         assert report["verdicts"][group]["verdict"] == "coordinated"
         assert member_lists(report) == [bot_names(0), bot_names(1)[1:]]
         assert shoal_json("verify", "--cluster", folder)["ok"]
+        audit = shoal_json("verify", "--cluster", folder, "--version", 1)
+        assert (audit["ok"], audit["release"], audit["central"]["messages"]) == (True, "0.1.0", len(sealed))
 
 
 async def test_released_hosts_keep_their_tokens_until_those_are_revoked(tmp_path, released):
