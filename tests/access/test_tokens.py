@@ -1,6 +1,8 @@
 """Named tokens, on real clusters."""
 
+import contextlib
 import json
+import socket
 
 import pytest
 
@@ -102,3 +104,21 @@ def test_changes_are_safe_to_repeat_but_bring_no_revoked_token_back(cluster):
     new = {"role": "relay", "sha256": "ab" * 32}
     steps = [("PUT", new), ("PUT", new), ("DELETE", None), ("DELETE", None), ("PUT", new)]
     assert [cluster.call(method, "/v1/tokens/r7", body).status for method, body in steps] == [200, 200, 200, 200, 400]
+
+
+def test_a_token_is_not_written_over_another_clusters(cluster, tmp_path):
+    theirs = json.dumps({"token": "t", "tokens": {"admin": "t"}, "nodes": [{"name": "n0", "url": "https://a"}]})
+    (tmp_path / "cluster.json").write_text(theirs)
+    refused = shoal(
+        "token", "add", "bo", "--role", "relay", "--dir", tmp_path, "--cluster", cluster.directory, status=1
+    )
+    assert "another cluster's" in refused.stderr and (tmp_path / "cluster.json").read_text() == theirs
+
+
+def test_revoking_a_token_ends_its_running_call(cluster):
+    head = f"POST /v1/records HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer {add(cluster, 'slow', 'relay')}\r\n"
+    with socket.create_connection(("127.0.0.1", cluster.local.configs["n1"].port), timeout=120) as client:
+        client.sendall(f"{head}Content-Length: 100\r\n\r\n".encode())
+        shoal("token", "revoke", "slow", "--cluster", cluster.directory)
+        with contextlib.suppress(ConnectionResetError):
+            assert client.recv(100) == b""

@@ -11,9 +11,9 @@ from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import PASSING, Once
 
-CONFIRM_EVERY_S = 1.5  # under the pause after which an idle node would ask etcd for a sign of life anyway
+CONFIRM_EVERY_S = 2.0  # under the pause after which an idle node would ask etcd for a sign of life anyway
 TOKEN_LEASE_S = 5.0  # outlasts an election in etcd
-PEER_LEASE_S = 30.0  # dropping every link costs far more than refusing a client
+LASTING_LEASE_S = 30.0  # for links and running calls: dropping them all costs far more than refusing a client
 CUT_OFF = "this node cannot reach the ledger, so it cannot tell whose access has been revoked"
 
 

@@ -10,6 +10,7 @@ from shoal.access.table import Role
 from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, read_manifest, write_private
 from shoal.deploy.certificates import FILES
 from shoal.deploy.local.layout import LocalFolder
+from shoal.runtime.errors import CommandError
 
 CLIENTS = "clients"
 
@@ -28,13 +29,19 @@ def list_nodes(directory: Path, nodes: Sequence[ListedNode]) -> None:
         write_private(path, replace(read_manifest(path.parent), nodes=[*nodes]))
 
 
+def require_replaceable(cluster: Path, folder: Path) -> None:
+    """Another operator's folder may hold the only copy of an admin's token."""
+    if (folder / FILE_NAME).exists() and not folder.samefile(cluster) and read_manifest(folder).tokens:
+        raise CommandError(f"{folder} is another cluster's own folder; choose a new one")
+
+
 def save_token(cluster: Path, folder: Path, role: Role, secret: str) -> None:
     """Makes `folder` a client of `cluster`. If it is that very folder, the token takes its role's place there."""
     if not (folder.exists() and folder.samefile(cluster)):
         _write_folder(cluster, folder, secret)
         return
     manifest = read_manifest(cluster)
-    tokens = manifest.tokens and manifest.tokens | {role: secret}
+    tokens = manifest.tokens | {role: secret}
     token = secret if role == "admin" else manifest.token
     write_private(cluster / FILE_NAME, replace(manifest, token=token, tokens=tokens))
     if (local := LocalFolder(cluster)).tokens_file.exists():

@@ -26,7 +26,7 @@ async def time_refreshes(parts: Parts) -> None:
 
 
 async def scrape(parts: Parts) -> bytes:
-    """Answers without the ledger too, which is when an operator most needs it."""
+    """Does not wait long for a ledger that is slow."""
     missing = None
     with contextlib.suppress(TimeoutError, *PASSING):
         async with asyncio.timeout(LEDGER_PATIENCE_S):

@@ -12,7 +12,7 @@ from shoal.access.table import NAME, Role, new_secret, sha256_of
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.cli.sources import ask
-from shoal.deploy.clients import save_token
+from shoal.deploy.clients import require_replaceable, save_token
 from shoal.deploy.revoking import warn_of_exposed
 from shoal.node.http.access import ListedToken, NewToken
 from shoal.runtime.terminal import moment, note, table
@@ -44,6 +44,8 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _add(arguments: argparse.Namespace) -> None:
+    if arguments.dir:
+        require_replaceable(arguments.cluster, arguments.dir)
     secret = new_secret()
     ask(arguments.cluster, "PUT", f"/v1/tokens/{arguments.name}", json=NewToken(arguments.role, sha256_of(secret)))
     if arguments.json:

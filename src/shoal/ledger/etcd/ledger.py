@@ -15,7 +15,7 @@ from shoal.ledger.interface import Entry
 from shoal.runtime.errors import LedgerUnavailable
 
 PAGE = 5_000
-QUIET_S = 2.0
+QUIET_S = 2.5  # a node's check of its tokens comes sooner, and serves for this too
 UNWANTED_S = 60.0
 
 

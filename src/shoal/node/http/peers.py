@@ -4,7 +4,7 @@ import hmac
 
 from aiohttp import web
 
-from shoal.access.gate import PEER_LEASE_S
+from shoal.access.gate import LASTING_LEASE_S
 from shoal.node.http.web import Refusal, bearer_of, hang_up
 from shoal.node.parts import parts_of
 from shoal.node.rpc.channel import MOST_FRAME_BYTES
@@ -23,13 +23,13 @@ async def serve_peer(request: web.Request) -> web.WebSocketResponse:
     gate, calendar, serial = parts.access.gate, parts.keeper.calendar, shown.serial if shown else ""
     if request.query.get("to") != parts.keeper.name:
         raise Refusal(404, f"this is {parts.keeper.name}")
-    await gate.require(PEER_LEASE_S)
+    await gate.require(LASTING_LEASE_S)
     url = calendar.urls.get(name)
     if url is None or (shown and not shown.is_for(url)) or gate.has_revoked(serial):
         raise Refusal(403, "the roster does not list that node, or its certificate has been revoked")
 
     def is_welcome() -> bool:
-        return calendar.urls.get(name) == url and gate.holds(PEER_LEASE_S) and not gate.has_revoked(serial)
+        return calendar.urls.get(name) == url and gate.holds(LASTING_LEASE_S) and not gate.has_revoked(serial)
 
     socket = web.WebSocketResponse(max_msg_size=MOST_FRAME_BYTES, heartbeat=PEER_HEARTBEAT_S, compress=False, timeout=1)
     with gate.admitted(is_welcome, lambda: hang_up(request)):

@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from shoal.access.gate import LASTING_LEASE_S
 from shoal.access.table import Role, Token
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node.http.auditing import BODY, CALLER, note_call
@@ -64,7 +65,9 @@ def allow(*roles: Role) -> Callable[[Handler], Handler]:
             if token.role not in roles:
                 raise Refusal(403, f"this needs a token of the {' or '.join(roles)} role, not the {token.role}'s")
             try:
-                with gate.admitted(lambda: gate.honours(token), lambda: hang_up(request)):
+                with gate.admitted(
+                    lambda: gate.honours(token) and gate.holds(LASTING_LEASE_S), lambda: hang_up(request)
+                ):
                     return await handler(request)
             except asyncio.CancelledError:
                 note_call(request, None)
