@@ -17,6 +17,7 @@ from shoal.access.table import Role, Token
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node.http.auditing import BODY, CALLER, note_call
 from shoal.node.parts import parts_of
+from shoal.refresh.lead.casualties import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.tasks import PASSING
@@ -178,6 +179,8 @@ async def errors_as_json(request: web.Request, handler: Handler) -> web.StreamRe
         return json({"error": str(error)}, 409, {"Retry-After": str(error.retry_after_s)})
     except TooLarge as error:
         return json({"error": str(error)}, 400)
+    except CannotAnalyse as error:
+        return json({"error": f"the range could not be analysed: {error}"}, 422)
     except NotRetained as error:
         return json({"error": str(error)}, 410)
     except (*PASSING, LedgerWentBack) as error:
