@@ -116,7 +116,7 @@ def test_hanging_up_or_speaking_nonsense_leaves_no_traceback(node):
         f"Sec-WebSocket-Key: {'A' * 22}==",
     )
     for _ in range(20):
-        begin(node, f"GET {PATH}?to=n0", node.local.configs["n0"].peer_token, *upgrade).close()
+        begin(node, f"GET {PATH}?from=n0&to=n0", node.local.configs["n0"].peer_token, *upgrade).close()
     with begin(node, "GET /a b c", "") as client:
         assert b" 400 " in client.recv(100)
     assert post(node, RECORDS)[0] == 200
