@@ -2,6 +2,8 @@ PYTHON ?= $(shell command -v python3.11 || command -v python3)
 BIN := .venv/bin
 # Each test worker runs clusters of several processes, so it gets two cores.
 WORKERS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); n=$$((n / 2)); echo $$((n < 2 ? 2 : n > 8 ? 8 : n)))
+# Installing compiles the native modules, so it is done again when one changes.
+BUILT_FROM := pyproject.toml setup.py $(wildcard src/shoal/native/*.[ch])
 
 .PHONY: demo test lint clean
 
@@ -18,15 +20,15 @@ lint: .venv/.installed-dev
 	$(BIN)/mypy
 
 clean:
-	rm -rf .venv .tools dist .*_cache .hypothesis
+	rm -rf .venv .tools build dist src/*.egg-info src/shoal/native/*.so .*_cache .hypothesis
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
-.venv/.installed: pyproject.toml | $(BIN)/pip
+.venv/.installed: $(BUILT_FROM) | $(BIN)/pip
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable .
 	touch $@
 
-.venv/.installed-dev: pyproject.toml | $(BIN)/pip
+.venv/.installed-dev: $(BUILT_FROM) | $(BIN)/pip
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
 	touch $@ .venv/.installed

@@ -5,6 +5,7 @@ import shoal
 
 LAYERS = [
     "runtime",
+    "native",
     "arrays",
     "records",
     "collectives",

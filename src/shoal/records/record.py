@@ -11,6 +11,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from shoal.native import hashes
 from shoal.records.folding import fold as fold
 
 
@@ -74,7 +75,7 @@ def stable_hash(text: str) -> int:
 
 def stable_hashes(texts: Iterable[str]) -> NDArray[np.uint64]:
     """`stable_hash` of each text."""
-    return np.fromiter(map(xxhash.xxh3_64_intdigest, map(str.encode, texts)), np.uint64)
+    return np.frombuffer(hashes.of_texts(list(texts)), np.uint64)
 
 
 def mixed(numbers: NDArray[np.uint64]) -> NDArray[np.uint64]:
