@@ -1,0 +1,91 @@
+/* Reads the canonical MessagePack of records/record.py. A blob is such records end to end.
+ * Each reader returns the place after what it read, or NULL if the bytes are wrong or run past `end`.
+ * Given NULL it returns NULL, so a chain of them needs one check. */
+#pragma once
+
+#include <stdbool.h>
+
+#include "xxh3.h"
+
+#define NOT_A_BLOB "the bytes are not whole records"
+
+enum { FIXSTR = 0xA0, FIXARRAY = 0x90, FLOAT64 = 0xCB, UINT8 = 0xCC, UINT64 = 0xCF, STR8 = 0xD9, STR16, STR32 };
+enum { MESSAGE_TAG, ALIAS_TAG, HEARD_TAG, STAMP_TAG };
+/* With the tag. Release 0.1.0 stored messages without the nick. */
+enum { ALIAS_FIELDS = 4, OLD_MESSAGE_FIELDS = 6, MESSAGE_FIELDS = 7 };
+
+typedef struct {
+    const uint8_t *at;
+    size_t size;
+} Span;
+
+typedef struct {
+    Span user, id, room, text, nick;
+    double ts;
+} Message;
+
+static inline size_t big_endian(const uint8_t *at, size_t width) {
+    size_t number = 0;
+    while (width--) number = number << 8 | *at++;
+    return number;
+}
+
+static inline const uint8_t *read_string(const uint8_t *at, const uint8_t *end, Span *string) {
+    if (!at || at >= end) return NULL;
+    uint8_t type = *at++;
+    size_t size = type & 0x1F;
+    if ((type & 0xE0) != FIXSTR) {
+        if (type < STR8 || type > STR32) return NULL;
+        size_t width = 1 << (type - STR8);
+        if ((size_t)(end - at) < width) return NULL;
+        size = big_endian(at, width);
+        at += width;
+    }
+    if ((size_t)(end - at) < size) return NULL;
+    *string = (Span){at, size};
+    return at + size;
+}
+
+static inline const uint8_t *read_float(const uint8_t *at, const uint8_t *end, double *number) {
+    if (!at || end - at < 9 || *at != FLOAT64) return NULL;
+    uint64_t bits = __builtin_bswap64(load64(at + 1));
+    memcpy(number, &bits, sizeof bits);
+    return at + 9;
+}
+
+static inline bool is_message(const uint8_t *at, const uint8_t *end) {
+    return end - at >= 2 && at[1] == MESSAGE_TAG &&
+           (at[0] == FIXARRAY + MESSAGE_FIELDS || at[0] == FIXARRAY + OLD_MESSAGE_FIELDS);
+}
+
+static inline const uint8_t *read_message(const uint8_t *at, const uint8_t *end, Message *message) {
+    if (!at || !is_message(at, end)) return NULL;
+    bool has_nick = *at == FIXARRAY + MESSAGE_FIELDS;
+    message->nick = (Span){at, 0};
+    at = read_string(at + 2, end, &message->user);
+    at = read_string(at, end, &message->id);
+    at = read_float(at, end, &message->ts);
+    at = read_string(at, end, &message->room);
+    at = read_string(at, end, &message->text);
+    return has_nick ? read_string(at, end, &message->nick) : at;
+}
+
+/* Passes over a record of any kind. Each kind has one float, which is its time. */
+static inline const uint8_t *read_record(const uint8_t *at, const uint8_t *end, double *ts) {
+    if (!at || at >= end || (*at & 0xF0) != FIXARRAY) return NULL;
+    int floats = 0;
+    for (int fields = *at++ & 0x0F; fields; fields--) {
+        Span string;
+        if (!at || at >= end) return NULL;
+        if (*at == FLOAT64) {
+            at = read_float(at, end, ts);
+            floats++;
+        } else if (*at >= UINT8 && *at <= UINT64) {
+            ptrdiff_t width = 1 << (*at - UINT8);
+            at = end - at > width ? at + 1 + width : NULL;
+        } else {
+            at = *at < 0x80 ? at + 1 : read_string(at, end, &string);
+        }
+    }
+    return floats == 1 ? at : NULL;
+}
