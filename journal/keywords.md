@@ -18,9 +18,27 @@ Keywords are also made for every message on the way to a refresh, so they must b
 
 These were chosen by reasoning and examples. I did not measure their effect on detection.
 
+## Disguises
+
+Floods with look-alike letters or stacked marks were missed outright, since every copy had new words.
+
+| Rule | Instead of | Why |
+|---|---|---|
+| A keyword has a spelling, which is shown, and a skeleton, which is hashed | Rewriting the word | Accents, digits and Cyrillic twins can then be folded without a guess at the language, and Vietnamese, `mp3` and Russian are still shown as written. It also covers Russian disguised with Latin letters. The price is that a few real words collide. |
+| One table, made from ICU and shipped | `unicodedata` and `regex` at run time | Their Unicode versions differ between installs. The table is 170 kB, and nodes need no library. |
+| A letter looks like what its lower case looks like, or else its capital | UTS 39's skeleton as it is | That keeps case, so `В` and `в` would differ. Greek `Ν` is the loser: it reads as `v`. |
+| A text's hash is of its letters alone, with repeats dropped | Letter n-grams as keywords | Broken and stretched words are then copies at no cost. N-grams would multiply every message's tokens. |
+| Symbols are keywords only in a text that is mostly symbols | Always | Code and decoration would dilute real words. |
+| The shown spelling is voted on by the eight uses with the lowest ids | Any one use | Seats must agree with the central run. |
+
+The screen also lost a link or a line that each account posts once among padding: it is no habit, burst or copy. Counting
+every run of four words would cost a key for each word, so only the quietest users' runs are counted, up to two million
+words; those who say more are caught by their habits. On real chat with 14 campaigns, the two new rules added 0.3% to the
+innocent entries, and among 30,000 users 3% to 4%, with the bounds on a user's entries in force.
+
 ## Speed
 
-Microseconds a message for `Table.of` with a cold cache, on about 20,000 messages: the median and range of 15 runs, old
+Before the rules for disguises: microseconds a message for `Table.of` with a cold cache, on about 20,000 messages: the median and range of 15 runs, old
 and new in turn, on a busy machine. Real chat is the #ubuntu logs of Kummerfeld et al. (ACL 2019, CC BY 4.0).
 
 | Design | Synthetic words | Real chat |

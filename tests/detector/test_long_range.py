@@ -90,6 +90,13 @@ def test_crews_that_the_parts_tell_apart_stay_apart():
     assert sizes(blend, [apart, apart, blend, apart]) == [20, 30]
 
 
+def test_the_parts_decide_the_pattern():
+    whole, part = group(range(20), "cheap watches"), group(range(20), "cheap watches")
+    whole.pattern, whole.messages, part.pattern = "steady", 500, "lockstep"
+    [one] = stitched([whole], [[part], [part]], 0, 1800)
+    assert (one.pattern, one.messages) == ("lockstep", 500)
+
+
 def test_part_of_a_crew_is_its_own_group_only_with_its_own_words():
     crew = group(range(40), "cheap watches")
     assert sizes([], [[crew], [crew], [group(range(10), "cheap")], [group(range(30, 38), "vote now")]]) == [8, 40]

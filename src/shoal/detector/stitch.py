@@ -102,14 +102,15 @@ def _take_turns(crew: _Crew, other: _Crew) -> bool:
 
 def _group(campaign: _Crew, start: int, end: int) -> Group:
     """The parts and the whole count the same messages, so the figures are from whichever saw more."""
-    sides = ([find.group for find in campaign.finds if (find.part is None) == is_whole] for is_whole in (False, True))
+    sides = [[find.group for find in campaign.finds if (find.part is None) == is_whole] for is_whole in (False, True)]
+    patterns = Counter(group.pattern for group in sides[0] or sides[1])  # wide bins make any pattern look steady
     groups = max(sides, key=lambda side: (sum(group.messages for group in side), len(side)))
     rooms: Counter[str] = Counter()
     for group in groups:
         rooms.update({room: group.messages // place for place, room in enumerate(group.rooms, 1)})
     rates = _rates(groups)
     return msgspec.structs.replace(
-        max(groups, key=lambda group: group.score),
+        max(sides[0] or sides[1], key=lambda group: (patterns[group.pattern], group.score)),
         members=sorted(campaign.members),
         keywords=[rate.keyword for rate in rates],
         rooms=[room for room, _ in rooms.most_common(SHOWN_ROOMS)],

@@ -6,6 +6,7 @@ and one that wakes from a pause can do no harm.
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Callable
 from typing import Literal
 
@@ -19,7 +20,7 @@ from shoal.windows.save.crew import Append
 from shoal.windows.save.waves import Parcels, Unsaved, Waves
 from shoal.windows.settings import Window
 
-MOST_REMEMBERED = 1_000_000
+MOST_REMEMBERED, MOST_REMEMBERED_BYTES = 1_000_000, 128 << 20
 
 
 class Save(Call[Unsaved]):
@@ -33,12 +34,14 @@ class Owner:
         self.handlers: Handlers = {Save: lambda call: self.waves.submit(call.parcels)}
         self._calendar, self._network = calendar, network
         self._saved: dict[Window, set[bytes]] = {}  # only spares the crew a copy: sealing takes a union anyway
+        self._saved_bytes: Counter[Window] = Counter()
 
     async def _save_wave(self, parcels: Parcels) -> Unsaved:
         closed = self._calendar.page.closed
         self._saved = {window: records for window, records in self._saved.items() if window.slot > closed}
-        if sum(map(len, self._saved.values())) > MOST_REMEMBERED:
-            self._saved = {}
+        self._saved_bytes = Counter({window: self._saved_bytes[window] for window in self._saved})
+        if sum(map(len, self._saved.values())) > MOST_REMEMBERED or self._saved_bytes.total() > MOST_REMEMBERED_BYTES:
+            self._saved, self._saved_bytes = {}, Counter()
         outcomes = await together(self._save(window, records) for window, records in parcels.items())
         return {window: outcome for window, outcome in zip(parcels, outcomes, strict=True) if outcome != "saved"}
 
@@ -58,5 +61,6 @@ class Owner:
                 epochs.append(epoch := await answer)
                 if epoch is not None and epochs.count(epoch) >= quorum(crew):
                     saved |= fresh
+                    self._saved_bytes[window] += len(call.batch)
                     return "saved"
         return "closed" if None in epochs else "unknown"
