@@ -25,7 +25,7 @@ a script, and now and then a part reports them as one. So crews that most parts 
 more parts are settled first. A find that they already cover adds nothing.
 
 My first rule kept anyone who was in a tenth of a crew's finds. One blend in four finds then joined two crews for good.
-A member now needs a third.
+A member now needs a third, and the whole range has no vote.
 
 ## Result
 

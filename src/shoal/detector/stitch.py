@@ -74,9 +74,14 @@ def _crews(finds: list[_Find]) -> list[_Crew]:
             for member in members:
                 founded[member].append(crew)
         crew.finds.append(find)
+    in_parts = {member for find in finds if find.part is not None for member in find.group.members}
     for crew in crews:
-        times = Counter(member for find in crew.finds for member in find.group.members)
-        crew.members = {member for member, count in times.items() if count >= SELDOM * len(crew.finds)}
+        votes = [find.group.members for find in crew.finds if find.part is not None]
+        times = Counter(member for members in votes for member in members)
+        crew.members = {member for member, count in times.items() if count >= SELDOM * len(votes)}
+        # The whole range blends crews more often than its parts do, so it only adds those whom no part saw.
+        slow = {member for find in crew.finds if find.part is None for member in find.group.members}
+        crew.members |= slow - in_parts if votes else slow
         crew.words = {keyword_hash(word) for find in crew.finds for word in find.group.keywords}
     return crews
 
