@@ -38,3 +38,14 @@ No capability announces `msgid`, so the listener sends itself a message and look
 
 The library is `irctokens`, which parses and builds lines, is typed and has no dependencies. Its companion `ircstates`
 would keep the list of users, but pins an old `pendulum`, and the listener needs its own record of each speaker anyway.
+
+## Exports, without slowing plain JSON Lines
+
+One process reads the files for all the workers, at 0.13 us a line, and parsing a line costs 1 us. So looking at each line
+there would make reading the bottleneck, and putting each exporter's habits into the parser would put them on every node's
+hot path. An exporter writes a whole column in one way, so four lines of each chunk decide whether it is converted.
+Reading 3 million plain lines took 0.37 to 0.40 s of CPU, against 0.44 to 0.48 s before, in three alternate runs on a busy
+machine. CSV, which now shares its rules with JSON, went from 1.3 to 2.2 s to 1.8 to 2.1 s for 300,000 rows.
+
+A date that reads in two ways waits for the end of its file. Taking the order of the first row that shows one would be
+sooner, but in two exports pasted together a later row can show the other.

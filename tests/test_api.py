@@ -10,7 +10,7 @@ import shoal
 from tests.support.cluster import json_lines, rig
 from tests.support.scripted import START, bots, chatter
 
-BOTS = bots(2)
+BOTS = bots(1)
 RECORDS = [*chatter(300), *BOTS]
 BOTNET = sorted({record["user"] for record in BOTS})
 

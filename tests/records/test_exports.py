@@ -201,6 +201,8 @@ def test_other_rows_settle_the_day_order(read):
         (json_lines([{"when": 1, "user": "u", "text": "x"}] * 5000), "--map ts=NAME .*when, user, text"),
         (json.dumps([{"ts": 1, "who": "u", "text": "x"}] * 50), "--map user=NAME"),
         (json.dumps({name: {"0": value} for name, value in OWN.items()}, indent=1), 'orient="records"'),
+        (json.dumps({name: {"0": value} for name, value in OWN.items()}, separators=",:"), 'orient="records"'),
+        (json.dumps([list(OWN.values())] * 9), 'orient="records"'),
         (json.dumps([OWN] * 9)[:-20], "not valid JSON after item 8"),
     ],
     ids=lambda value: value[:20],
@@ -212,6 +214,11 @@ def test_a_file_in_the_wrong_format_gets_one_message(read, content, cause):
 
 def test_good_lines_after_many_bad_ones_are_read(read):
     assert len(read("junk\n" * 20_000 + json_lines([OWN]), rejected=["not a JSON object"] * 20_000)) == 1
+
+
+@pytest.mark.parametrize(("first", "reason"), [("[]", "not a JSON object"), ('{"data": []}', "no field named")])
+def test_an_odd_first_line_does_not_make_json_lines_a_document(read, first, reason):
+    assert len(read(f"{first}\n{json_lines([OWN])}", rejected=[reason])) == 1
 
 
 def test_a_file_whose_texts_are_all_empty_is_warned_of(read, notes):

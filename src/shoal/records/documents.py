@@ -20,20 +20,24 @@ ITEMS_AT_ONCE = 2000
 _ARRAYS = ("messages", "comments", "data", "items", "records", "rows", "results")
 _ROOMS = ("channel.name", "streamer.name", "name")  # beside the array, in Discord, Twitch and Telegram exports
 _HOLDS_ARRAY = re.compile(rb'"(?:%b)"\s*:\s*\[' % "|".join(_ARRAYS).encode())
-_OPENS_DOCUMENT = re.compile(rb"\[\s*(\{|\]|$)|\{[ \t\r]*\n\s*\"")
+# An array, an indented object, or the objects with numbered keys that pandas writes by default.
+_OPENS_DOCUMENT = re.compile(rb'\[\s*([]{[]|$)|\{[ \t\r]*\n\s*"|\{("[^"]*":\{)?"0":')
 
 
 def is_document(head: bytes, layout: Layout) -> bool:
     head = head[: LONGEST_LINE_BYTES + 1].lstrip()
-    if _OPENS_DOCUMENT.match(head):
-        return True
     first = head[: head.find(b"\n") + 1 or None]
-    if not first.startswith(b"{") or not _HOLDS_ARRAY.search(first):
+    if not _OPENS_DOCUMENT.match(head) and not (first.startswith(b"{") and _HOLDS_ARRAY.search(first)):
         return False
+    # A first line that is whole may be only an odd one in JSON Lines.
+    return _decoded(first) is None or not any(is_message(_decoded(line), layout) for line in head.splitlines())
+
+
+def _decoded(line: bytes) -> object:
     try:
-        return not is_message(decode(first), layout)
+        return decode(line)
     except UNDECODABLE:
-        return True
+        return None
 
 
 def chunks(converter: Converter, head: bytes, read: Callable[[int], bytes]) -> Iterator[Chunk]:

@@ -9,6 +9,7 @@ from shoal.records.rows import Converter, Fields, Row
 
 MOST_SHAPES = 1000
 _USUAL_DEPTH = 2  # as in author.id; deeper fields are found only by --map
+_NOT_AN_OBJECT = 'the item is not a JSON object; in pandas, save with orient="records"'
 # What Telegram, Discord and Slack write under a user's name when they join, leave or pin.
 _NOTICES = {
     "type": ("service", "GuildMemberJoin", "ChannelPinnedMessage", "ThreadCreated", "RecipientAdd", "RecipientRemove"),
@@ -32,7 +33,7 @@ class Objects:
 
     def _row(self, number: int, value: Any, room: str | None) -> Fields | Rejected | bytes:
         if not isinstance(value, dict):
-            return value if isinstance(value, bytes) else Rejected(number, "the item is not a JSON object")
+            return value if isinstance(value, bytes) else Rejected(number, _NOT_AN_OBJECT)
         if any(value.get(key) in kinds for key, kinds in _NOTICES.items()):
             return b""
         places = self._places.get(shape := tuple(value), {})
