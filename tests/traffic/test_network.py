@@ -164,3 +164,8 @@ def test_files_are_the_same_with_any_number_of_workers_and_differ_by_seed(tmp_pa
     facts = write_files(STORMY, tmp_path / "small", seconds=200)
     assert len(count_people(read(tmp_path / "small"))) == facts.unique_messages
     assert write_files(replace(STORMY, seed=4), tmp_path / "small", seconds=200).groups != facts.groups
+
+
+def test_a_larger_network_can_keep_the_relays_that_see_each_user():
+    people = Network(Scenario(users=500, relays=1000, seen_by=0.02)).people
+    assert set(people.sees.sum(0)) == {20}

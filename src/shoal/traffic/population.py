@@ -12,7 +12,7 @@ from shoal.traffic.spelling import Posts
 from shoal.traffic.styles import PERIOD_S
 
 MOST_COHORTS = 2048
-RELAY_SHARE, LEAST_RELAYS = 0.05, 3
+LEAST_RELAYS = 3
 HOT_RELAY_EVERY, HOT_RELAY_LOAD = 50, 3
 ACTIVITY_SIGMA = 1.15
 BOT_SHARE, BOT_ACTIVITY = 0.002, 10  # activity is in multiples of the mean
@@ -33,7 +33,7 @@ class Population:
         self._chance = chance
         self.room_starts = _room_starts(scenario)
         self.home = np.repeat(np.arange(scenario.room_count, dtype=np.int32), np.diff(self.room_starts))
-        self.cohort_relays = _choose_relays(self.cohorts, scenario.relays, chance.stream(About.RELAYS))
+        self.cohort_relays = _choose_relays(self.cohorts, scenario, chance.stream(About.RELAYS))
         self.sees: Mask = np.zeros((scenario.relays, self.cohorts), bool)
         self.sees[self.cohort_relays, np.arange(self.cohorts)[:, None]] = True
         rates, self.is_bot = _rates(scenario, puppets, chance.stream(About.PEOPLE))
@@ -84,11 +84,12 @@ def _room_starts(scenario: Scenario) -> Ints:
     return starts
 
 
-def _choose_relays(cohorts: int, relays: int, random: np.random.Generator) -> Ints:
+def _choose_relays(cohorts: int, scenario: Scenario, random: np.random.Generator) -> Ints:
     """Each cohort's relays, drawn by popularity. The first is the one that its users connect through."""
+    relays = scenario.relays
     popularity = random.lognormal(0, 0.2, relays)
     popularity[random.choice(relays, -(-relays // HOT_RELAY_EVERY), replace=False)] = HOT_RELAY_LOAD
-    count = max(LEAST_RELAYS, round(RELAY_SHARE * relays))
+    count = max(LEAST_RELAYS, round(scenario.seen_by * relays))
     return np.argsort(random.exponential(size=(cohorts, relays)) / popularity)[:, :count].copy()
 
 

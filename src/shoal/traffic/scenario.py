@@ -30,6 +30,7 @@ OUTAGES = {
 class Scenario:
     users: int = 10_000
     relays: int = 20
+    seen_by: float = 0.05  # the share of the relays that see each user
     seed: int = 0
     messages: float = 22.5  # ordinary chat, for each user in each period
     rooms: int | None = None  # by default, one for every 50 users
@@ -44,6 +45,8 @@ class Scenario:
             raise ValueError(f"users must be from 1 to {MOST_USERS:,}")
         if not 1 <= self.relays <= 10_000:
             raise ValueError("relays must be from 1 to 10,000")
+        if not 0 < self.seen_by <= 1:
+            raise ValueError("seen-by must be above 0 and at most 1")
         if not 0 <= self.messages <= 1000:
             raise ValueError("messages must be from 0 to 1,000 a user")
         if self.seed < 0 or self.group_count < 0:

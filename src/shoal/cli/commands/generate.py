@@ -40,6 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--preset", choices=PRESETS, default="default", help="a ready-made network")
     add("--users", type=options.positive, metavar="N", help=f"default: {Scenario.users}")
     add("--relays", type=options.positive, metavar="N", help=f"default: {Scenario.relays}")
+    add("--seen-by", type=float, metavar="SHARE", help=f"the relays that see each user (default: {Scenario.seen_by})")
     add("--rooms", type=options.positive, metavar="N", help="default: one for every 50 users")
     add("--seed", type=int, metavar="N", help="default: 0")
     add("--messages", type=float, metavar="N", help=f"a user's mean in 15 minutes (default: {Scenario.messages})")
