@@ -194,10 +194,10 @@ def test_members_who_join_late_stay_in_their_group():
 
 @pytest.mark.parametrize(
     ("second", "strangers", "floods"),
-    [(0, 0, 0), (889, 0, 0), (450, 0, 1), (889, 10, 1)],
-    ids=["cut by the start", "cut by the end", "not cut", "with other people"],
+    [(0, 0, 0), (889, 0, 0), (450, 0, 0), (889, 10, 1)],
+    ids=["cut by the start", "cut by the end", "in the middle", "with other people"],
 )
-def test_a_wave_that_the_range_cuts_is_not_a_second_group(second, strangers, floods):
+def test_a_wave_that_few_members_join_is_not_a_second_group(second, strangers, floods):
     chat = Chat(users=1200, seed=0)
     people = chat.newcomers(60)
     for turn in range(100, 800, 160):

@@ -10,8 +10,9 @@ import msgspec
 
 from shoal.casework.report import Report
 from shoal.cli import annotations, options
-from shoal.detector.findings import Group
+from shoal.detector.findings import Group, Rejected
 from shoal.detector.index.loud import Capped
+from shoal.records.keywords import keyword_hash, keywords
 from shoal.refresh.result import Coverage, Result
 from shoal.runtime.terminal import counted, harmless, moment, some, table
 from shoal.windows.calendar import Outage
@@ -23,7 +24,14 @@ _RAW_CONTROLS = re.compile(rb"\x7f|\xc2[\x80-\x9f]")
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_json(parser)
-    parser.add_argument("--full", action="store_true", help="list every member, keyword and room of each group")
+    parser.add_argument("--full", action="store_true", help="list every member, keyword, room and reason of each group")
+    parser.add_argument(
+        "--why-not",
+        nargs="?",
+        const="",
+        metavar="WORD",
+        help="list the candidates that were taken for crowds, and why; with WORD, those with that keyword or room",
+    )
 
 
 def print_json(value: object) -> None:
@@ -37,8 +45,34 @@ def print_json(value: object) -> None:
 def print_result(encoded: bytes, arguments: argparse.Namespace) -> None:
     if arguments.json:
         print_json(msgspec.Raw(encoded))
+    elif arguments.why_not is not None:
+        print(_why_not(msgspec.json.decode(encoded, type=Report), arguments.why_not))
     else:
         print(describe(msgspec.json.decode(encoded, type=Report), full=arguments.full))
+
+
+def _why_not(result: Result, word: str) -> str:
+    asked = set(map(keyword_hash, keywords(word)))
+
+    def is_meant(one: Group | Rejected) -> bool:
+        return not word or word in one.rooms or not asked.isdisjoint(map(keyword_hash, one.keywords))
+
+    paragraphs = [f"{group.id} has it, and is reported." for group in result.groups if word and is_meant(group)]
+    for one in filter(is_meant, result.rejected):
+        title = f"{counted(one.size, 'account')} in {some(one.rooms, 3)}: {some(one.keywords, 8) or 'no keywords'}"
+        paragraphs.append("\n".join([harmless(title), *(f"  {line}" for line in reason_lines(one))]))
+    nothing = (
+        "No rejected candidate that the result keeps has it." if word else "The result keeps no rejected candidate."
+    )
+    return "\n\n".join([headline(result), *(paragraphs or [nothing])])
+
+
+def reason_lines(one: Group | Rejected) -> list[str]:
+    if one.probability is None:
+        return []
+    why = "Why" if isinstance(one, Group) else "Why not"
+    chance = min(max(one.probability, 0.01), 0.99)
+    return [f"{chance:.0%} likely to be a campaign. {why}:", *(f"- {reason}" for reason in one.reasons)]
 
 
 def describe(result: Result, *, full: bool = False) -> str:
@@ -129,7 +163,7 @@ def _in_full(group: Group, result: Result) -> str:
         f"{name} (also {', '.join(other_names[name])})" if name in other_names else name for name in group.members
     ]
     lines = [f"{group.id}: {counted(len(members), 'member')}, score {group.score:,.2f}"]
-    lines += (f"  {line}" for line in annotations.about(group.id, result))
+    lines += (f"  {line}" for line in [*reason_lines(group), *annotations.about(group.id, result)])
     for label, items in (("keywords", group.keywords), ("rooms", group.rooms), ("members", members)):
         lines += textwrap.wrap(
             harmless(", ".join(items)),

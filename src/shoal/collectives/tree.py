@@ -18,8 +18,8 @@ class Branch:
 
         A short row misses some columns, so for a root in it the rows come first and then its column.
         """
-        in_full_row = len(grid.row(root)) == grid.width
-        line, trunk = (grid.column(seat), grid.row(root)) if in_full_row else (grid.row(seat), grid.column(root))
+        trunk = trunk_of(grid, root)
+        line = grid.column(seat) if trunk == grid.row(root) and len(trunk) == grid.width else grid.row(seat)
         head = next(member for member in line if member in trunk)
         if seat != head:
             return cls(head, ())
@@ -27,3 +27,8 @@ class Branch:
         if seat != root:
             return cls(root, on_line)
         return cls(None, on_line + tuple(member for member in trunk if member != seat))
+
+
+def trunk_of(grid: Grid, root: int) -> range:
+    """The root, and the seats that gather a line for it."""
+    return grid.row(root) if len(grid.row(root)) == grid.width else grid.column(root)

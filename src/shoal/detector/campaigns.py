@@ -1,44 +1,113 @@
-"""The search for coordinated groups: screen, propose and confirm."""
+"""The search for coordinated groups: screen, propose, confirm and judge."""
 
-from dataclasses import dataclass
-from typing import Any
+from typing import NamedTuple
+
+import numpy as np
 
 from shoal.arrays import Array
+from shoal.arrays.runs import runs
 from shoal.collectives.team import Team
-from shoal.detector.confirm.learn import FEWEST_SAYERS, is_worth_following, signature_of
-from shoal.detector.confirm.profile import Profile
-from shoal.detector.confirm.rounds import Found, confirm
-from shoal.detector.confirm.signature import Match, Signature, match
+from shoal.detector.confirm.choose import best_first, campaigns_of, distinct_groups, found
+from shoal.detector.confirm.counter import Counter
+from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
+from shoal.detector.confirm.match import Matches, match
+from shoal.detector.confirm.profile import FEWEST_MEMBERS, Profile
+from shoal.detector.confirm.rounds import confirm
+from shoal.detector.confirm.signature import Signature, Signatures
 from shoal.detector.confirm.split import parts_of
-from shoal.detector.confirm.tally import Tally
+from shoal.detector.confirm.tally import Tallies, Tally
+from shoal.detector.confirm.verdict import Found, Verdict
 from shoal.detector.index.tokens import Index
-from shoal.detector.judge.rules import pattern_of
+from shoal.detector.judge.features import FEATURES, measure
+from shoal.detector.judge.model import Judge
 from shoal.detector.propose import propose
-from shoal.detector.screen.entries import screen
+from shoal.detector.screen.entries import Entries, screen
+from shoal.detector.timing.moments import FEWEST_WAVES
+from shoal.detector.timing.rhythm import Rhythms
+
+SHOWN_REJECTIONS = 20
+"""So many of the likeliest rejected candidates are kept, and so many of the most conspicuous."""
 
 
-@dataclass
-class _Campaign:
-    index: Index
-    talk: Array
+class Judged(NamedTuple):
+    """A verdict on every candidate, this seat's acts in them, and the fit of the model that proposed them."""
 
-    def profile(self, counts: Tally) -> Profile | None:
-        return Profile.of(counts, self.index, FEWEST_SAYERS, least_sigmas=4)
-
-    def signatures(self, profile: Profile) -> list[tuple[Any, ...]]:
-        return [signature_of(part) for part in parts_of(profile) if is_worth_following(part)]
-
-    def match(self, signature: tuple[Any, ...]) -> Match:
-        return match(self.index, self.talk, Signature(*signature))
-
-    def pattern(self, profile: Profile) -> str | None:
-        return pattern_of(profile)
+    verdicts: list[Verdict]
+    matches: Matches
+    fit: float
 
 
-def campaigns(index: Index, team: Team) -> tuple[list[Found], float]:
-    """The groups, and the model's fit."""
+class _Campaigns:
+    """Candidates that are known by their words, and beside them those that are known by their moments."""
+
+    def __init__(self, index: Index, entries: Entries, talk: Array, model: Judge) -> None:
+        self.index, self.rhythms = index, Rhythms(index)
+        self._talk, self._counter, self._judge = talk, Counter(index, entries), model
+
+    def match(self, signatures: Signatures) -> Matches:
+        by_words, by_ticks = np.flatnonzero(~signatures.by_ticks), np.flatnonzero(signatures.by_ticks)
+        worded = match(self.index, self._talk, signatures.take(by_words))
+        timed = self.rhythms.match(
+            signatures.take(by_ticks), self._free(worded, (signatures.timed & (signatures.fewest_acts > 1))[by_words])
+        )
+        return Matches.joined([(by_words, worded), (by_ticks, timed)])
+
+    def _free(self, worded: Matches, keeps_time: Array) -> Array:
+        """The users whose moments no script explains."""
+        user = self.index.user[worded.message]
+        starts, acts = runs(worded.candidate << 32 | user)
+        free = np.ones(len(self.index.activity), bool)
+        free[user[starts[(acts >= FEWEST_WAVES - 1) & keeps_time[worded.candidate[starts]]]]] = False
+        return free
+
+    def count(self, matches: Matches, signatures: Signatures, *, judging: bool) -> Tallies:
+        tallies = self._counter.count(matches, signatures, judging=judging)
+        if judging:
+            return tallies
+        return tallies._replace(moments=self.rhythms.count(matches, np.flatnonzero(signatures.by_ticks)))
+
+    def signatures(self, counts: Tally, rounds_left: int) -> list[Signature]:
+        return self.rhythms.signatures(counts) if counts.by_ticks else signatures_of(self._profile(counts), rounds_left)
+
+    def verdicts(self, tallies: list[Tally]) -> list[Verdict]:
+        large = (one for one in tallies if one.sums.members >= FEWEST_MEMBERS and one.sums.sampled_members)
+        profiles = [one for one in map(self._profile, large) if len(one.words) or one.tally.by_ticks]
+        features = np.array([measure(one) for one in profiles], np.float32).reshape(len(profiles), len(FEATURES))
+        return [
+            Verdict.of(one, _pattern(one), probability, row, divisible=len(parts_of(one)) > 1)
+            for one, row, probability in zip(
+                profiles, features, self._judge.probabilities(features).tolist(), strict=True
+            )
+        ]
+
+    def _profile(self, counts: Tally) -> Profile:
+        return Profile.of(counts, self.index, FEWEST_SAYERS, LEAST_SIGMAS)
+
+
+def _pattern(profile: Profile) -> str:
+    if profile.tally.by_ticks:
+        return "timing"
+    if profile.copied and (profile.brief or profile.tally.typical_acts < 2):
+        return "flood"
+    return "lockstep" if profile.recurs else "steady"
+
+
+def judged(index: Index, model: Judge, team: Team) -> Judged:
     with team.phase("screen", "counts"):
         entries, talk = screen(index, team)
     seeds, fit = propose(index, entries, team)
     with team.phase("confirm", "evidence"):
-        return confirm(_Campaign(index, talk), entries, seeds, [], team)[0], fit
+        candidates = _Campaigns(index, entries, talk, model)
+        in_burst = np.zeros(len(index.user), bool)
+        in_burst[entries.message[entries.timed]] = True
+        return Judged(*confirm(candidates, seeds, team, candidates.rhythms.rider(explained=in_burst)), fit)
+
+
+def campaigns(verdicts: list[Verdict], matches: Matches, threshold: float) -> tuple[list[Found], list[Found]]:
+    """The groups, and the rejected candidates that someone is likeliest to ask about."""
+    accepted = distinct_groups(best_first([one for one in verdicts if one.probability >= threshold]))
+    doubted = sorted((one for one in verdicts if one.probability < threshold), key=lambda one: -one.probability)
+    rejected = distinct_groups(doubted, before=accepted)
+    conspicuous = sorted(rejected[SHOWN_REJECTIONS:], key=lambda one: -one.score)
+    shown = rejected[:SHOWN_REJECTIONS] + conspicuous[:SHOWN_REJECTIONS]
+    return [found(parts, matches) for parts in campaigns_of(accepted)], [found([one], matches) for one in shown]

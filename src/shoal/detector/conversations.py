@@ -3,60 +3,89 @@
 Here all that a member says counts, so a user belongs where their words fit the members' rates better than the rest's.
 """
 
-from dataclasses import dataclass
-from typing import Any
+import math
 
 import numpy as np
 
+from shoal.arrays import Array
 from shoal.arrays.runs import distinct, firsts
 from shoal.collectives.team import Team
+from shoal.detector.confirm.choose import best_first, distinct_groups, found
+from shoal.detector.confirm.counter import Counter
+from shoal.detector.confirm.learn import key_of
+from shoal.detector.confirm.match import Matches, fixed
 from shoal.detector.confirm.profile import RAREST, Profile
-from shoal.detector.confirm.rounds import Found, confirm
-from shoal.detector.confirm.signature import Match, exact
+from shoal.detector.confirm.rounds import confirm
+from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.confirm.tally import Tally
+from shoal.detector.confirm.verdict import Found, Verdict
 from shoal.detector.index.tokens import Index, message_of, word_of
 from shoal.detector.propose import Seed, propose
 from shoal.detector.screen.entries import FULL_WEIGHT, Entries
 
-FEWEST_MEMBERS = 3
+FEWEST_TALKERS = 3
+FEWEST_SAYERS, LEAST_SIGMAS = 2, 2.0
 LEAST_SCORE = 6.0
+LEAST_EVIDENCE = 2.0
 OWN_RATIO = 6
 """Those who say only what everyone says also differ from the rest, but their words are not this much their own."""
 
 
-@dataclass
-class _Conversation:
-    index: Index
+class _Conversations:
+    def __init__(self, index: Index, entries: Entries) -> None:
+        self.index, self.count = index, Counter(index, entries).count
 
-    def profile(self, counts: Tally) -> Profile | None:
-        return Profile.of(counts, self.index, fewest_sayers=2, least_sigmas=2)
-
-    def signatures(self, profile: Profile) -> list[tuple[Any, ...]]:
-        """Words, their log odds, how many more of them a member says in a message, and the least evidence."""
+    def signatures(self, counts: Tally, rounds_left: int) -> list[Signature]:
+        """The base is what each of a user's messages costs: how many more of the words a member says in one."""
+        profile, bins = self._profile(counts), len(self.index.bins)
         outside = profile.outside + RAREST
-        weights, extra = exact(np.log(profile.inside / outside)), float((profile.inside - outside).sum())
-        return [(profile.words, weights, extra, max(2.0, float(np.log(self.index.totals.users / profile.size))))]
+        signature = Signature(
+            words=profile.words,
+            weights=np.log(profile.inside / outside)[:, None].repeat(2, 1),
+            rates=np.zeros(bins),
+            leaning=no_leaning(bins),
+            key=key_of(profile.words, counts.sums.fingerprint),
+            size=profile.size,
+            least_evidence=max(LEAST_EVIDENCE, math.log(self.index.totals.users / profile.size)),
+            base=float((outside - profile.inside).sum()),
+        )
+        return [signature] if len(profile.words) else []
 
-    def match(self, signature: tuple[Any, ...]) -> Match:
-        words, weights, extra, least = signature
+    def match(self, signatures: Signatures) -> Matches:
+        each = [
+            self._match(signatures.words[at], signatures.weights[at, 0], base, least)
+            for at, base, least in zip(signatures.each_words(), signatures.base, signatures.least_evidence, strict=True)
+        ]
+        return Matches.of([acts for acts, _ in each], [evidence for _, evidence in each])
+
+    def _match(self, words: Array, weights: Array, base: float, least: float) -> tuple[Array, int]:
         index, users = self.index, len(self.index.activity)
         at, lengths = index.find(words)
         user = index.user[message_of(index.tokens[at])]
-        evidence = np.bincount(user, np.repeat(weights, lengths), users) - extra * index.activity
+        evidence = np.bincount(user, np.repeat(weights, lengths), users) + base * index.activity
         member = (evidence > least) & (np.bincount(user, minlength=users) >= 2)
-        return Match(np.flatnonzero(member[index.user]), words, exact(evidence[member]).sum())
+        return np.flatnonzero(member[index.user]), int(fixed(evidence[member]).sum())
 
-    def pattern(self, profile: Profile) -> str | None:
-        own = profile.inside.sum() >= OWN_RATIO * profile.outside.sum()
-        return "conversation" if own and profile.size >= FEWEST_MEMBERS and profile.score >= LEAST_SCORE else None
+    def verdicts(self, tallies: list[Tally]) -> list[Verdict]:
+        return [
+            Verdict.of(profile, "conversation", 1.0, np.zeros(0), divisible=False)
+            for profile in map(self._profile, tallies)
+            if profile.inside.sum() > OWN_RATIO * profile.outside.sum()
+            and profile.size >= FEWEST_TALKERS
+            and profile.score >= LEAST_SCORE
+        ]
+
+    def _profile(self, counts: Tally) -> Profile:
+        return Profile.of(counts, self.index, FEWEST_SAYERS, LEAST_SIGMAS)
 
 
-def conversations(index: Index, known: list[Found], team: Team) -> tuple[list[Found], float]:
-    """The subgroups that are not known already, and the model's fit."""
+def conversations(index: Index, team: Team) -> tuple[list[Found], float]:
+    """The subgroups, and the model's fit."""
     entries = _distinctive(index)
     seeds, fit = propose(index, entries, team)
     with team.phase("confirm", "evidence"):
-        return confirm(_Conversation(index), entries, [_whole(index, seed) for seed in seeds], known, team)[0], fit
+        verdicts, matches = confirm(_Conversations(index, entries), [_whole(index, seed) for seed in seeds], team)
+    return [found([one], matches) for one in distinct_groups(best_first(verdicts))], fit
 
 
 def _distinctive(index: Index) -> Entries:

@@ -10,14 +10,16 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct
 from shoal.collectives.team import Team, add
-from shoal.detector.confirm.rounds import SHOWN_WORDS, Found
+from shoal.detector.confirm.choose import SAME_GROUP
 from shoal.detector.confirm.tally import room_of
-from shoal.detector.findings import Group, KeywordRate, Timeline
+from shoal.detector.confirm.verdict import Found
+from shoal.detector.findings import Group, KeywordRate, Rejected, Timeline
 from shoal.detector.index.bins import MAX_BINS
 from shoal.detector.index.spelling import Spellings, merged_spellings, shown_spellings, spellings
 from shoal.detector.index.tokens import Index, message_of
+from shoal.detector.judge.model import judge
 
-WITHIN_GROUP = 0.9
+REJECTED_WORDS, REJECTED_ROOMS = 8, 3
 
 
 class _Part(NamedTuple):
@@ -30,31 +32,36 @@ class _Part(NamedTuple):
     rooms: dict[int, str]
 
 
-def describe(index: Index, found: list[Found], team: Team) -> list[Group] | None:
-    """Strongest first. None except on the root."""
-    parts = team.collect([_part(index, one) for one in found], lambda seats: list(map(_merged, *seats)))
+def describe(
+    index: Index, found: list[Found], rejected: list[Found], team: Team
+) -> tuple[list[Group], list[Rejected]] | None:
+    """Groups strongest first, and rejections in their order. None except on the root."""
+    own = [*(_part(index, one) for one in found), *(_unnamed(index, one) for one in rejected)]
+    parts = team.collect(own, lambda seats: list(map(_merged, zip(*seats, strict=True))))
     if parts is None:
         return None
-    groups = [_group(index, one, part) for one, part in zip(found, parts, strict=True)]
-    whole = [group for group in groups if not _is_cut_wave(group, groups)]
-    return sorted(whole, key=lambda group: (-group.score, group.members))
+    groups = [_group(index, one, part) for one, part in zip(found, parts, strict=False) if part]
+    campaigns = [set(group.members) for group in groups if group.probability is not None]
+    kept = [group for group in groups if group.probability is not None or not _is_one_of(group, campaigns)]
+    rejections = [_rejection(one, part) for one, part in zip(rejected, parts[len(found) :], strict=True) if part]
+    return sorted(kept, key=lambda group: (-group.score, group.members)), rejections
 
 
-def _is_cut_wave(group: Group, groups: list[Group]) -> bool:
-    """Whether a flood is the part of a lockstep group's wave that falls inside the range.
+def _is_one_of(conversation: Group, campaigns: list[set[str]]) -> bool:
+    people = set(conversation.members)
+    return any(len(people & members) > SAME_GROUP * len(people) for members in campaigns)
 
-    When the wave has a new text, too few members send it for the group to learn its words.
-    """
-    at_edge = group.timeline and (group.timeline.counts[0] or group.timeline.counts[-1])
-    if group.pattern != "flood" or not at_edge:
-        return False
-    members = set(group.members)
-    shared = (len(members.intersection(other.members)) for other in groups if other.pattern == "lockstep")
-    return max(shared, default=0) >= WITHIN_GROUP * len(members)
+
+def _unnamed(index: Index, found: Found) -> _Part | None:
+    if not len(found.acts):
+        return None
+    words, rooms = found.verdict.words[:REJECTED_WORDS], found.verdict.rooms[:REJECTED_ROOMS]
+    nothing = np.zeros(0, np.int64)
+    return _Part([], nothing, nothing, spellings(index, found.acts, words), _rooms(index, found.acts, rooms))
 
 
 def _part(index: Index, found: Found) -> _Part:
-    table, verdict, acts = index.table, found.verdict._replace(words=found.verdict.words[:SHOWN_WORDS]), found.acts
+    table, verdict, acts = index.table, found.verdict, found.acts
     users = distinct(index.user[acts])
     at, lengths = index.find(verdict.words)
     message = message_of(index.tokens[at])
@@ -62,22 +69,22 @@ def _part(index: Index, found: Found) -> _Part:
     by_members = np.bincount(word[np.isin(index.user[message], users)], minlength=len(lengths))
     said = np.array([[*by_members, index.activity[users].sum()], [*lengths, len(table)]], np.int64)
     words = spellings(index, acts, verdict.words)
-    places = _places(verdict.rooms, room_of(index.room[acts]))
-    rooms = {shown: table.message(int(index.row[acts[at]])).room for shown, at in places}
+    rooms = _rooms(index, acts, verdict.rooms)
     names = [table.names[user] for user in users.tolist()]
     said += index.left_out.said(verdict.words, names)
     return _Part(names, said, np.bincount(index.bin[acts], minlength=len(index.bins)), words, rooms)
 
 
-def _places(wanted: Array, values: Array) -> list[tuple[int, int]]:
-    """Which of the wanted values occur, each with one place where it does."""
-    if not len(values):
-        return []
-    equal = wanted[:, None] == values
-    return [(shown, int(equal[shown].argmax())) for shown in np.flatnonzero(equal.any(1)).tolist()]
+def _rooms(index: Index, acts: Array, wanted: Array) -> dict[int, str]:
+    """The names of the wanted rooms that the acts are in, by their place."""
+    equal = wanted[:, None] == room_of(index.room[acts])
+    shown = np.flatnonzero(equal.any(1)).tolist()
+    return {place: index.table.message(int(index.row[acts[equal[place].argmax()]])).room for place in shown}
 
 
-def _merged(*parts: _Part) -> _Part:
+def _merged(seats: tuple[_Part | None, ...]) -> _Part | None:
+    if not (parts := [part for part in seats if part]):
+        return None
     members, said, acts_by_bin, words, rooms = zip(*parts, strict=True)
     return _Part(
         [name for names in members for name in names],
@@ -103,6 +110,18 @@ def _group(index: Index, found: Found, part: _Part) -> Group:
         messages=int(part.acts_by_bin.sum()),
         rates=rates,
         timeline=_timeline(index, part.acts_by_bin),
+        probability=round(found.verdict.probability, 3) if len(found.verdict.features) else None,
+        reasons=judge().reasons(found.verdict.features, reported=True) if len(found.verdict.features) else [],
+    )
+
+
+def _rejection(found: Found, part: _Part) -> Rejected:
+    return Rejected(
+        size=found.verdict.size,
+        keywords=list(shown_spellings(part.words).values()),
+        rooms=[text for _, text in sorted(part.rooms.items())],
+        probability=round(found.verdict.probability, 3),
+        reasons=judge().reasons(found.verdict.features, reported=False),
     )
 
 

@@ -1,12 +1,12 @@
 """The detector. Every seat runs it on its own people, and the groups do not depend on how people are split."""
 
 from shoal.collectives.team import Team
-from shoal.detector.campaigns import campaigns
+from shoal.detector.campaigns import campaigns, judged
 from shoal.detector.conversations import conversations
 from shoal.detector.describe import describe
 from shoal.detector.findings import Findings
 from shoal.detector.index.tokens import Index
-from shoal.detector.timing.rhythm import rhythms
+from shoal.detector.judge.model import judge
 from shoal.records.question import Question
 from shoal.records.table import Table
 
@@ -17,12 +17,11 @@ def detect(table: Table, question: Question, team: Team) -> Findings | None:
         index = Index.of(table, question, team)
     if not len(index.bins):
         return Findings([], 0.0) if team.is_root else None
-    found, fit = campaigns(index, team)
-    with team.phase("rhythm", "factors"):
-        found += rhythms(index, found, team)
+    verdicts, matches, fit = judged(index, judge(), team)
+    found, rejected = campaigns(verdicts, matches, judge().threshold)
     if question.rooms is not None:
-        subgroups, fit = conversations(index, found, team)
+        subgroups, fit = conversations(index, team)
         found += subgroups
     with team.phase("describe", "evidence"):
-        groups = describe(index, found, team)
-    return None if groups is None else Findings(groups, fit)
+        described = describe(index, found, rejected, team)
+    return None if described is None else Findings(described[0], fit, described[1])

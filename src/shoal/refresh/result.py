@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from shoal.detector.findings import Group
+from shoal.detector.findings import Group, Rejected
 from shoal.detector.index.loud import Capped
 from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings, Window
@@ -127,6 +127,7 @@ class Result(msgspec.Struct, kw_only=True):
     rooms: dict[str, int] | UnsetType = UNSET
     fit: float
     groups: list[Group]
+    rejected: list[Rejected] = []
     other_names: dict[str, list[str]] = {}
     nicks: dict[str, list[str]] = {}
     tracking: dict[str, Track] = {}

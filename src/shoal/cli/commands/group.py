@@ -60,6 +60,7 @@ def _describe(report: Report, evidence: Evidence | None, most_members: int | Non
         f"{counted(len(group.members), 'member')}, score {group.score:,.1f}, {group.pattern}",
         *(["A conversation is not an accusation."] if group.pattern == "conversation" else []),
         harmless(f"Busiest rooms: {some(group.rooms, 10)}"),
+        *render.reason_lines(group),
     ]
     yield "\n".join(
         [*lines, *annotations.about(group.id, report), *annotations.hidden_lines(report), *_notes(evidence)]

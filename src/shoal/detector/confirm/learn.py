@@ -1,16 +1,22 @@
-"""From a campaign's profile to its next signature. Only the root runs this."""
+"""From a campaign's profile to its next signatures.
 
-from dataclasses import replace
+Where the counts leave it open who belongs, both readings are followed, and the judge chooses between them.
+"""
+
+import math
 
 import numpy as np
+import xxhash
 
 from shoal.arrays import Array
-from shoal.detector.confirm.profile import MOST_WORDS, RAREST, Profile
-from shoal.detector.confirm.signature import Signature, exact
+from shoal.detector.confirm.match import LONGEST_ODDS
+from shoal.detector.confirm.profile import ALIKE, FEWEST_MEMBERS, MOST, MOST_WORDS, RAREST, Profile
+from shoal.detector.confirm.signature import ANY_TALK, Signature, no_leaning
+from shoal.detector.confirm.split import parts_of
 
-FEWEST_SAYERS = 3
+FEWEST_SAYERS, LEAST_SIGMAS = 3, 4.0
 IN_ROOM_TALK = 0.03
-"""A word counts as this common in a room that is talking about it."""
+"""A word counts as this common in a room that is talking about it, less the share of its uses that are the group's."""
 LIKELIEST = 0.9
 LEAST_INFORMATION = 3.0
 STOP_WORD = 0.03
@@ -20,62 +26,161 @@ COMMON_WORD, AMPLE_INFORMATION = 0.003, 15.0
 with any three of them. With no times to go by, they help to show that a conversation has no edge."""
 SURE_OF_TIMES = 20.0
 """In nats. Any few users coincide a little, and a signature that believed it would shut out the other members."""
+OWN_TIMES = 0.95
+"""The share of acts that a signature expects at the times seen so far."""
 MOST_EXPECTED = 8
 """A busy group's quiet members are not held to more acts than this."""
+LEAST_EFFORT = 0.2
+"""A member of a group that repeats itself has at least this share of the typical member's acts."""
+MANY_SINGLES = 0.15
+"""With this share of members who act once, acting once is one of the group's ways."""
+STEEPEST = 4
+"""Where single acts outnumber pairs of acts by more than this, they are other people's."""
+THROWAWAY = 0.85
+"""Where this share of the members say nothing else, a talker with one act was copied by them, or quotes them."""
+ALONE, PHRASE, SENTENCE = 1.5, 2.5, 5.0
+"""With so many own words in an act, it is one word; or a message needs two of them, or three."""
+ANCHOR_INSIDE, ANCHOR_OURS = 0.6, 0.1
+"""An anchor is a name or link that most acts hold, and of whose uses the group makes at least this share."""
+MOST_ANCHORS, NEARLY_ALL = 2, 0.85
+ANCHOR_BONUS = 10.0
+"""In nats. An anchor among words that vary is all there is to go by, so it must be enough."""
+RESEMBLANCE, AMPLE_ODDS = 0.35, 8.0
+"""An act needs this share of the nats that the typical act has above AMPLE_ODDS. Two campaigns can have a few words in
+common that ordinary talk lacks, and would drift into one."""
+LEAD_OURS, LEAD_LIFT = 0.2, 8
+"""The members make at least this share of a lead's uses, and say it this many times as often as others do."""
+LEAD_SUPPORT, SHARED_LEAD_SUPPORT = 0.3, 0.65
+"""The share of the members who must say a lead. If others say it too, it may be that of a group which has some of
+the members, and more must."""
+LOST_FRINGE, LOST_SIZE = 3, 30
 
 
-def is_worth_following(profile: Profile) -> bool:
+def signatures_of(profile: Profile, rounds_left: int) -> list[Signature]:
+    parts = [part for part in parts_of(profile) if _is_worth_following(part)] if len(profile.words) else []
+    signatures = [_signature(part, fewest, rounds_left) for part in parts for fewest in _fewest_acts(part)]
+    return signatures + (_widened(parts[0]) if len(parts) == 1 and rounds_left else [])
+
+
+def key_of(*parts: Array | int) -> int:
+    return xxhash.xxh3_64_intdigest(b"".join(np.asarray(part).tobytes() for part in parts))
+
+
+def _is_worth_following(profile: Profile) -> bool:
     """A candidate can drift to words that everyone says, which are costly to match and prove nothing."""
+    blurred = profile.tally.sums.fringe > LOST_FRINGE * profile.size
+    lost = blurred and profile.size >= LOST_SIZE and profile.waves < 2
+    everywhere = profile.tally.devotion >= MOST and _anchors(profile).any()
+    return not lost and bool(everywhere or profile.information.sum() >= LEAST_INFORMATION)
+
+
+def _fewest_acts(profile: Profile) -> list[int]:
+    """The acts that make a member: one, several, or either.
+
+    A group that repeats itself can hide among people who mention its words once. It then shows as a second peak.
+    """
     tally = profile.tally
-    lost = tally.sums.evidence > 0 and tally.sums.fringe > 3 * profile.size and profile.size >= 30 and profile.waves < 2
-    return not lost and profile.information.sum() >= LEAST_INFORMATION
+    once, twice, more = int(tally.by_acts[1]), int(tally.by_acts[2]), int(tally.by_acts[3:].sum())
+    repeating = np.cumsum(tally.by_acts[2:])
+    several = max(2, round(LEAST_EFFORT * (2 + int(np.searchsorted(repeating, repeating[-1] / 2)))))
+    if twice + more < FEWEST_MEMBERS - 1:
+        return [1]
+    apart = once + tally.sums.singles > STEEPEST * twice
+    if once >= MANY_SINGLES * profile.size:
+        return [1, several] if more > twice and (apart or once > 2 * twice) else [1]
+    return [several] if apart or several > 2 or not twice else [1]
 
 
 def _without(profile: Profile, share: float, enough: float) -> Profile:
     """Less the words in this share of all messages, if the rest give an act `enough` nats."""
     kept = profile.outside < share
-    if profile.information[kept].sum() < enough:
-        return profile
-    return replace(profile, words=profile.words[kept], inside=profile.inside[kept], outside=profile.outside[kept])
+    return profile if kept.all() or profile.information[kept].sum() < enough else profile.with_words(kept)
 
 
-def signature_of(profile: Profile) -> Signature:
-    """With new leads, which may come at other times, the signature asks nothing of time."""
-    leads, lead_rates = _leads(profile)
+def _signature(profile: Profile, fewest_acts: int, rounds_left: int) -> Signature:
+    """With new leads, which may come at other times, the signature asks nothing of time. A later round checks them."""
+    tally = profile.tally
+    leads, lead_rates = _leads(profile) if rounds_left else (profile.words[:0], profile.inside[:0])
     keeps_time = profile.timed and profile.timing > SURE_OF_TIMES
-    timed, copied = keeps_time and not len(leads), profile.copied and not len(leads)
+    recurs, when = keeps_time and profile.recurs, _times(profile, keeps_time and not len(leads))
     profile = _without(profile, STOP_WORD, 2 * LEAST_INFORMATION)
-    if keeps_time and profile.waves >= 2:
+    if recurs:
         profile = _without(profile, COMMON_WORD, AMPLE_INFORMATION)
-    own_words = profile.own_words
+    own_words, unseen = profile.own_words, np.zeros(len(leads))
     inside = np.concatenate([profile.inside, lead_rates]) * own_words / (own_words + lead_rates.sum())
     inside = np.minimum(inside, LIKELIEST)[:, None]
-    outside = np.concatenate([profile.outside, np.zeros(len(leads))])[:, None] + np.array([RAREST, IN_ROOM_TALK])
+    in_talk = RAREST + IN_ROOM_TALK * (1 - np.concatenate([profile.ours, unseen]))
+    outside = np.concatenate([profile.outside, unseen])[:, None] + np.stack([np.full_like(in_talk, RAREST), in_talk], 1)
     absent = np.log1p(-inside) - np.log1p(-outside[:, :1])
-    when = _own_times(profile) if timed else profile.index.bins.shares
+    weights = np.log(inside / outside) - absent
+    base = float(absent.sum())
+    if not len(leads):
+        base -= RESEMBLANCE * max(0.0, float(inside[:, 0] @ weights[:, 0]) + base - AMPLE_ODDS)
+    anchors = _deciding(profile) if fewest_acts == 1 else []
+    weights[anchors] += ANCHOR_BONUS
+    words, one_in = np.concatenate([profile.words, leads]), math.log(profile.index.totals.users / profile.size)
     return Signature(
-        words=np.concatenate([profile.words, leads]),
-        weights=exact(np.log(inside / outside) - absent),
-        base=float(absent.sum()),
-        fewest_words=1 if own_words < 2.5 else 2 if own_words < 5 else 3,
-        rates=when * min(profile.tally.typical_acts, MOST_EXPECTED),
-        timed=timed,
-        fewest_acts=1 if copied else profile.fewest_acts,
-        least_evidence=0.0 if copied else 0.5 * float(np.log(profile.index.totals.users / profile.size)),
-        leaning=profile.tally.leaning,
+        words=words,
+        weights=weights,
+        rates=when * min(max(tally.typical_acts, fewest_acts), MOST_EXPECTED),
+        leaning=tally.leaning,
+        key=key_of(np.sort(words), tally.leaning, tally.acts_by_bin > 0, tally.sums.fingerprint, fewest_acts),
+        size=profile.size,
+        least_evidence=one_in / 2,
+        least_alone=one_in,
+        base=base,
+        fewest_words=1 if own_words < PHRASE or len(anchors) else 2 if own_words < SENTENCE else 3,
+        fewest_acts=fewest_acts,
+        most_talk=0 if tally.sums.silent >= THROWAWAY * profile.size else ANY_TALK,
+        timed=recurs and not len(leads),
     )
 
 
-def _own_times(profile: Profile) -> Array:
-    """Each bin's share of the acts, with some left for the next bins and for any time at all."""
-    acts = profile.tally.acts_by_bin
-    return np.asarray(0.95 * np.convolve(acts / acts.sum(), [0.1, 0.8, 0.1])[1:-1] + 0.05 * profile.index.bins.shares)
+def _anchors(profile: Profile) -> Array:
+    return np.asarray((profile.inside >= ANCHOR_INSIDE) & (profile.ours >= ANCHOR_OURS))
+
+
+def _deciding(profile: Profile) -> list[int]:
+    """The best anchor, if it stands alone, or if it is the group's own and the other words vary."""
+    best = int(np.argmax(profile.inside * profile.ours))
+    varied = profile.shared_words < max(PHRASE, ALIKE * profile.own_words)
+    enough = profile.shared_words < ALONE or (varied and profile.ours[best] >= MOST)
+    return [best] if enough and _anchors(profile)[best] else []
+
+
+def _widened(profile: Profile) -> list[Signature]:
+    """Everyone who says an anchor of this script. They may be the rest of its campaign, with other lines or roles."""
+    if profile.shared_words < PHRASE or profile.size < FEWEST_SAYERS:
+        return []
+    bins = profile.index.bins
+    return [
+        Signature(
+            words=profile.words[at : at + 1],
+            weights=np.full((1, 2), LONGEST_ODDS),
+            rates=bins.shares,
+            leaning=no_leaning(len(bins)),
+            key=key_of(profile.words[at : at + 1]),
+            size=round(profile.size / profile.ours[at]),
+            least_evidence=0.0,
+        )
+        for at in np.flatnonzero(_anchors(profile) & (profile.ours < NEARLY_ALL))[:MOST_ANCHORS]
+    ]
+
+
+def _times(profile: Profile, own: bool) -> Array:
+    """Each bin's share of the acts. A group's `own` times leave some for the next bins and for any time at all."""
+    acts, anyones = profile.tally.acts_by_bin, profile.index.bins.shares
+    if not own:
+        return anyones
+    return np.asarray(OWN_TIMES * np.convolve(acts / acts.sum(), [0.1, 0.8, 0.1])[1:-1] + (1 - OWN_TIMES) * anyones)
 
 
 def _leads(profile: Profile) -> tuple[Array, Array]:
     """Screened words that many members say outside their acts, and few others say at all; and their rates."""
     leads, sums = profile.tally.leads, profile.tally.sums
-    theirs = leads.messages * sums.members / sums.sampled_members >= 0.7 * leads.uses
-    at = np.flatnonzero(theirs & (leads.members >= max(FEWEST_SAYERS, 0.4 * sums.sampled_members)))
+    least = np.clip(LEAD_LIFT * sums.messages / profile.index.totals.messages, LEAD_OURS, ALIKE)
+    ours = leads.messages * sums.members / sums.sampled_members / leads.uses
+    support = np.where((ours >= ALIKE) | (profile.own_words < ALONE), LEAD_SUPPORT, SHARED_LEAD_SUPPORT)
+    at = np.flatnonzero((ours >= least) & (leads.members >= np.maximum(FEWEST_SAYERS, support * sums.sampled_members)))
     at = at[~np.isin(leads.word[at], profile.words)][:MOST_WORDS]
     return leads.word[at], leads.messages[at] / sums.sampled_acts

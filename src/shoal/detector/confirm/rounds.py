@@ -1,140 +1,91 @@
-"""From seeds to members, on the unscreened messages: learn each signature, match everyone against it, and repeat."""
+"""From seeds to members, on the unscreened messages: learn each signature, match everyone against it, and repeat.
 
-from dataclasses import dataclass
-from typing import Any, NamedTuple, Protocol
+A round is one trip through the team, in which each of several seats adds up and learns a share of the candidates.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.collectives.team import Team
+from shoal.collectives.team import Team, add
 from shoal.detector.confirm import tally
-from shoal.detector.confirm.profile import Profile
-from shoal.detector.confirm.signature import Match
+from shoal.detector.confirm.match import Matches
+from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
+from shoal.detector.confirm.tally import Tallies, Tally
+from shoal.detector.confirm.verdict import Verdict
 from shoal.detector.index.tokens import Index
 from shoal.detector.propose import Seed
-from shoal.detector.screen.entries import Entries
 
-ROUNDS = 4
-SAMPLED_MEMBERS = 150
-SHOWN_WORDS, SHOWN_ROOMS = 20, 10
-SAME_GROUP = 0.7
+ROUNDS = 3
+FEWEST_FOLLOWED = 2
+
+R = TypeVar("R")
+_Part = tuple[Tallies, Array]
 
 
 class Model(Protocol):
-    """A kind of group. `match` runs on every seat, and the rest on the root."""
+    """A kind of group. `match` and `count` run on every seat, and the rest where a candidate's tally is added up."""
 
-    index: Index
-
-    def profile(self, counts: tally.Tally) -> Profile | None: ...
-    def signatures(self, profile: Profile) -> list[tuple[Any, ...]]: ...
-    def match(self, signature: tuple[Any, ...]) -> Match: ...
-    def pattern(self, profile: Profile) -> str | None: ...
-
-
-class Verdict(NamedTuple):
-    """A confirmed group, as every seat knows it. `words` and `rooms` are hashes, strongest first."""
-
-    pattern: str
-    score: float
-    size: int
-    words: Array
-    rooms: Array
+    @property
+    def index(self) -> Index: ...
+    def match(self, signatures: Signatures) -> Matches: ...
+    def count(self, matches: Matches, signatures: Signatures, *, judging: bool) -> Tallies: ...
+    def signatures(self, counts: Tally, rounds_left: int) -> list[Signature]: ...
+    def verdicts(self, tallies: list[Tally]) -> list[Verdict]: ...
 
 
-@dataclass(frozen=True)
-class Found:
-    """`acts` are this seat's."""
+class Rider(NamedTuple):
+    """Counts that travel with the first round, and the further candidates that their sum gives."""
 
-    verdict: Verdict
-    acts: Array
-
-
-def confirm(
-    model: Model, entries: Entries, seeds: list[Seed], known: list[Found], team: Team, rounds: int = ROUNDS
-) -> tuple[list[Found], list[Array]]:
-    """The new groups, and this seat's acts of every candidate, whether or not it was a group."""
-    counter = tally.Counter(model.index, entries, [one.acts for one in known])
-    matches, sizes = [Match(seed.messages, entries.word[:0]) for seed in seeds], [seed.size for seed in seeds]
-
-    def profiles(tallies: tally.Tallies) -> list[Profile | None]:
-        return _different([model.profile(one) for one in tally.each(tallies, matches, len(model.index.bins))])
-
-    def learn(tallies: tally.Tallies) -> list[tuple[int, tuple[Any, ...]]]:
-        return [(one.size, signature) for one in profiles(tallies) if one for signature in model.signatures(one)]
-
-    def judge(tallies: tally.Tallies) -> list[Verdict | None]:
-        each = profiles(tallies)
-        return _new(model, [_verdict(model, profile) if profile else None for profile in each], each, known)
-
-    def count() -> tally.Tallies:
-        return counter.count(matches, [_sample_of(size) for size in sizes])
-
-    for _ in range(rounds):
-        learned = team.combine(count(), tally.merge, learn) if matches else []
-        matches, sizes = [model.match(signature) for _, signature in learned], [size for size, _ in learned]
-    verdicts = team.combine(count(), tally.merge, judge) if matches else []
-    found = [Found(Verdict(*verdict), one.acts) for verdict, one in zip(verdicts, matches, strict=True) if verdict]
-    return found, [one.acts for one in matches]
+    counts: Array
+    signatures: Callable[[Array], list[Signature]]
 
 
-def _sample_of(size: float) -> float:
-    """A power of two, so that a member more or less does not change who is sampled."""
-    return float(2.0 ** -np.floor(np.log2(max(1, size / SAMPLED_MEMBERS))))
+NO_RIDER = Rider(np.zeros(0, np.int32), lambda _: [])
 
 
-def _different(profiles: list[Profile | None]) -> list[Profile | None]:
-    """Candidates that have come to the same members and words need be followed only once."""
-    kept: dict[int, Profile] = {}
-    for at, profile in enumerate(profiles):
-        if profile and not any(
-            profile.tally.common[place] == profile.size == other.size and np.array_equal(profile.words, other.words)
-            for place, other in kept.items()
-        ):
-            kept[at] = profile
-    return [kept.get(at) for at in range(len(profiles))]
+def confirm(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER) -> tuple[list[Verdict], Matches]:
+    """A verdict on each candidate that lasted, and this seat's acts."""
+    bins = len(model.index.bins)
+    nothing = np.zeros(0, np.uint64), np.zeros((0, 2)), np.zeros(bins), no_leaning(bins)
+    signatures = Signatures.of([Signature(*nothing, key=0, size=int(s.size), least_evidence=0) for s in seeds], bins)
+    matches = Matches.of([seed.messages for seed in seeds])
+    for rounds_left in reversed(range(ROUNDS)):
+        signatures = _learned(model, matches, signatures, rounds_left, rider, team)
+        matches, rider = model.match(signatures), NO_RIDER
+        if not len(signatures.key):
+            return [], matches
+    tallies = model.count(matches, signatures, judging=True)
+    shares = _shared(tallies, signatures, NO_RIDER, team, lambda each, _: model.verdicts(each))
+    return [Verdict(*verdict) for share in shares for verdict in share], matches
 
 
-def _verdict(model: Model, profile: Profile) -> Verdict | None:
-    if (pattern := model.pattern(profile)) is None:
-        return None
-    rooms = profile.tally.rooms
-    busiest = rooms.room[np.argsort(-rooms.acts, kind="stable")[:SHOWN_ROOMS]]
-    return Verdict(pattern, round(profile.score, 1), profile.size, profile.words, busiest)
+def _learned(
+    model: Model, matches: Matches, signatures: Signatures, rounds_left: int, rider: Rider, team: Team
+) -> Signatures:
+    def learn(each: list[Tally], ridden: Array) -> Signatures:
+        learned = [signature for one in each for signature in model.signatures(one, rounds_left)]
+        return Signatures.of(learned + (rider.signatures(ridden) if len(ridden) else []), len(model.index.bins))
+
+    return Signatures.joined(_shared(model.count(matches, signatures, judging=False), signatures, rider, team, learn))
 
 
-def _new(
-    model: Model, verdicts: list[Verdict | None], profiles: list[Profile | None], known: list[Found]
-) -> list[Verdict | None]:
-    """Of candidates that came to much the same group, keep the strongest, and none if the group is known.
+def _shared(
+    tallies: Tallies, signatures: Signatures, rider: Rider, team: Team, finish: Callable[[list[Tally], Array], R]
+) -> list[R]:
+    """`finish` of each share of the candidates. The rider has a share to itself, if there are several."""
 
-    One that would still come apart in two gives way to its parts.
-    """
-    kept = {len(verdicts) + at: one.verdict for at, one in enumerate(known)}
-    groups = [(at, one, of) for at, (one, of) in enumerate(zip(verdicts, profiles, strict=True)) if one and of]
+    def merge(parts: list[_Part]) -> _Part:
+        return Tallies.merged([part[0] for part in parts]), add([part[1] for part in parts])
 
-    def order(group: tuple[int, Verdict, Profile]) -> tuple[bool, float, int]:
-        """Not by score, which a candidate that has only just grown earned under its old signature."""
-        _, verdict, profile = group
-        return (
-            len(model.signatures(profile)) > 1,
-            -profile.tally.sums.acts * profile.information.sum(),
-            verdict.words[0],
-        )
+    def split(part: _Part, seats: int) -> list[_Part]:
+        shares = max(1, seats - (len(rider.counts) > 0))
+        bounds = np.minimum(np.arange(seats + 1), shares) * len(signatures.key) // shares
+        return list(zip(part[0].split(bounds), [part[1][:0]] * (seats - 1) + [part[1]], strict=True))
 
-    for at, verdict, profile in sorted(groups, key=order):
-        if not _repeats(verdict, [(other, profile.tally.common[place]) for place, other in kept.items()]):
-            kept[at] = verdict
-    return [kept.get(at) for at in range(len(verdicts))]
+    def finished(part: _Part) -> R:
+        return finish(tally.each(part[0], signatures, FEWEST_FOLLOWED), part[1])
 
-
-def _repeats(verdict: Verdict, others: list[tuple[Verdict, int]]) -> bool:
-    """Whether it has much the same people as one other group, or mostly people who are in groups with its keywords.
-
-    Each other group comes with the number of members in common.
-    """
-    overlapping = [(other, common) for other, common in others if common]
-    if any(2 * common > SAME_GROUP * (verdict.size + other.size) for other, common in overlapping):
-        return True
-    words = verdict.words[:SHOWN_WORDS]
-    alike = [(other, common) for other, common in overlapping if np.isin(words, other.words[:SHOWN_WORDS]).any()]
-    return sum(common / min(verdict.size, other.size) for other, common in alike) > SAME_GROUP
+    return team.shared((tallies, rider.counts), merge, split, finished)

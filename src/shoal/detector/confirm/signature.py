@@ -1,100 +1,105 @@
-"""A candidate's signature (which words, at which times), and who on a seat matches it.
+"""A candidate's signature: which words, at which times, and how much of it makes a member.
 
 The model: on top of their ordinary talk, members send `rates[t]` campaign messages in bin t, and each holds each
 signature word with its own probability. A message that the model explains better than ordinary talk is an act.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import runs
-from shoal.detector.index.tokens import Index, message_of
+from shoal.arrays.runs import ranges
 
-LONGEST_ODDS = 30.0
-"""One message never counts for more than this many nats: its words are not independent."""
 TICKS_PER_BIN = 8
 """Groups with the same words are told apart by times this fine."""
-NO_LEANING = np.zeros(0, np.int8)
+ANY_TALK = 1 << 30
 
 
 class Signature(NamedTuple):
     """A message's log odds are `base` plus the `weights` of its `words`: one for most rooms, one where it is talk.
 
-    A group parted from another by its times has a `leaning` for each tick. A member's acts add up to 0 or more.
+    Someone with a single act needs `least_alone` nats in place of `least_evidence`, and may send `most_talk` other
+    messages. A group parted from another by its times has a `leaning` for each tick, and a member's acts add up to 0
+    or more. With `by_ticks`, the words are moments. `size` is the members expected. Of signatures with one `key`,
+    only one is followed.
     """
 
     words: Array
     weights: Array
-    base: float
-    fewest_words: int
     rates: Array
-    timed: bool
-    fewest_acts: int
+    leaning: Array
+    key: int
+    size: int
     least_evidence: float
-    leaning: Array = NO_LEANING
+    least_alone: float = 0.0
+    base: float = 0.0
+    fewest_words: int = 1
+    fewest_acts: int = 1
+    most_talk: int = ANY_TALK
+    timed: bool = False
+    by_ticks: bool = False
 
 
-class Match(NamedTuple):
-    """The members' acts in order, the words that they matched, and their evidence in nats.
+class Signatures(NamedTuple):
+    """The same fields, as columns with a row for each candidate. `words` and `weights` lie end to end, by `lengths`."""
 
-    `others` acted but are not members, and the `fringe` of those nearly are. `leaning` is the signature's.
-    """
-
-    acts: Array
+    lengths: Array
     words: Array
-    evidence: float = 0.0
-    others: int = 0
-    fringe: int = 0
-    leaning: Array = NO_LEANING
+    weights: Array
+    rates: Array
+    leaning: Array
+    key: Array
+    size: Array
+    least_evidence: Array
+    least_alone: Array
+    base: Array
+    fewest_words: Array
+    fewest_acts: Array
+    most_talk: Array
+    timed: Array
+    by_ticks: Array
+
+    @classmethod
+    def of(cls, each: Sequence[Signature], bins: int) -> "Signatures":
+        """Half precision also makes the sums of weights exact, in any order."""
+
+        def column(name: str, kind: type, *shape: int) -> Array:
+            return np.array([getattr(one, name) for one in each], kind).reshape(len(each), *shape)
+
+        return cls(
+            np.array([len(one.words) for one in each], np.int32),
+            np.concatenate([np.zeros(0, np.uint64), *(one.words for one in each)]),
+            np.concatenate([np.zeros((0, 2)), *(one.weights for one in each)]).astype(np.float16),
+            column("rates", np.float16, bins),
+            column("leaning", np.int8, bins * TICKS_PER_BIN),
+            column("key", np.uint64),
+            column("size", np.int32),
+            *(column(name, np.float32) for name in ("least_evidence", "least_alone", "base")),
+            *(column(name, np.int32) for name in ("fewest_words", "fewest_acts", "most_talk")),
+            *(column(name, bool) for name in ("timed", "by_ticks")),
+        )
+
+    @classmethod
+    def joined(cls, parts: Sequence[Sequence[Array]]) -> "Signatures":
+        """One of each key, in order of key, which also spreads costly candidates evenly."""
+        whole = cls(*map(np.concatenate, zip(*parts, strict=True)))
+        order = np.lexsort((whole.base, whole.key))
+        return whole.take(order[np.unique(whole.key[order], return_index=True)[1]])
+
+    @property
+    def starts(self) -> Array:
+        return np.asarray(np.cumsum(self.lengths) - self.lengths)
+
+    def take(self, which: Array) -> "Signatures":
+        at = ranges(self.starts[which], self.lengths[which])
+        return Signatures(self.lengths[which], self.words[at], self.weights[at], *(rows[which] for rows in self[3:]))
+
+    def each_words(self) -> list[slice]:
+        """Where each candidate's words and weights lie."""
+        return [slice(at, at + length) for at, length in zip(self.starts.tolist(), self.lengths.tolist(), strict=True)]
 
 
-def exact(nats: Array) -> Array:
-    """Rounded so that sums come out the same in any order."""
-    return np.asarray(np.round(nats * 256) / 256)
-
-
-def match(index: Index, talk: Array, signature: Signature) -> Match:
-    message, odds = _text_odds(index, talk, signature)
-    if not len(message):  # as on most seats of a large team
-        return Match(message, signature.words, leaning=signature.leaning)
-    user, expected = index.user[message], signature.rates.sum()
-    starts, lengths = runs(user)
-    per_message = np.exp(np.minimum(odds, LONGEST_ODDS)) / index.activity[user]
-    ratio = per_message * (signature.rates / index.bins.shares)[index.bin[message]]
-    evidence = np.add.reduceat(np.log1p(ratio), starts) - expected
-    is_act = ratio > 1
-    acts = np.add.reduceat(is_act, starts, dtype=np.int64)
-    if signature.timed:
-        at_any_time = np.add.reduceat(np.log1p(per_message * expected), starts) - expected
-        acts *= evidence > at_any_time - 1
-    if len(signature.leaning):
-        leaning = signature.leaning[index.ticks(TICKS_PER_BIN, message)]
-        acts *= np.add.reduceat(is_act * leaning, starts, dtype=np.int64) >= 0
-    member = (acts >= signature.fewest_acts) & (evidence > signature.least_evidence)
-    others = ~member & (acts > 0)
-    fringe = others & (2 * acts >= signature.fewest_acts) & (evidence > 0)
-    return Match(
-        message[is_act & np.repeat(member, lengths)],
-        signature.words,
-        exact(evidence[member]).sum(),
-        others.sum(),
-        fringe.sum(),
-        signature.leaning,
-    )
-
-
-def _text_odds(index: Index, talk: Array, signature: Signature) -> tuple[Array, Array]:
-    """The messages whose words favour the signature, in order, and their log odds.
-
-    A long message is that much likelier to hold any word by chance.
-    """
-    at, lengths = index.find(signature.words)
-    weight = np.repeat(2 * np.arange(len(lengths)), lengths) + talk[at]
-    packed = np.sort(message_of(index.tokens[at]) << 16 | weight)
-    starts, hits = runs(packed >> 16)
-    odds = np.add.reduceat(signature.weights.ravel()[packed & 0xFFFF], starts) + signature.base
-    kept = np.flatnonzero((odds > 0) & (hits >= signature.fewest_words))
-    message = packed[starts[kept]] >> 16
-    return message, odds[kept] - hits[kept] * np.log(np.maximum(1, index.length[message] / index.totals.length))
+def no_leaning(bins: int) -> Array:
+    return np.zeros(bins * TICKS_PER_BIN, np.int8)

@@ -1,4 +1,4 @@
-"""Part a candidate that is two groups, which share some members, words or times. Only the root runs this."""
+"""Part a candidate that is two groups, which share some members, words or times."""
 
 from dataclasses import replace
 from typing import NamedTuple
@@ -8,10 +8,9 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts, runs
 from shoal.detector.chance import sigmas
-from shoal.detector.confirm.profile import Profile
+from shoal.detector.confirm.profile import FEWEST_MEMBERS, Profile
 from shoal.detector.confirm.signature import TICKS_PER_BIN
 from shoal.detector.confirm.tally import Words
-from shoal.detector.judge.rules import FEWEST_MEMBERS
 
 FEWEST_APART = 4
 FEWEST_FEATURES = 2
@@ -65,11 +64,11 @@ def parts_of(profile: Profile) -> list[Profile]:
         return [profile]
     without_leads = replace(tally, leads=Words(*(column[:0] for column in tally.leads)))
     own = np.isin(tally.trait_words, profile.words)
-    said = _bits(tally.traits[:, :1], len(own))[:, own]
-    if sides := _sides(said, *_poles(said)):
+    said = bits(tally.traits[:, :1], len(own))[:, own]
+    if not profile.has_one_name and (sides := _sides(said, *_poles(said))):
         parts = [np.isin(profile.words, tally.trait_words[own][side]) for side in sides]
         return [_with_words(replace(profile, tally=without_leads), part) for part in parts]
-    if not profile.timed:
+    if not profile.recurs:
         return [profile]
     return _parts_by_time(replace(profile, tally=without_leads)) or [profile]
 
@@ -79,7 +78,7 @@ def _parts_by_time(profile: Profile) -> list[Profile]:
     tally = profile.tally
     used = profile.busy | (tally.by_bin >= max(FEWEST_APART, SMALLEST_PART * profile.size))
     used_ticks = np.repeat(used, TICKS_PER_BIN)
-    ticks = _bits(tally.traits[:, 1:], len(used_ticks)) & used_ticks
+    ticks = bits(tally.traits[:, 1:], len(used_ticks)) & used_ticks
     bins = _Spans.of(ticks, np.arange(0, len(used_ticks), TICKS_PER_BIN))
     poles = _poles(bins.acted)
     if crews := _crews(bins, *poles, least=IN_BIN) or _crews_by_turns(ticks):
@@ -146,14 +145,15 @@ def _same_waves(busy: Array, left: Array, right: Array) -> bool:
     return len(np.intersect1d(ours, theirs)) >= 0.75 * min(len(ours), len(theirs))
 
 
-def _bits(masks: Array, count: int) -> Array:
+def bits(masks: Array, count: int) -> Array:
+    """Members x masks, as members x `count` flags."""
     octets = masks.astype("<u8", order="C").view(np.uint8)
     return np.unpackbits(octets, axis=1, count=count, bitorder="little").view(bool)
 
 
 def _with_words(profile: Profile, kept: Array) -> Profile:
-    inside = profile.inside[kept] * profile.own_words / profile.inside[kept].sum()
-    return replace(profile, words=profile.words[kept], inside=inside, outside=profile.outside[kept])
+    part = profile.with_words(kept)
+    return replace(part, inside=part.inside * profile.own_words / part.own_words)
 
 
 def _poles(has: Array) -> tuple[Array, Array]:

@@ -164,6 +164,10 @@ class Index:
         """Where each word's tokens are, end to end, and how many there are for each."""
         return _find(self.tokens, words)
 
+    def count(self, words: Array) -> Array:
+        """This seat's tokens of each word."""
+        return _spans(self.tokens, words)[1]
+
     def tokens_in(self, messages: Array) -> Array:
         """Sorted, and numbered by their message's place in `messages`."""
         lengths = self.length[messages]
@@ -177,10 +181,14 @@ def sliced(tokens: Array, slices: int) -> list[Array]:
     return np.split(tokens, np.searchsorted(tokens, cuts))
 
 
-def _find(tokens: Array, words: Array) -> tuple[Array, Array]:
+def _spans(tokens: Array, words: Array) -> tuple[Array, Array]:
     lowest = words << np.uint64(MESSAGE_BITS)
     starts = np.searchsorted(tokens, lowest)
-    lengths = np.searchsorted(tokens, lowest | _MESSAGE_MASK, "right") - starts
+    return starts, np.searchsorted(tokens, lowest | _MESSAGE_MASK, "right") - starts
+
+
+def _find(tokens: Array, words: Array) -> tuple[Array, Array]:
+    starts, lengths = _spans(tokens, words)
     return ranges(starts, lengths), lengths
 
 

@@ -26,6 +26,7 @@ from shoal.detector.screen.lines import in_fixed_lines
 from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, marks, places, room_codes, without_room
 from shoal.detector.screen.phrases import Phrase, in_shared_phrases
 from shoal.detector.screen.strongest import within_bounds
+from shoal.detector.screen.visitors import PASSING_THROUGH, Visitors
 
 FREQUENT = 10_000
 """Above this many uses, a word is counted by room only in rooms large enough to move its count."""
@@ -35,11 +36,12 @@ REPEAT_CHANCE = 0.25
 FULL_WEIGHT = 16
 FAINT = 0.2
 """An entry with this share of the full weight would have under a five-hundredth of its energy."""
-PASSING_THROUGH = 3
-"""Whoever has at most this many messages in a room is not in a conversation there, in which a link would be usual."""
+ERRAND = 0.75
+SWEPT_ROOMS = 3
+"""Whoever says a word in this many rooms within one bin makes a burst alone, and its time links them to nobody."""
 
 _ROOM_BITS = MESSAGE_BITS - BIN_BITS - 1
-_HABIT, _REPEAT, _COPY, _FIXED = 64, 128, 256, 512
+_HABIT, _REPEAT, _COPY, _FIXED = 256, 512, 1024, 2048
 
 
 @dataclass(frozen=True)
@@ -83,6 +85,7 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
         in_shared_phrases(index, word, message, _is_own_repeat(mark)),
         _scripted(index, word, message, _has(mark, Mark.ANY_BURST)),
     )
+    scripted |= _on_errand(index, message, _has(mark, Mark.CLEAR_ANY_BURST))
     talk[at[scripted]] = False
     company = np.bincount(message[burst], minlength=len(index.row)).take(message) >= 2
     clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST | _FIXED)
@@ -90,12 +93,29 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     prominence = _prominence(index, message[kept], clear[kept])
     kept, prominence = kept[prominence > FAINT], prominence[prominence > FAINT]
     word, message, timed = word[kept], message[kept], (burst | scripted)[kept]
+    timed[timed] = ~_swept(index, word[timed], message[timed])
     weight = prominence * _beyond_room(index, word, message, timed, team)
     phrased = (phrase[kept] == Phrase.CLEAR) & ~timed
     entries = Entries(word, message, np.ceil(FULL_WEIGHT * weight).astype(np.uint8), timed, phrased)
     entries = entries.take(weight > FAINT)
     entries = entries.take(within_bounds(entries.word, entries.message, index.user[entries.message], entries.weight))
     return entries.take(np.argsort(entries.phrased, kind="stable")), talk
+
+
+def _on_errand(index: Index, message: Array, bursting: Array) -> Array:
+    """Tokens of bursts, from someone who is in the room for nothing else. Its regulars take up a topic among others."""
+    visit = np.cumsum(firsts(index.user) | firsts(index.room), dtype=np.int32)
+    errands = np.bincount(visit[distinct(message[bursting])], minlength=len(visit) + 1)[visit[message]]
+    return np.asarray(bursting & (errands >= 2) & (errands >= ERRAND * index.in_room[message]))
+
+
+def _swept(index: Index, word: Array, message: Array) -> Array:
+    """For tokens in order of word and message."""
+    user, bin_ = index.user[message], index.bin[message]
+    new_user = firsts(word) | firsts(user)
+    spell = np.unique(np.cumsum(new_user) << BIN_BITS | bin_, return_inverse=True)[1]
+    rooms = np.bincount(spell, new_user | firsts(index.room[message]) | firsts(bin_))
+    return np.asarray(rooms[spell] >= SWEPT_ROOMS)
 
 
 def _prominence(index: Index, message: Array, clear: Array) -> Array:
@@ -133,13 +153,14 @@ def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
     """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk."""
     place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
     facts = np.stack([index.user, place, index.room_size, index.copied * _COPY], 1, dtype=np.int32, casting="unsafe")
-    at, mark, talk, before, along = [], [], [], 0, [in_fixed_lines(index)]
+    visitors = Visitors(index)
+    at, mark, talk, before, along = [], [], [], 0, [in_fixed_lines(index), *visitors.asks]
     for part, tokens in enumerate(sliced(index.tokens, index.totals.slices)):
         ask = Ask.joined([_marked(index, tokens[block], facts) for block in blocks(tokens, MESSAGE_BITS)])
         marked, *lines = team.ask(replace(ask, part=(part, index.totals.slices)), *along)
         del ask
         if lines:
-            along, in_lines = [], sliced(lines[0], index.totals.slices)
+            along, in_lines = [], sliced(np.union1d(lines[0], visitors.tokens(*lines[1:])), index.totals.slices)
         marked[np.searchsorted(tokens, in_lines[part])] |= _FIXED
         marked[_dropped_links(index, tokens, marked)] |= _FIXED
         wanted = np.flatnonzero(

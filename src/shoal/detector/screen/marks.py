@@ -43,6 +43,7 @@ class Mark(IntFlag):
     CLEAR_BURST = 4
     ANY_BURST = 8
     """The same, counting every room."""
+    CLEAR_ANY_BURST = 64
     CLEAR_HABIT = 32
     """More of those who say the word repeat it than for any subject of real chat."""
     TALK = 16
@@ -93,7 +94,8 @@ def marks(keys: Array, counts: Array, bin_shares: Array, second_use: float) -> A
     for_strays = (
         (shared * Mark.SHARED_HABIT + clear * Mark.CLEAR_HABIT)[:, None] + (bursts > BURST_SIGMAS) * Mark.BURST
     ) + (bursts > CLEAR_SIGMAS) * Mark.CLEAR_BURST
-    for_all = (_bursts(everywhere, bin_shares) > BURST_SIGMAS) * Mark.ANY_BURST
+    bursts = _bursts(everywhere, bin_shares)
+    for_all = (bursts > BURST_SIGMAS) * Mark.ANY_BURST + (bursts > CLEAR_SIGMAS) * Mark.CLEAR_ANY_BURST
     by_cell = np.stack([for_all | Mark.TALK, for_all | for_strays], 2).astype(np.uint8)
     return np.asarray(by_cell.ravel()[2 * cell + is_stray])
 

@@ -27,13 +27,13 @@ _SPELL = 64
 
 
 def between_ticks(index: Index, tick: Array, per_bin: int, free: Array) -> Array:
-    """Users who spoke in both of two ticks, weighed in two ways. Each row is a symmetric matrix's upper triangle.
+    """Users with `free` messages in both of two ticks, weighed in two ways. Each row is an upper triangle.
 
     The first only makes the talkative count for less. The second shows moments that are a bin or more apart, in a
     network several times as large.
     """
     ticks = per_bin * len(index.bins)
-    wanted = (free & (index.activity >= FEWEST_WAVES) & (index.activity <= MOST_WAVES))[index.user]
+    wanted = free & ((index.activity >= FEWEST_WAVES) & (index.activity <= MOST_WAVES))[index.user]
     keys = distinct(index.user[wanted].astype(np.int64) << _TICK_BITS | tick[wanted])
     starts, lengths = runs(keys >> _TICK_BITS)
 

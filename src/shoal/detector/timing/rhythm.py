@@ -1,127 +1,138 @@
 """Groups that share only their moments: members speak in the same few seconds again and again, in unrelated words.
 
 With no keyword to go by, the tensor collapses to users x ticks, and its time factor comes straight from Gram
-matrices between ticks. Candidates are then confirmed like any other, with each message's tick as its only word.
+matrices between ticks. The candidates are then confirmed beside the others, with ticks for a signature's words.
 """
 
-from dataclasses import dataclass, replace
-from typing import Any
+import math
+from functools import cached_property
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import firsts, ranges
-from shoal.collectives.team import Team, add
-from shoal.detector.confirm.learn import LIKELIEST
-from shoal.detector.confirm.profile import Profile
-from shoal.detector.confirm.rounds import Found, confirm
-from shoal.detector.confirm.signature import Match, exact
-from shoal.detector.confirm.tally import Tally
-from shoal.detector.index.tokens import MESSAGE_BITS, Index, message_of
-from shoal.detector.judge.rules import setting_of
-from shoal.detector.propose import Seed
-from shoal.detector.screen.entries import Entries
+from shoal.arrays.runs import distinct, firsts, ranges
+from shoal.detector.chance import sigmas
+from shoal.detector.confirm.counter import MOMENT_COUNTS
+from shoal.detector.confirm.learn import FEWEST_SAYERS, LIKELIEST, key_of
+from shoal.detector.confirm.match import Matches, fixed
+from shoal.detector.confirm.profile import LEAST_SUPPORT, RAREST
+from shoal.detector.confirm.rounds import NO_RIDER, Rider
+from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
+from shoal.detector.confirm.tally import Rows, Tally, no_rows, rows_of
+from shoal.detector.index.tokens import Index
 from shoal.detector.timing.moments import FEWEST_WAVES, MOST_TICKS, between_ticks, shared_moments, waves_of
 
 SHORTEST_TICK_S = 2.0
-FEWEST_MEMBERS = 8
-LEAST_SCORE = 20.0
-ROUNDS = 2
-"""A seed's ticks are nearly right already, and more rounds find no more members."""
+FEWEST_TICKS_PER_BIN = 4
 FIRST_GUESS = 100
 """The members that a seed is taken to have, which sets the evidence that each must show."""
+LEAST_EVIDENCE = 4.0
+TICK_SIGMAS = 3.0
+FEWEST_KEPT, LEAST_KEPT = 3, 0.4
+"""A member keeps at least so many moments, and this share of what members do on average."""
 
 
-@dataclass
-class _Rhythm:
-    """`free` marks the users who are in no known group, which would explain their times."""
+class Rhythms:
+    """One seat's messages by tick."""
 
-    index: Index
-    free: Array
+    def __init__(self, index: Index) -> None:
+        self._index = index
+        self._per_bin = min(MOST_TICKS // len(index.bins), int(index.bins.length_s / SHORTEST_TICK_S))
 
-    def profile(self, counts: Tally) -> Profile | None:
-        return Profile.of(counts, self.index, fewest_sayers=3, least_sigmas=3)
+    @cached_property
+    def _tick(self) -> Array:
+        return self._index.ticks(self._per_bin).astype(np.uint16)
 
-    def signatures(self, profile: Profile) -> list[tuple[Any, ...]]:
-        """Ticks, the extra messages that a member sends in each, its share of other talk, and the least evidence."""
-        if profile.tally.evidence and profile.score < 0:
+    @cached_property
+    def _volume(self) -> Array:
+        return np.bincount(self._tick, minlength=self._per_bin * len(self._index.bins))
+
+    @cached_property
+    def _by_tick(self) -> Array:
+        """The users of all messages, in order of tick and user."""
+        return np.asarray(self._index.user[np.argsort(self._tick, kind="stable")])
+
+    def rider(self, explained: Array) -> Rider:
+        """The search for moments, among the messages whose times no keyword has `explained`."""
+        bins = len(self._index.bins)
+        if self._per_bin < FEWEST_TICKS_PER_BIN or bins < 2 * FEWEST_WAVES:
+            return NO_RIDER
+        between = between_ticks(self._index, self._tick, self._per_bin, ~explained)
+
+        def signatures(sums: Array) -> list[Signature]:
+            volume, triangles = np.split(sums, [len(self._volume)])
+            sets = shared_moments(triangles.reshape(between.shape), bins, self._per_bin)
+            return [self._signature(at, extra, volume[at] / volume.sum(), FIRST_GUESS, 0) for at, extra in sets]
+
+        return Rider(np.concatenate([self._volume, between.ravel()]), signatures)
+
+    def signatures(self, tally: Tally) -> list[Signature]:
+        """The ticks in which the members speak far more than others do."""
+        messages, members, volume = tally.moments.T
+        size, said = tally.sums.members, int(messages.sum())
+        inside, outside = messages / said, (volume - messages + 0.5) / (volume.sum() - said + 1)
+        supported = members >= max(FEWEST_SAYERS, LEAST_SUPPORT * size)
+        clear = (inside > 2 * outside) & (sigmas(messages, said, outside + RAREST) > TICK_SIGMAS)
+        at = np.flatnonzero(supported & clear)
+        if not len(at) or waves_of(at).max() + 1 < FEWEST_WAVES:
             return []
-        extra = (profile.inside - profile.outside) * profile.tally.sums.acts / profile.size
-        return [(profile.words, extra, profile.outside, float(np.log(self.index.totals.users / profile.size)))]
+        return [self._signature(at, (inside - outside)[at] * said / size, outside[at], size, tally.sums.fingerprint)]
 
-    def match(self, signature: tuple[Any, ...]) -> Match:
+    def _signature(self, ticks: Array, extra: Array, shares: Array, size: int, fingerprint: int) -> Signature:
+        """A tick's weights are the extra messages that a member sends in it, and its log share of other talk."""
+        bins = len(self._index.bins)
+        return Signature(
+            words=ticks.astype(np.uint64),
+            weights=np.stack([extra, np.log(np.maximum(shares, 1 / self._index.totals.messages))], 1),
+            rates=np.zeros(bins),
+            leaning=no_leaning(bins),
+            key=key_of(ticks, fingerprint),
+            size=size,
+            least_evidence=max(LEAST_EVIDENCE, math.log(self._index.totals.users / size)),
+            by_ticks=True,
+        )
+
+    def match(self, signatures: Signatures, free: Array) -> Matches:
+        """Only `free` users can be members."""
+        each = [
+            self._match(signatures.words[at].astype(np.int64), signatures.weights[at].astype(float), least, free)
+            for at, least in zip(signatures.each_words(), signatures.least_evidence.tolist(), strict=True)
+        ]
+        return Matches.of([acts for acts, _ in each], [evidence for _, evidence in each])
+
+    def _match(self, ticks: Array, weights: Array, least: float, free: Array) -> tuple[Array, int]:
         """A member speaks once in a wave or stays away, so a missed wave counts against them and a tick does not."""
-        ticks, extra, shares, least = signature
-        index, wave = self.index, waves_of(ticks)
+        index, wave, extra, shares = self._index, waves_of(ticks), weights[:, 0], np.exp(weights[:, 1])
         in_wave = np.bincount(wave, extra)
-        turnout = np.minimum(in_wave, LIKELIEST)
-        at, lengths = index.find(ticks)
-        tick, user = np.repeat(np.arange(len(ticks)), lengths), index.user[message_of(index.tokens[at])]
-        fewest = max(3, 0.4 * turnout.sum())
-        often = self.free & (np.bincount(user, minlength=len(self.free)) >= fewest)
+        turnout, lengths = np.minimum(in_wave, LIKELIEST), self._volume[ticks]
+        tick = np.repeat(np.arange(len(ticks)), lengths)
+        user = self._by_tick[ranges(np.cumsum(self._volume)[ticks] - lengths, lengths)]
+        fewest = max(FEWEST_KEPT, LEAST_KEPT * turnout.sum())
+        often = free & (np.bincount(user, minlength=len(free)) >= fewest)
         once = np.flatnonzero(often[user] & (firsts(tick) | firsts(user)))
         users, tick = np.flatnonzero(often), tick[once]
         cell = np.searchsorted(users, user[once]) * len(in_wave) + wave[tick]
         odds = np.bincount(cell, (extra / in_wave[wave] / shares)[tick], len(users) * len(in_wave))
         odds, activity = odds.reshape(len(users), len(in_wave)), index.activity[users]
         ordinary = np.maximum(activity - turnout.sum() / 2, activity / 2)
-        evidence = exact(np.log1p(turnout * (odds / ordinary[:, None] - 1))).sum(1)
-        member = (evidence > least) & (np.count_nonzero(odds, axis=1) >= fewest)
-        first = np.searchsorted(index.user, users[member].astype(index.user.dtype))
-        return Match(ranges(first, activity[member]), ticks, evidence[member].sum())
+        evidence = fixed(np.log1p(turnout * (odds / ordinary[:, None] - 1))).sum(1)
+        member = (evidence > fixed(np.array(least))) & (np.count_nonzero(odds, axis=1) >= fewest)
+        said = self._messages(users[member])
+        return said[np.isin(self._tick[said], ticks)], int(evidence[member].sum())
 
-    def pattern(self, profile: Profile) -> str | None:
-        """A room's crowd reacts to the room, and a relay that holds messages back gives a user several at once."""
-        words = profile.tally.words
-        own = np.isin(words.word, profile.words)
-        waves = waves_of(profile.words).max() + 1
-        enough = profile.size >= FEWEST_MEMBERS and waves >= FEWEST_WAVES and profile.score >= LEAST_SCORE
-        turnout = words.members[own].sum() / profile.tally.sums.sampled_members / waves
-        one_at_a_time = words.messages[own].sum() <= 1.25 * words.members[own].sum()
-        return "timing" if enough and turnout >= 0.5 and one_at_a_time and not setting_of(profile).regulars else None
+    def count(self, matches: Matches, candidates: Array) -> Rows:
+        """For each of these candidates and each tick: the members' messages, the members, and everyone's messages."""
+        if not len(candidates):
+            return no_rows(MOMENT_COUNTS)
+        ticks, counts = len(self._volume), []
+        for candidate in candidates.tolist():
+            said = self._messages(distinct(self._index.user[matches.acts_of(candidate)]))
+            spoke = distinct(self._index.user[said].astype(np.int64) * ticks + self._tick[said]) % ticks
+            counts.append([*(np.bincount(one, minlength=ticks) for one in (self._tick[said], spoke)), self._volume])
+        return rows_of(
+            np.repeat(candidates, ticks), np.tile(np.arange(ticks), len(candidates)), list(np.hstack(counts))
+        )
 
-
-def rhythms(index: Index, known: list[Found], team: Team) -> list[Found]:
-    bins = index.bins
-    per_bin = min(MOST_TICKS // len(bins), int(bins.length_s / SHORTEST_TICK_S))
-    if per_bin < 4 or len(bins) < 2 * FEWEST_WAVES:
-        return []
-    tick, ticks = index.ticks(per_bin), per_bin * len(bins)
-    free = np.ones(len(index.activity), bool)
-    for one in known:
-        free[index.user[one.acts]] = False
-    part = [between_ticks(index, tick, per_bin, free), np.bincount(tick, minlength=ticks)]
-
-    def leading(sums: list[Array]) -> tuple[list[tuple[Array, Array]], Array]:
-        return shared_moments(sums[0], len(bins), per_bin), sums[1]
-
-    candidates, volume = team.combine(
-        part, lambda parts: [add(list(each)) for each in zip(*parts, strict=True)], leading
-    )
-    if not candidates:
-        return []
-    model = _Rhythm(_by_tick(index, tick, volume), free)
-    least = max(4.0, float(np.log(index.totals.users / FIRST_GUESS)))
-    starts = [(at.astype(np.uint64), extra, volume[at] / volume.sum(), least) for at, extra in candidates]
-    seeds = [Seed(model.match(start).acts, size=1) for start in starts]
-    found, _ = confirm(model, Entries.none(), seeds, known, team, ROUNDS)
-    return [
-        Found(one.verdict._replace(words=one.verdict.words[:0]), one.acts[np.isin(tick[one.acts], one.verdict.words)])
-        for one in found
-    ]
-
-
-def _by_tick(index: Index, tick: Array, volume: Array) -> Index:
-    """The same messages, each with its tick for its only word."""
-    hashes = tick.astype(np.uint64) << np.uint64(MESSAGE_BITS)
-    by_row = np.empty_like(hashes)
-    by_row[index.row] = hashes
-    return replace(
-        index,
-        table=replace(index.table, words=by_row, word_starts=np.arange(len(tick) + 1)),
-        totals=replace(index.totals, length=1.0),
-        length=np.ones(len(tick), np.int32),
-        tokens=np.sort(hashes | np.arange(len(tick), dtype=np.uint64)),
-        words=np.arange(len(volume), dtype=np.uint64),
-        uses=volume,
-    )
+    def _messages(self, users: Array) -> Array:
+        index = self._index
+        return ranges(np.searchsorted(index.user, users.astype(index.user.dtype)), index.activity[users])

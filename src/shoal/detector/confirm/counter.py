@@ -1,0 +1,160 @@
+"""Makes this seat's part of all candidates' tallies at once."""
+
+import math
+
+import numpy as np
+import scipy.sparse
+
+from shoal.arrays import Array
+from shoal.arrays.runs import counts_of, distinct, firsts, ranges, runs
+from shoal.detector.confirm.manner import Manner, site_of
+from shoal.detector.confirm.match import FIXED_POINT, Matches
+from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
+from shoal.detector.confirm.tally import MOST_ACTS, TRAIT_WORDS, Rows, Sums, Tallies, keys_of, no_rows, room_of, rows_of
+from shoal.detector.index.bins import BIN_BITS
+from shoal.detector.index.tokens import WORD_BITS, Index, message_of, word_of
+from shoal.detector.screen.entries import Entries
+
+SAMPLED_MEMBERS = 100
+"""Words, rooms and traits are counted for one to two times this many, so a crowd costs no more than a group."""
+MOMENT_COUNTS = 3
+
+_DRAW_BITS = 24
+_LONGEST_ACT = 200
+
+
+class Counter:
+    def __init__(self, index: Index, entries: Entries) -> None:
+        self._index = index
+        said = index.user[entries.message].astype(np.uint64) << np.uint64(WORD_BITS) | entries.word
+        said, self._lead_times = counts_of(said)
+        self._lead_user = (said >> np.uint64(WORD_BITS)).astype(np.int32)
+        self._lead_word = said & np.uint64((1 << WORD_BITS) - 1)
+
+    def count(self, matches: Matches, signatures: Signatures, *, judging: bool) -> Tallies:
+        """Leads serve only learning. Manner, rooms, overlaps and sites serve only judging."""
+        index = self._index
+        shares = 2.0 ** -np.floor(np.log2(np.maximum(1, signatures.size / SAMPLED_MEMBERS)))
+        sampled = index.draw[index.user[matches.message]] < shares[matches.candidate]
+        candidate, message = matches.candidate[sampled], matches.message[sampled]
+        starts = runs(candidate << 32 | index.user[message])[0]
+        tokens = index.tokens_in(message)
+        uses = index.uses_of(word_of(tokens))
+        read = self._read(message, starts) if judging else np.zeros((len(starts), len(Manner._fields) + 1), np.int64)
+        manner, site = read[:, :-1], read[:, -1]
+        length = np.minimum(index.length[message], _LONGEST_ACT)
+        of_token = candidate[message_of(tokens)]
+        sample = [
+            (candidate[starts], None),
+            (candidate, None),
+            (candidate, length),
+            (candidate, length * length),
+            (of_token, None),
+            (of_token, uses == 1),
+            *((candidate[starts], column) for column in manner.T),
+        ]
+        return Tallies(
+            self._numbers(matches, [np.bincount(of, weights, len(shares)) for of, weights in sample]),
+            self._words(candidate, message, tokens[uses > 1], uses[uses > 1]),
+            no_rows(2) if judging else self._leads(candidate[starts], index.user[message[starts]]),
+            self._rooms(candidate, message) if judging else no_rows(3),
+            no_rows(MOMENT_COUNTS),
+            self._overlaps(matches) if judging else no_rows(1),
+            rows_of(candidate[starts][site > 0], site[site > 0], [np.ones(np.count_nonzero(site))]),
+            self._traits(candidate, message, starts, tokens, signatures),
+        )
+
+    def _numbers(self, matches: Matches, of_sample: list[Array]) -> Rows:
+        """The `Sums`, the `Manner`, and members by acts, members by bin and acts by bin."""
+        index, candidates, (candidate, message) = self._index, len(matches.evidence), matches[:2]
+        user, bin_ = index.user[message], index.bin[message]
+        pair = candidate << 32 | user
+        starts, acts = runs(pair)
+        of_member, activity = candidate[starts], index.activity[user[starts]]
+        visits = np.flatnonzero(firsts(pair) | firsts(index.room[message]))
+        talks_there = index.in_room[message[visits]] > np.diff(visits, append=len(pair))
+        occasions = distinct(pair << BIN_BITS | bin_)
+
+        def total(of: Array, weights: Array | None = None) -> Array:
+            return np.bincount(of, weights, candidates)
+
+        def table(of: Array, column: Array, width: int) -> Array:
+            return np.bincount(of * width + column, minlength=candidates * width).reshape(candidates, width)
+
+        sums = [
+            total(of_member),
+            total(candidate),
+            total(of_member, activity),
+            matches.others,
+            matches.fringe,
+            matches.singles,
+            matches.evidence,
+            total(of_member, acts * FIXED_POINT // activity),
+            total(of_member, acts == activity),
+            total(distinct(pair[visits[talks_there]]) >> 32),
+            total(candidate[visits]),
+            total(of_member, index.draw[user[starts]] * (1 << _DRAW_BITS)),
+            *of_sample,
+        ]
+        assert len(sums) == len(Sums._fields) + len(Manner._fields)
+        tables = [
+            table(of_member, np.minimum(acts, MOST_ACTS - 1), MOST_ACTS),
+            table(occasions >> 32 + BIN_BITS, occasions & (1 << BIN_BITS) - 1, len(index.bins)),
+            table(candidate, bin_, len(index.bins)),
+        ]
+        present = np.flatnonzero(sums[0] + matches.others)
+        numbers = np.column_stack([column[present] for column in sums + tables]).astype(np.int64)
+        return keys_of(present, np.uint64(0)), numbers, np.zeros(len(present), np.uint8)
+
+    def _read(self, message: Array, starts: Array) -> Array:
+        """The manner and site of one act of each member, chosen by its content and not by its place on this seat."""
+        table, row = self._index.table, self._index.row[message]
+        member = np.repeat(np.arange(len(starts)), np.diff(starts, append=len(row)))
+        chosen = row[np.lexsort((table.ts[row], table.id[row] ^ table.text[row], member))[starts]]
+        rows, place = np.unique(chosen, return_inverse=True)
+        read = np.array([(*Manner.of(one), site_of(one)) for one in map(table.message, rows.tolist())], np.int64)
+        return read.reshape(len(rows), len(Manner._fields) + 1)[place]
+
+    def _overlaps(self, matches: Matches) -> Rows:
+        pairs = distinct(matches.candidate << 32 | self._index.user[matches.message])
+        entries = np.ones(len(pairs), np.int32), np.divmod(pairs, 1 << 32)
+        belongs = scipy.sparse.csr_array(entries, shape=(len(matches.evidence), len(self._index.activity)))
+        common = (belongs @ belongs.T).tocoo()
+        return rows_of(common.row, common.col, [common.data])
+
+    def _words(self, candidate: Array, message: Array, tokens: Array, uses: Array) -> Rows:
+        word, act = word_of(tokens), message_of(tokens)
+        new_member = firsts(word) | firsts(candidate[act]) | firsts(self._index.user[message[act]])
+        return rows_of(candidate[act], word, [np.ones(len(act), bool), new_member], uses)
+
+    def _leads(self, candidate: Array, member: Array) -> Rows:
+        starts = np.searchsorted(self._lead_user, member)
+        lengths = np.searchsorted(self._lead_user, member, "right") - starts
+        at = ranges(starts, lengths)
+        word, counts = self._lead_word[at], [self._lead_times[at], np.ones(len(at), bool)]
+        return rows_of(np.repeat(candidate, lengths), word, counts, self._index.uses_of(word))
+
+    def _rooms(self, candidate: Array, message: Array) -> Rows:
+        index = self._index
+        room = room_of(index.room[message])
+        new_visit = firsts(candidate) | firsts(index.user[message]) | firsts(room)
+        counts = [np.ones(len(room), bool), new_visit, index.in_room[message] * new_visit - 1]
+        return rows_of(candidate, room, counts, index.room_size[message])
+
+    def _traits(self, candidate: Array, message: Array, starts: Array, tokens: Array, signatures: Signatures) -> Array:
+        """A row for each member: the candidate's key, the first act's time and the masks."""
+        index = self._index
+        lengths = np.minimum(signatures.lengths, TRAIT_WORDS)
+        owner = np.repeat(np.arange(len(lengths)), lengths)
+        known = np.sort(keys_of(owner, signatures.words[ranges(signatures.starts, lengths)]))
+        bits = np.uint64(1) << ranges(np.zeros_like(lengths), lengths).astype(np.uint64)
+        keys = keys_of(candidate[message_of(tokens)], word_of(tokens))
+        place = np.searchsorted(known, keys)
+        hit = np.append(known, np.uint64(0))[place] == keys
+        masks = np.zeros((len(message), 1 + math.ceil(len(index.bins) * TICKS_PER_BIN / 64)), np.uint64)
+        np.bitwise_or.at(masks[:, 0], message_of(tokens[hit]), bits[place[hit]])
+        mask, bit = np.divmod(index.ticks(TICKS_PER_BIN, message), 64)
+        masks[np.arange(len(message)), 1 + mask] = np.uint64(1) << bit.astype(np.uint64)
+        millisecond = (1000 * (index.table.ts[index.row[message]] - index.bins.start)).astype(np.uint64)
+        first = np.minimum.reduceat(millisecond, starts)
+        return np.column_stack([keys_of(candidate[starts], np.uint64(0)), first, np.bitwise_or.reduceat(masks, starts)])

@@ -1,0 +1,84 @@
+"""Rebuilds the judge's weights.
+
+OPENBLAS_NUM_THREADS=1 python -m training.fit [--chat FILE CREDIT]...
+"""
+
+import argparse
+import itertools
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+import shoal.detector.judge
+from shoal.arrays import Array
+from training.examples import Examined, examine_scene
+from training.trees import fitted
+
+WEIGHTS = Path(shoal.detector.judge.__file__).with_name("weights.json")
+SCENES = 1500
+
+
+class Labelled(NamedTuple):
+    """A row for each candidate. The versions of one campaign or crowd share their weight."""
+
+    features: Array
+    guilty: Array
+    weight: Array
+    kinds: list[tuple[str, ...]]
+
+    @classmethod
+    def of(cls, scenes: Sequence[Examined]) -> "Labelled":
+        rows = []
+        for scene in scenes:
+            versions = Counter((one.cast, one.guilty) for one in scene.examples if one.cast is not None)
+            rows += [
+                (one.verdict.features, one.guilty, max(1, versions[one.cast, one.guilty]) ** -0.5, scene.kinds(one))
+                for one in scene.examples
+                if one.guilty is not None
+            ]
+        features, guilty, weight, kinds = zip(*rows, strict=True)
+        return cls(np.array(features), np.array(guilty), np.array(weight), list(kinds))
+
+    def without(self, kind: str) -> tuple[Array, Array, Array]:
+        kept = np.array([kind not in kinds for kinds in self.kinds])
+        return self.features[kept], self.guilty[kept], self.weight[kept]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--chat",
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("FILE", "CREDIT"),
+        help="real chat to use as background, in JSON Lines, and who is to be thanked for it",
+    )
+    parser.add_argument("--scenes", type=int, default=SCENES, help="how many scenes to fit on")
+    parser.add_argument("--workers", type=int, default=4)
+
+
+def examined(pool: ProcessPoolExecutor, seeds: range, chats: Sequence[Sequence[str]]) -> list[Examined]:
+    return list(pool.map(examine_scene, seeds, itertools.repeat([Path(file) for file, _ in chats])))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add_arguments(parser)
+    parser.add_argument("--out", type=Path, default=WEIGHTS)
+    args = parser.parse_args()
+    if missing := [file for file, _ in args.chat if not Path(file).is_file()]:
+        parser.error(f"no such file: {missing[0]}")
+    with ProcessPoolExecutor(args.workers) as pool:
+        rows = Labelled.of(examined(pool, range(args.scenes), args.chat))
+    weights = fitted(rows.features, rows.guilty, rows.weight, [credit for _, credit in args.chat])
+    args.out.write_bytes(msgspec.json.encode(weights) + b"\n")
+    print(f"Fitted on {len(rows.guilty):,} candidates, {rows.guilty.sum():,} of them campaigns. Wrote {args.out}.")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,55 @@
+"""Boosted trees, fitted by scikit-learn and written as the judge's weights."""
+
+import numpy as np
+from sklearn.ensemble import HistGradientBoostingClassifier
+
+from shoal.arrays import Array
+from shoal.detector.judge.features import FEATURES, NAMES
+from shoal.detector.judge.model import PARTS_OF_A_NAT, Weights
+
+TREES, DEPTH = 300, 4
+THRESHOLD = 0.5
+
+
+def fitted(features: Array, guilty: Array, weight: Array, credit: list[str]) -> Weights:
+    """Each tree sees only some features at each test, so that the judge leans on no single one."""
+    model = HistGradientBoostingClassifier(
+        max_iter=TREES,
+        max_depth=DEPTH,
+        learning_rate=0.08,
+        min_samples_leaf=40,
+        l2_regularization=3,
+        max_features=0.3,
+        monotonic_cst=[int(feature.sign) for feature in FEATURES],
+        early_stopping=False,
+        random_state=0,
+    ).fit(features, guilty, sample_weight=weight)
+    tests, cuts, values = zip(*(_heap(tree.nodes) for [tree] in model._predictors), strict=True)
+    values[0][:] += model._baseline_prediction.item()
+    return Weights(
+        credit=credit,
+        features=NAMES,
+        threshold=THRESHOLD,
+        tests=np.array(tests).tolist(),
+        cuts=[[float(f"{cut:.4g}") for cut in tree] for tree in cuts],
+        values=np.round(PARTS_OF_A_NAT * np.array(values)).astype(int).tolist(),
+    )
+
+
+def _heap(nodes: Array) -> tuple[Array, Array, Array]:
+    """An early leaf is repeated down to the last level."""
+    inner = 2**DEPTH - 1
+    tests, cuts, values = np.zeros(inner, int), np.zeros(inner), np.zeros(2 * inner + 1)
+
+    def fill(place: int, number: int) -> float:
+        node = nodes[number]
+        values[place] = node["value"]
+        if place < inner:
+            children = (number, number) if node["is_leaf"] else (node["left"], node["right"])
+            tests[place], cuts[place] = node["feature_idx"], node["num_threshold"]
+            below = [fill(2 * place + side, child) for side, child in enumerate(children, 1)]
+            values[place] = np.average(below, weights=nodes["count"][list(children)])
+        return float(values[place])
+
+    fill(0, 0)
+    return tests, cuts, values
