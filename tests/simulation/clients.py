@@ -87,7 +87,7 @@ class Clients:
 
             async def save():
                 await node.calendar.open([window.slot])
-                await node.answer(Save({window: parsed.records}))
+                await node.answer(Save({window: parsed.blob}))
 
             await self._world.ask(node, save)
 

@@ -3,6 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from shoal.native.blobs import split
 from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.lead.retention import LONGEST_WAIT_S
@@ -60,7 +61,7 @@ class Promises:
             for window, records in call.parcels.items():
                 if window not in unsaved:
                     of_relays = HEARD_PREFIX, STAMP_PREFIX
-                    self._acknowledged(window, [each for each in records if not each.startswith(of_relays)])
+                    self._acknowledged(window, [each for each in split(records) if not each.startswith(of_relays)])
 
     def _acknowledged(self, window, records):
         self.history.acknowledged[window].update(records)

@@ -45,7 +45,7 @@ class Stage:
 
     async def save(self, record):
         """Whether the outsider, as owner, acknowledges it."""
-        call = Save({WINDOW: [record]})
+        call = Save({WINDOW: record})
         return await self.on(self.outsider, lambda node: node.answer(call)) == {}
 
     async def save_without(self, machine, record):

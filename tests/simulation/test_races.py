@@ -77,7 +77,7 @@ def test_a_lead_that_loses_its_fetches_but_not_its_probes_publishes_no_missing_w
         line = stage.clients.line(EPOCH + (slots - 0.5) * WINDOW_S, alias)
         window = WINDOW._replace(slot=WINDOW.slot + slots - 1)
         await stage.on(stage.a, lambda node: node.calendar.open([window.slot]))
-        assert await stage.on(stage.a, lambda node: node.answer(Save({window: parse(line).records}))) == {}
+        assert await stage.on(stage.a, lambda node: node.answer(Save({window: parse(line).blob}))) == {}
         stage.blame(stage.outsider)
         await stage.on(stage.outsider, lambda node: node.archive.latest())  # or it would stand back for want of that
         with stage.lost(stage.outsider, *calls.split()):

@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.arrays.counts import counts_of
 from shoal.records.parse import Parsed, Rejected
 from shoal.records.record import mixed
 from shoal.refresh.everyone import Route, ask_the_rest
@@ -67,21 +68,19 @@ class Sightings:
 
     def note(self, parsed: Parsed, rejected: Sequence[Rejected]) -> None:
         """For records that have been saved."""
-        relays = list(dict.fromkeys(parsed.relays))
-        if not any(relays) or len(relays) > 1 << RELAY_BITS:
+        if not 1 < len(parsed.relay_names) <= 1 << RELAY_BITS:
             return
-        entries, place = _keys(parsed.name_hash, parsed.ts) << np.uint64(RELAY_BITS), np.zeros(len(parsed.ts), np.intp)
-        if len(relays) > 1:
-            places = {relay: place for place, relay in enumerate(relays)}
-            place = np.fromiter(map(places.__getitem__, parsed.relays), np.intp, len(entries))
-        spans = self._spans(parsed.ts)
         if rejected:
-            saved = ~np.isin(parsed.lines, [rejection.line for rejection in rejected])
-            entries, place, spans = entries[saved], place[saved], spans[saved]
-        for span in np.unique(spans).tolist():
-            used, renumbered = np.unique(place[spans == span], return_inverse=True)
-            own = (entries[spans == span] | renumbered.astype(np.uint64)).astype(_KEY)
-            frame = msgspec.msgpack.encode(_Frame(1, [relays[each] for each in used.tolist()], own.tobytes()))
+            parsed = parsed.only(~np.isin(parsed.rows["line"], [rejection.line for rejection in rejected]))
+        spans = self._spans(parsed.ts)
+        for span, count in counts_of(spans).items():
+            own, relays, places = parsed, parsed.relay_names, parsed.rows["relay"]
+            if count < len(spans) or rejected:  # a frame names only its own relays
+                own = parsed.only(spans == span)
+                used, places = np.unique(own.rows["relay"], return_inverse=True)
+                relays = [relays[place] for place in used.tolist()]
+            entries = _keys(own.name_hash, own.ts) << np.uint64(RELAY_BITS) | places.astype(np.uint64)
+            frame = msgspec.msgpack.encode(_Frame(1, relays, entries.astype(_KEY, copy=False).tobytes()))
             self._unwritten[span] += _SIZE.pack(len(frame)), frame
 
     async def relays_of(self, name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> list[list[str]]:

@@ -12,11 +12,18 @@ from importlib.resources import files
 # a later version would part a name from its stored messages.
 _RANGES = [run.split("-") for run in files(__package__).joinpath("unicode-14.txt").read_text().split()]
 _ASSIGNED = re.compile("[" + "".join(rf"\U{first:0>8}-\U{last:0>8}" for first, last in _RANGES) + "]+")
+_JOINING_JAMO = range(0x1160, 0x1200)  # Hangul's vowels and final consonants: all that composes and is not a mark
 
 
 def fold(name: str) -> str:
     """NFKC and case folding, as of Unicode 14.0."""
     return name.lower() if name.isascii() else _ASSIGNED.sub(_folded, name)
+
+
+def starts_piece(character: str) -> bool:
+    """Whether a name that is cut before this character folds as its two parts do."""
+    first = unicodedata.normalize("NFKD", character)[0]
+    return not unicodedata.category(first).startswith("M") and ord(first) not in _JOINING_JAMO
 
 
 def _folded(run: re.Match[str]) -> str:

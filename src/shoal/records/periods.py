@@ -10,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.records.parse import parse
-from shoal.records.record import MESSAGE_PREFIXES
 from shoal.records.times import LATEST_S, epoch_seconds
 from shoal.records.workers import Workers
 
@@ -45,7 +44,7 @@ def by_period(ts: NDArray[np.float64], period_s: int) -> dict[int, int]:
 
 def _parsed(period_s: int, body: bytes) -> dict[int, int]:
     parsed = parse(body)
-    return by_period(parsed.ts[[record.startswith(MESSAGE_PREFIXES) for record in parsed.records]], period_s)
+    return by_period(parsed.ts[parsed.is_message], period_s)
 
 
 def _skimmed(period_s: int, body: bytes) -> dict[int, int] | None:

@@ -8,12 +8,13 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import compress
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from shoal.native import blobs
+from shoal.native.copies import RecordSet, distinct
 from shoal.records.files import Chunk, chunks
 from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.parse import Rejected, parse
@@ -29,7 +30,6 @@ CHUNK_BYTES = 1 << 20
 _LENGTH_BYTES = 8
 _SLOT_SIGHTINGS = 1000  # about what a chunk adds to each of its slots
 
-_decode_records = msgspec.msgpack.Decoder(list[bytes]).decode
 _decode_alias = msgspec.msgpack.Decoder(Alias).decode
 
 
@@ -77,7 +77,7 @@ def pooled(
 
 @dataclass(frozen=True)
 class _Dealt:
-    """One chunk: an encoded list of records for each lane, and what else it told."""
+    """One chunk: a blob for each lane, and what else it told."""
 
     source: str
     size_bytes: int
@@ -90,27 +90,29 @@ class _Dealt:
 def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
     number, chunk = numbered
     parsed = parse(chunk.body)
-    hands: list[list[bytes]] = [[] for _ in range(lanes)]
-    for lane, record in zip((parsed.name_hash % np.uint64(lanes)).tolist(), parsed.records, strict=True):
-        hands[lane].append(record)
-    sighted = set(compress(zip(parsed.relays, (parsed.ts // window_s * window_s).tolist(), strict=True), parsed.relays))
+    hands = [list[bytes]() for _ in range(lanes)]
+    dealt, sighted = parsed.deal((parsed.name_hash % np.uint64(lanes)).view(np.int64), parsed.spans(window_s))
+    for (lane, _), blob in dealt:
+        hands[lane].append(blob)
     rejected = [Rejected(chunk.file_line(each.line), each.reason) for each in parsed.rejected]
     return _Dealt(
         source=chunk.source,
         size_bytes=len(chunk.body),
-        hands=list(map(msgspec.msgpack.encode, hands)),
-        heard=[Heard(str(relay), start) for relay, start in sighted],
+        hands=[distinct(b"".join(hand)) for hand in hands],
+        heard=list({Heard(relay, float(slot * window_s)) for _, slot, relay in sighted}),
         stamps=[stamp for _, stamp in Sampler(window_s, number * _SLOT_SIGHTINGS).stamps(parsed)],
         rejected=sorted(rejected + chunk.rejected, key=lambda each: each.line),
     )
 
 
 def _tabulate(pile: Path) -> tuple[Parcel[Table], list[Alias]]:
-    distinct: dict[bytes, None] = {}
+    seen, fresh = RecordSet(), list[bytes]()
     with pile.open("rb") as file:
         while length := file.read(_LENGTH_BYTES):
-            distinct.update(dict.fromkeys(_decode_records(file.read(int.from_bytes(length)))))
+            fresh.append(seen.lacking(file.read(int.from_bytes(length))))
+            seen.add(fresh[-1])
     pile.unlink()
-    table = Table.of([record for record in distinct if record.startswith(MESSAGE_PREFIXES)])
-    aliases = [_decode_alias(record) for record in distinct if record.startswith(ALIAS_PREFIX)]
+    records = blobs.split(b"".join(fresh))
+    table = Table.of([record for record in records if record.startswith(MESSAGE_PREFIXES)])
+    aliases = [_decode_alias(record) for record in records if record.startswith(ALIAS_PREFIX)]
     return Parcel.of(table, pile.with_suffix(".table")), aliases

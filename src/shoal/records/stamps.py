@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from shoal.arrays.counts import counts_of
 from shoal.records.parse import Parsed
 from shoal.records.record import Message, Stamp, decode, mixed, stable_hash
 
@@ -23,15 +24,20 @@ class Sampler:
 
     def stamps(self, parsed: Parsed) -> Iterator[tuple[int, Stamp]]:
         """Each with its row."""
-        if not any(parsed.relays):
+        if len(parsed.relay_names) == 1 or not len(parsed.rows):
             return
         if len(self._seen) > MOST_SLOTS:
             self._seen.clear()
-        slots, of_row, counts = np.unique(parsed.ts // self._window_s, return_inverse=True, return_counts=True)
-        self._seen.update(dict(zip(slots.tolist(), counts.tolist(), strict=True)))
-        seen = np.array([self._seen[slot] + self._already for slot in slots.tolist()])
-        shares = np.maximum(FULLY_SAMPLED / seen, LEAST_SHARE)
-        for row in np.flatnonzero(mixed(parsed.name_hash + parsed.id_hash) < shares[of_row] * 2.0**64).tolist():
-            if (relay := parsed.relays[row]) and isinstance(each := decode(parsed.records[row]), Message):
+        slots, draws = parsed.spans(self._window_s), mixed(parsed.name_hash + parsed.rows["id_hash"])
+        counts = counts_of(slots)
+        self._seen.update(counts)
+        limits = {
+            slot: max(FULLY_SAMPLED / (self._seen[slot] + self._already), LEAST_SHARE) * 2.0**64 for slot in counts
+        }
+        for row in np.flatnonzero(draws < max(limits.values())).tolist():
+            _, _, _, _, start, size, place = parsed.rows.item(row)
+            if draws.item(row) >= limits[slots.item(row)] or not (relay := parsed.relay_names[place]):
+                continue
+            if isinstance(each := decode(parsed.blob[start : start + size]), Message):
                 key = "\0".join((each.user, each.id, each.room, each.text[:KEYED_CHARACTERS]))
                 yield row, Stamp(stable_hash(key), relay, each.ts)

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from typing import Annotated
 
 import msgspec
+import numpy as np
 from aiohttp import web
 from msgspec.structs import asdict
 
@@ -111,8 +112,8 @@ async def _save(parts: Parts, parsed: Parsed) -> Receipt:
     receipt = await parts.keeper.intake.take(parsed)
     parts.casework.sightings.note(parsed, receipt.rejected)
     if receipt.untimely:
-        refused = {each.line for each in receipt.rejected}
-        parts.gauges.note_untimely(r for line, r in zip(parsed.lines, parsed.relays, strict=True) if line in refused)
+        refused = np.isin(parsed.rows["line"], [each.line for each in receipt.rejected])
+        parts.gauges.note_untimely(parsed.only(refused).relays)
     return receipt
 
 

@@ -1,7 +1,7 @@
 """Which relays a node has still to record as heard, in each window."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from shoal.identity.relays import LEAST_NAME_BYTES, MOST_NAME_BYTES
 
@@ -20,12 +20,13 @@ class HeardRelays:
         self._named: set[tuple[int, str]] = set()
         self._bytes = Counter[int]()
 
-    def news(self, lanes: Sequence[int], slots: Sequence[int], relays: Sequence[str | None]) -> list[Sighted]:
+    def news(self, sighted: Sequence[Sighted], count_lines: Callable[[], dict[str | None, int]]) -> list[Sighted]:
+        """`count_lines` says how many lines of the request name each relay."""
         if max(len(self._saved), len(self._named)) > MOST_REMEMBERED:
             self._saved, self._named, self._bytes = set(), set(), Counter()
-        news = [(a, b, relay) for a, b, relay in set(zip(lanes, slots, relays, strict=True)) - self._saved if relay]
+        news = [each for each in sighted if each not in self._saved]
         if strangers := {(slot, relay) for _, slot, relay in news} - self._named:
-            lines = Counter(relays)
+            lines = count_lines()
             for slot, relay in sorted(strangers, key=lambda each: (-lines[each[1]], each)):
                 if self._bytes[slot] < MOST_SLOT_BYTES * min(lines[relay], 2):
                     self._bytes[slot] += max(len(relay), LEAST_NAME_BYTES)

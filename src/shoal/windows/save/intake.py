@@ -3,11 +3,12 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable
-from itertools import compress
 
 import msgspec
 import numpy as np
 
+from shoal.arrays.counts import counts_of
+from shoal.native import blobs
 from shoal.records.parse import Parsed, Rejected
 from shoal.records.record import Heard, encode
 from shoal.records.stamps import Sampler
@@ -43,32 +44,29 @@ class Intake:
         """Returns only when every record is saved or rejected; otherwise raises, and all may be sent again."""
         settings = self._calendar.settings
         untimely = self._untimely(parsed)
-        lanes = (parsed.name_hash % np.uint64(settings.lanes)).tolist()
-        slots = (parsed.ts // settings.window_s).astype(np.int64).tolist()
-        records, relays = parsed.records, parsed.relays
-        stamps = [(lanes[row], slots[row], each) for row, each in self._sampler.stamps(parsed) if row not in untimely]
+        refused = [Rejected(parsed.rows["line"].item(row), reason) for row, reason in untimely.items()]
         if untimely:
-            keep = [row not in untimely for row in range(len(records))]
-            lanes, slots = list(compress(lanes, keep)), list(compress(slots, keep))
-            records, relays = list(compress(records, keep)), list(compress(relays, keep))
+            parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), list(untimely)))
+        slots = parsed.spans(settings.window_s)
+        lanes = (parsed.name_hash % np.uint64(settings.lanes)).view(np.int64)
+        hands, sighted = parsed.deal(lanes, slots)
 
-        parcels = defaultdict[tuple[int, int], list[bytes]](list)
-        for window, record in zip(zip(lanes, slots, strict=True), records, strict=True):
-            parcels[window].append(record)
-        heard = self._heard.news(lanes, slots, relays)
+        def count_lines() -> dict[str | None, int]:
+            return {parsed.relay_names[place]: lines for place, lines in counts_of(parsed.rows["relay"]).items()}
+
+        heard, notes = self._heard.news(sighted, count_lines), defaultdict[tuple[int, int], list[bytes]](list)
         for lane, slot, relay in heard:
-            parcels[lane, slot].append(encode(Heard(relay, float(slot * settings.window_s))))
-        for lane, slot, stamp in stamps:
-            if self._heard.is_recorded(slot, stamp.relay):
-                parcels[lane, slot].append(encode(stamp))
+            notes[lane, slot].append(encode(Heard(relay, float(slot * settings.window_s))))
+        for row, stamp in self._sampler.stamps(parsed):
+            if self._heard.is_recorded(slots.item(row), stamp.relay):
+                notes[lanes.item(row), slots.item(row)].append(encode(stamp))
 
-        late = await self._save({Window._make(window): some for window, some in parcels.items()})
+        parcels = {Window._make(at): b"".join((blob, *notes[at])) if at in notes else blob for at, blob in hands}
+        late = await self._save(parcels)
         self._heard.note_saved(key for key in heard if key[:2] not in late)
-        late_records = sum(window in late for window in zip(lanes, slots, strict=True)) if late else 0
-        rejected = [*parsed.rejected, *(Rejected(parsed.lines[row], reason) for row, reason in untimely.items())]
-        return Receipt(
-            len(records), late_records, sorted(rejected, key=lambda rejection: rejection.line), len(untimely)
-        )
+        late_records = blobs.count(blob for at, blob in hands if at in late) if late else 0
+        rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
+        return Receipt(len(parsed.rows), late_records, rejected, len(untimely))
 
     def _untimely(self, parsed: Parsed) -> dict[int, str]:
         settings, now = self._calendar.settings, self._now()
@@ -140,7 +138,7 @@ class Intake:
 def _regrouped(pending: Parcels, moved: dict[Window, Window]) -> Parcels:
     if not moved:
         return pending
-    parcels: Parcels = {}
-    for own, records in pending.items():
-        parcels.setdefault(moved.get(own, own), []).extend(records)
-    return parcels
+    parts = defaultdict[Window, list[bytes]](list)
+    for own, blob in pending.items():
+        parts[moved.get(own, own)].append(blob)
+    return {window: b"".join(some) for window, some in parts.items()}

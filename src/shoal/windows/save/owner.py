@@ -6,12 +6,11 @@ and one that wakes from a pause can do no harm.
 
 import asyncio
 import contextlib
-from collections import Counter
 from collections.abc import Callable
 from typing import Literal
 
-import msgspec
-
+from shoal.native import blobs
+from shoal.native.copies import RecordSet
 from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.tasks import PASSING, spawn, together
 from shoal.windows.calendar import Calendar
@@ -20,7 +19,7 @@ from shoal.windows.save.crew import Append
 from shoal.windows.save.waves import Parcels, Unsaved, Waves
 from shoal.windows.settings import Window
 
-MOST_REMEMBERED, MOST_REMEMBERED_BYTES = 1_000_000, 128 << 20
+MOST_REMEMBERED_BYTES = 128 << 20
 
 
 class Save(Call[Unsaved]):
@@ -33,34 +32,31 @@ class Owner:
         self.waves = Waves(self._save_wave, gap_s)
         self.handlers: Handlers = {Save: lambda call: self.waves.submit(call.parcels)}
         self._calendar, self._network = calendar, network
-        self._saved: dict[Window, set[bytes]] = {}  # only spares the crew a copy: sealing takes a union anyway
-        self._saved_bytes: Counter[Window] = Counter()
+        self._saved: dict[Window, RecordSet] = {}  # only spares the crew a copy: sealing takes a union anyway
 
     async def _save_wave(self, parcels: Parcels) -> Unsaved:
         closed = self._calendar.page.closed
         self._saved = {window: records for window, records in self._saved.items() if window.slot > closed}
-        self._saved_bytes = Counter({window: self._saved_bytes[window] for window in self._saved})
-        if sum(map(len, self._saved.values())) > MOST_REMEMBERED or self._saved_bytes.total() > MOST_REMEMBERED_BYTES:
-            self._saved, self._saved_bytes = {}, Counter()
+        if sum(records.nbytes for records in self._saved.values()) > MOST_REMEMBERED_BYTES:
+            self._saved = {}
         outcomes = await together(self._save(window, records) for window, records in parcels.items())
         return {window: outcome for window, outcome in zip(parcels, outcomes, strict=True) if outcome != "saved"}
 
-    async def _save(self, window: Window, records: list[bytes]) -> Literal["saved", "closed", "unknown"]:
+    async def _save(self, window: Window, records: bytes) -> Literal["saved", "closed", "unknown"]:
         await self._calendar.require(lambda page: not page.unopened([window.slot]), "the slot is not open")
         if window.slot <= self._calendar.page.closed:
             return "closed"
-        saved = self._saved.setdefault(window, set())
-        fresh = set(records) - saved
+        saved = self._saved.setdefault(window, RecordSet())
+        fresh = saved.lacking(records)
         if not fresh:
             return "saved"
         crew = self._calendar.placement(window.slot).crews[window.lane]
-        call = Append(window, self._calendar.page.epoch, msgspec.msgpack.encode(list(fresh)))
+        call = Append(window, self._calendar.page.epoch, blobs.listed(fresh))
         epochs: list[int | None] = []
         for answer in asyncio.as_completed([spawn(self._network.call(name, call)) for name in crew]):
             with contextlib.suppress(*PASSING):
                 epochs.append(epoch := await answer)
                 if epoch is not None and epochs.count(epoch) >= quorum(crew):
-                    saved |= fresh
-                    self._saved_bytes[window] += len(call.batch)
+                    saved.add(fresh)
                     return "saved"
         return "closed" if None in epochs else "unknown"

@@ -12,8 +12,8 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from itertools import chain
 
+from shoal.native.copies import distinct
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
@@ -133,7 +133,7 @@ class Router:
 
     async def _enter(self, parcels: Parcels) -> Unsaved:
         """A large wave repays its own calls, and would only swamp a hub."""
-        if self._has_rows() and sum(map(len, chain.from_iterable(parcels.values()))) <= MOST_POOLED_BYTES:
+        if self._has_rows() and sum(map(len, parcels.values())) <= MOST_POOLED_BYTES:
             self._note_use()
             hub = self._calendar.placement().names[self._hub_seat()]
             if hub not in self._calendar.page.away:
@@ -144,7 +144,7 @@ class Router:
     async def _spread(self, parcels: Parcels) -> Unsaved:
         """Most copies of a message meet here."""
         self._note_use()
-        return await self._to_owners.send({window: list(dict.fromkeys(some)) for window, some in parcels.items()})
+        return await self._to_owners.send({window: distinct(some) for window, some in parcels.items()})
 
     def _note_use(self) -> None:
         self._busy_until = asyncio.get_running_loop().time() + IDLE_AFTER_S

@@ -1,14 +1,16 @@
 """Batching: everything that arrives within a short while moves on as one wave."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from typing import Literal
 
+from shoal.native import blobs
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import spawn
 from shoal.windows.settings import Window
 
-Parcels = dict[Window, list[bytes]]
+Parcels = dict[Window, bytes]  # a blob of records for each
 Unsaved = dict[Window, Literal["closed", "unknown"]]
 
 MOST_RECORDS = 1_000_000
@@ -32,7 +34,7 @@ class Waves:
         self.backlog = 0
         self._send, self._gap_s, self._linger_s, self._full = send, gap_s, linger_s, full
         self._lone_waves = LONE_WAVES
-        self._parcels: Parcels = {}
+        self._gathered = defaultdict[Window, list[bytes]](list)
         self._waiters: list[asyncio.Future[Unsaved]] = []
         self._size = 0
         self._timer: asyncio.TimerHandle | None = None
@@ -41,12 +43,9 @@ class Waves:
         """The windows whose records are not known to be saved."""
         if self.backlog > MOST_RECORDS:
             raise Unavailable("the node's queue is full")
-        gathered, size = self._parcels, sum(map(len, parcels.values()))
-        for window, records in parcels.items():
-            if window in gathered:
-                gathered[window] += records
-            else:
-                gathered[window] = records.copy()
+        gathered, size = self._gathered, blobs.count(parcels.values())
+        for window, blob in parcels.items():
+            gathered[window].append(blob)
         self._size += size
         self.backlog += size
         waiter: asyncio.Future[Unsaved] = asyncio.get_running_loop().create_future()
@@ -62,9 +61,10 @@ class Waves:
             self._timer.cancel()
             self._timer = None
         if self._waiters:
-            spawn(self._run(self._parcels, self._waiters, self._size))
+            parcels = {window: b"".join(some) for window, some in self._gathered.items()}
+            spawn(self._run(parcels, self._waiters, self._size))
             self._lone_waves = self._lone_waves + 1 if len(self._waiters) == 1 else 0
-            self._parcels, self._waiters, self._size = {}, [], 0
+            self._gathered, self._waiters, self._size = defaultdict(list), [], 0
             self._timer = asyncio.get_running_loop().call_later(self._gap_s(), self._start)
 
     async def _run(self, parcels: Parcels, waiters: list[asyncio.Future[Unsaved]], size: int) -> None:

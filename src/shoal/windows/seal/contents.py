@@ -3,25 +3,16 @@
 import bisect
 import hashlib
 from collections.abc import Iterable
-from itertools import chain
 from typing import Literal, NamedTuple
 
 import msgspec
+import numpy as np
 import zstandard
+from numpy.typing import NDArray
 
-from shoal.records.record import (
-    ALIAS_PREFIX,
-    HEARD_PREFIX,
-    MESSAGE_PREFIXES,
-    STAMP_PREFIX,
-    Alias,
-    Heard,
-    Record,
-    Stamp,
-    Stub,
-    decode,
-    decode_stub,
-)
+from shoal.arrays.counts import counts_of
+from shoal.native import blobs
+from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIXES, STAMP_PREFIX, Alias, Heard, Stamp
 from shoal.windows.settings import Settings, Window
 
 
@@ -30,16 +21,30 @@ class _Object(msgspec.Struct, array_like=True):
 
     format: Literal[1]
     window: Window
-    records: list[bytes]
+    records: msgspec.Raw  # a list of byte strings
 
 
 class Contents(NamedTuple):
-    """Messages stay encoded, in byte order."""
+    """`blob` holds the messages, in byte order."""
 
-    messages: list[bytes]
+    blob: bytes
     aliases: list[Alias]
     heard: list[Heard]
     stamps: list[Stamp]
+
+    @classmethod
+    def of(cls, ordered: bytes) -> "Contents":
+        heard, aliases, stamps = _before_messages(ordered)
+        return cls(
+            ordered[len(heard) + len(aliases) + len(stamps) :],
+            [msgspec.msgpack.decode(record, type=Alias) for record in blobs.split(aliases)],
+            [msgspec.msgpack.decode(record, type=Heard) for record in blobs.split(heard)],
+            [msgspec.msgpack.decode(record, type=Stamp) for record in blobs.split(stamps)],
+        )
+
+    @property
+    def messages(self) -> list[bytes]:
+        return blobs.split(self.blob)
 
 
 class Packed(NamedTuple):
@@ -56,46 +61,44 @@ def digest_of(blob: bytes) -> str:
     return hashlib.sha256(blob).hexdigest()[:32]
 
 
-def starting_with(records: list[bytes], prefix: bytes) -> list[bytes]:
-    """The run of sorted records that share a prefix."""
-    first = bisect.bisect_left(records, prefix)
-    return records[first : bisect.bisect_right(records, prefix, first, key=lambda record: record[: len(prefix)])]
+def messages_among(records: list[bytes], name: str) -> list[bytes]:
+    """One name's messages, among sorted records."""
+    prefixes = [prefix + msgspec.msgpack.encode(name) for prefix in MESSAGE_PREFIXES]
+    return [
+        record
+        for prefix in prefixes
+        for record in records[bisect.bisect_left(records, prefix) : bisect.bisect_left(records, prefix + b"\xff")]
+    ]
 
 
-def messages_among(records: list[bytes], name: str | None = None) -> list[bytes]:
-    """The messages among sorted records, or only those of one name."""
-    rest = b"" if name is None else msgspec.msgpack.encode(name)
-    return list(chain.from_iterable(starting_with(records, prefix + rest) for prefix in MESSAGE_PREFIXES))
+def _before_messages(ordered: bytes) -> tuple[bytes, bytes, bytes]:
+    """The heard relays, the aliases and the stamps, which come in this order."""
+    heard, aliases, stamps = (blobs.starting_with(ordered, each) for each in (HEARD_PREFIX, ALIAS_PREFIX, STAMP_PREFIX))
+    return heard, aliases, stamps
 
 
-def pack(window: Window, records: Iterable[bytes], settings: Settings) -> Packed:
-    """The same set of records always gives the same objects."""
-    ordered = sorted(set(records))
-    messages = messages_among(ordered)
-    aliases, heard = starting_with(ordered, ALIAS_PREFIX), starting_with(ordered, HEARD_PREFIX)
-    start = window.slot * settings.window_s
+def pack(window: Window, parts: Iterable[bytes], settings: Settings) -> Packed:
+    """The union of some blobs. The same set of records always gives the same objects."""
+    ordered = blobs.ordered(b"".join(parts))
+    heard, aliases, stamps = _before_messages(ordered)
+    main = b"".join((heard, memoryview(ordered)[len(heard) + len(aliases) :])) if aliases else ordered
+    bounds = np.cumsum([blobs.count([kind]) for kind in (heard, aliases, stamps)])
+    of_heard, of_aliases, _, of_messages = np.split(np.frombuffer(blobs.times(ordered), np.float64), bounds)
 
-    def late_slots(some: Iterable[Stub | Record]) -> list[int]:
-        return sorted(set(map(settings.slot, {record.ts for record in some if record.ts < start})))
+    def late_slots(ts: NDArray[np.float64]) -> list[int]:
+        return list(counts_of(ts[ts < window.slot * settings.window_s].astype(np.int64) // settings.window_s))
 
-    def blob(some: list[bytes]) -> bytes:
-        return zstandard.compress(msgspec.msgpack.encode(_Object(1, window, some)), 1)
+    def stored(blob: bytes) -> bytes:
+        return zstandard.compress(msgspec.msgpack.encode(_Object(1, window, msgspec.Raw(blobs.listed(blob)))), 1)
 
-    main = heard + starting_with(ordered, STAMP_PREFIX) + messages  # still in byte order
     return Packed(
-        main=blob(main),
-        aliases=blob(aliases) if aliases else None,
-        records=len(messages) + len(aliases),
-        late=tuple(late_slots(chain(map(decode, heard), map(decode_stub, messages)))),
-        late_alias=min(late_slots(map(decode, aliases)), default=None),
+        main=stored(main),
+        aliases=stored(aliases) if aliases else None,
+        records=len(of_messages) + len(of_aliases),
+        late=tuple(late_slots(np.concatenate([of_heard, of_messages]))),
+        late_alias=min(late_slots(of_aliases), default=None),
     )
 
 
-def unpack(blob: bytes) -> Contents:
-    records = msgspec.msgpack.decode(zstandard.decompress(blob), type=_Object).records
-    return Contents(
-        messages_among(records),
-        [msgspec.msgpack.decode(record, type=Alias) for record in starting_with(records, ALIAS_PREFIX)],
-        [msgspec.msgpack.decode(record, type=Heard) for record in starting_with(records, HEARD_PREFIX)],
-        [msgspec.msgpack.decode(record, type=Stamp) for record in starting_with(records, STAMP_PREFIX)],
-    )
+def unpack(stored: bytes) -> Contents:
+    return Contents.of(blobs.unlisted(msgspec.msgpack.decode(zstandard.decompress(stored), type=_Object).records))

@@ -5,16 +5,17 @@ late records. So the crew is asked as a sealer would ask it, by the same quorum,
 """
 
 import asyncio
-from collections.abc import Iterable, Iterator
-from itertools import chain
+from collections.abc import Iterable
 
 import msgspec
+import numpy as np
 
-from shoal.records.record import Alias, Heard, Stamp, decode, encode
+from shoal.native import blobs
+from shoal.records.record import ALIAS_PREFIX, encode
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
-from shoal.windows.save.crew import CrewMember, Testimony, decode_batch
+from shoal.windows.save.crew import CrewMember, Testimony
 from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seals
@@ -38,38 +39,27 @@ class Peek(Call[Testimony | None]):
     end: int
 
 
-def _wanted(records: Iterable[bytes], call: Peek) -> Iterator[bytes]:
-    for encoded in records:
-        record = decode(encoded)
-        if record.ts < call.end and (record.ts >= call.since or isinstance(record, Alias)):
-            yield encoded
+def _wanted(parts: Iterable[bytes], call: Peek) -> bytes:
+    """Of some blobs. Only the few records from before the call's end are looked at singly."""
+    wanted = []
+    for blob in parts:
+        ts = np.frombuffer(blobs.times(blob), np.float64)
+        if len(early := np.flatnonzero(ts < call.end)):
+            records = blobs.split(blob)
+            wanted += [records[row] for row in early if ts[row] >= call.since or records[row].startswith(ALIAS_PREFIX)]
+    return b"".join(wanted)
 
 
-def _records_in(batches: Iterable[bytes]) -> Iterator[bytes]:
-    return chain.from_iterable(map(decode_batch, batches))
-
-
-def _by_kind(records: Iterable[bytes]) -> Contents:
-    contents = Contents([], [], [], [])
-    for encoded in sorted(set(records)):
-        match record := decode(encoded):
-            case Alias():
-                contents.aliases.append(record)
-            case Heard():
-                contents.heard.append(record)
-            case Stamp():
-                contents.stamps.append(record)
-            case _:
-                contents.messages.append(encoded)
-    return contents
+def _by_kind(parts: Iterable[bytes]) -> Contents:
+    return Contents.of(blobs.ordered(b"".join(parts)))
 
 
 def late_among(objects: Iterable[bytes], call: Peek) -> Contents:
     """What the call would have got, from the objects that its window has since been sealed as."""
     parts = (
-        [*part.messages, *map(encode, (*part.aliases, *part.heard, *part.stamps))] for part in map(unpack, objects)
+        b"".join([part.blob, *map(encode, (*part.aliases, *part.heard, *part.stamps))]) for part in map(unpack, objects)
     )
-    return _by_kind(_wanted(chain.from_iterable(parts), call))
+    return _by_kind([_wanted(parts, call)])
 
 
 class OpenWindows:
@@ -82,8 +72,8 @@ class OpenWindows:
         testimony = await self._member.testify(call.window)
         if call.window.slot <= self._calendar.page.closed or call.window in self._seals.known:
             return None  # its batches may have been dropped
-        late = await asyncio.to_thread(list, _wanted(_records_in(testimony.batches), call))
-        return Testimony([msgspec.msgpack.encode(late)], testimony.vouches)
+        late = await asyncio.to_thread(_wanted, map(blobs.unlisted, testimony.batches), call)
+        return Testimony([blobs.listed(late)], testimony.vouches)
 
     async def _require_open(self, call: Peek) -> None:
         await self._calendar.require(
@@ -106,5 +96,7 @@ class OpenWindows:
                     return None
                 heard.append(testimony)
             if Sealer.is_enough(heard, crew):
-                return await asyncio.to_thread(_by_kind, _records_in(batch for one in heard for batch in one.batches))
+                return await asyncio.to_thread(
+                    _by_kind, (blobs.unlisted(batch) for one in heard for batch in one.batches)
+                )
         raise Unavailable(f"too few of {', '.join(crew)} can vouch for an open window")

@@ -1,0 +1,231 @@
+/* Blobs: counting and splitting them, their union, and the MessagePack list that they are stored as. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "record.h"
+
+enum { BIN8 = 0xC4, BIN16, BIN32, ARRAY16 = 0xDC, ARRAY32 };
+
+#define LONG_BYTES (1 << 18) /* less is done sooner than a busy process would give the GIL back */
+
+static PyThreadState *release_gil(size_t bytes) { return bytes >= LONG_BYTES ? PyEval_SaveThread() : NULL; }
+
+static void take_gil(PyThreadState *state) {
+    if (state) PyEval_RestoreThread(state);
+}
+
+static PyObject *not_a_blob(void) { return PyErr_Format(PyExc_ValueError, NOT_A_BLOB); }
+
+static bool span_of(PyObject *bytes, Span *span) {
+    Py_ssize_t size = 0;
+    bool is_bytes = PyBytes_AsStringAndSize(bytes, (char **)&span->at, &size) == 0;
+    span->size = size;
+    return is_bytes;
+}
+
+/* Takes the next record off the front of `rest`. False at its end, and where it is wrong, which leaves it not empty. */
+static inline bool next_record(Span *rest, Span *record, double *ts) {
+    const uint8_t *next = read_record(rest->at, rest->at + rest->size, ts);
+    if (!next) return false;
+    *record = (Span){rest->at, next - rest->at};
+    *rest = (Span){next, rest->size - record->size};
+    return true;
+}
+
+static inline int wider(size_t size) { return (size > UINT8_MAX) + (size > UINT16_MAX); }
+
+typedef struct {
+    size_t records, framing;
+} Extent;
+
+static bool measure(Span blob, Extent *extent) {
+    Span record;
+    double ts;
+    PyThreadState *state = release_gil(blob.size / 16);
+    while (next_record(&blob, &record, &ts)) extent->records++, extent->framing += 1 + (1 << wider(record.size));
+    take_gil(state);
+    return !blob.size || not_a_blob();
+}
+
+static PyObject *count(PyObject *module, PyObject *blobs) {
+    Extent extent = {0};
+    PyObject *each, *iterator = PyObject_GetIter(blobs);
+    for (bool is_sound = iterator; is_sound && (each = PyIter_Next(iterator));) {
+        Span blob;
+        is_sound = span_of(each, &blob) && measure(blob, &extent);
+        Py_DECREF(each);
+    }
+    Py_XDECREF(iterator);
+    return PyErr_Occurred() ? NULL : PyLong_FromSize_t(extent.records);
+}
+
+static PyObject *split(PyObject *module, PyObject *bytes) {
+    Span blob, record;
+    Extent extent = {0};
+    double ts;
+    PyObject *records = span_of(bytes, &blob) && measure(blob, &extent) ? PyList_New(extent.records) : NULL;
+    for (size_t i = 0; records && next_record(&blob, &record, &ts); i++) {
+        PyObject *one = PyBytes_FromStringAndSize((const char *)record.at, record.size);
+        if (one) PyList_SET_ITEM(records, i, one);
+        else Py_CLEAR(records);
+    }
+    return records;
+}
+
+static PyObject *times(PyObject *module, PyObject *bytes) {
+    Span blob, record;
+    Extent extent = {0};
+    double ts = 0;
+    if (!span_of(bytes, &blob) || !measure(blob, &extent)) return NULL;
+    PyObject *column = PyBytes_FromStringAndSize(NULL, extent.records * sizeof ts);
+    if (!column) return NULL;
+    PyThreadState *state = release_gil(blob.size);
+    for (char *out = PyBytes_AS_STRING(column); next_record(&blob, &record, &ts); out += sizeof ts) memcpy(out, &ts, sizeof ts);
+    take_gil(state);
+    return column;
+}
+
+static PyObject *starting_with(PyObject *module, PyObject *args) {
+    PyObject *bytes, *wanted;
+    Span blob, prefix, record;
+    double ts;
+    if (!PyArg_ParseTuple(args, "OO", &bytes, &wanted) || !span_of(bytes, &blob) || !span_of(wanted, &prefix)) return NULL;
+    const uint8_t *first = blob.at, *stop = blob.at;
+    int order = -1;
+    while (order <= 0 && next_record(&blob, &record, &ts)) {
+        order = memcmp(record.at, prefix.at, Py_MIN(record.size, prefix.size)) ?: -(record.size < prefix.size);
+        if (order < 0) first = blob.at;
+        if (order <= 0) stop = blob.at;
+    }
+    return order <= 0 && blob.size ? not_a_blob() : PyBytes_FromStringAndSize((const char *)first, stop - first);
+}
+
+/* ---- As stored ---- */
+
+static inline uint8_t *put_size(uint8_t *out, uint8_t type, size_t size, int width) {
+    *out++ = type;
+    while (width--) *out++ = size >> 8 * width;
+    return out;
+}
+
+static PyObject *listed(PyObject *module, PyObject *bytes) {
+    Span blob, record;
+    Extent extent = {0};
+    double ts;
+    if (!span_of(bytes, &blob) || !measure(blob, &extent)) return NULL;
+    int width = extent.records < 16 ? 0 : extent.records <= UINT16_MAX ? 2 : 4;
+    PyObject *list = PyBytes_FromStringAndSize(NULL, 1 + width + extent.framing + blob.size);
+    if (!list) return NULL;
+    PyThreadState *state = release_gil(blob.size);
+    uint8_t type = width == 4 ? ARRAY32 : width ? ARRAY16 : FIXARRAY + extent.records;
+    uint8_t *out = put_size((uint8_t *)PyBytes_AS_STRING(list), type, extent.records, width);
+    while (next_record(&blob, &record, &ts)) {
+        out = put_size(out, BIN8 + wider(record.size), record.size, 1 << wider(record.size));
+        memcpy(out, record.at, record.size);
+        out += record.size;
+    }
+    take_gil(state);
+    return list;
+}
+
+/* Where the copy of the list's items ends, or NULL. */
+static uint8_t *copy_items(const uint8_t *at, const uint8_t *end, uint8_t *out) {
+    if (at == end || ((*at & 0xF0) != FIXARRAY && *at != ARRAY16 && *at != ARRAY32)) return NULL;
+    ptrdiff_t width = *at == ARRAY32 ? 4 : *at == ARRAY16 ? 2 : 0;
+    if (end - at <= width) return NULL;
+    size_t items = width ? big_endian(at + 1, width) : *at & 0x0F;
+    for (at += 1 + width; items; items--) {
+        if (at == end || *at < BIN8 || *at > BIN32 || end - at <= (width = 1 << (*at - BIN8))) return NULL;
+        size_t size = big_endian(at + 1, width);
+        if ((size_t)(end - (at += 1 + width)) < size) return NULL;
+        memcpy(out, at, size);
+        out += size, at += size;
+    }
+    return at == end ? out : NULL;
+}
+
+static PyObject *unlisted(PyObject *module, PyObject *args) {
+    Py_buffer list;
+    if (!PyArg_ParseTuple(args, "y*", &list)) return NULL;
+    PyObject *blob = PyBytes_FromStringAndSize(NULL, list.len);
+    if (blob) {
+        PyThreadState *state = release_gil(list.len);
+        uint8_t *start = (uint8_t *)PyBytes_AS_STRING(blob), *stop = copy_items(list.buf, (uint8_t *)list.buf + list.len, start);
+        take_gil(state);
+        if (stop) _PyBytes_Resize(&blob, stop - start);
+        else Py_SETREF(blob, not_a_blob());
+    }
+    PyBuffer_Release(&list);
+    return blob;
+}
+
+/* ---- The union ---- */
+
+/* A record with its first 16 bytes as numbers, which settle nearly every comparison without a visit to it. */
+typedef struct {
+    uint64_t high, low;
+    Span record;
+} Keyed;
+
+static inline Keyed keyed(Span record) {
+    uint8_t padded[16] = {0};
+    const uint8_t *front = record.size < 16 ? memcpy(padded, record.at, record.size) : record.at;
+    return (Keyed){__builtin_bswap64(load64(front)), __builtin_bswap64(load64(front + 8)), record};
+}
+
+/* No record is a prefix of another. */
+static inline int compare(const Keyed *a, const Keyed *b) {
+    if (a->high != b->high) return a->high < b->high ? -1 : 1;
+    if (a->low != b->low) return a->low < b->low ? -1 : 1;
+    return memcmp(a->record.at, b->record.at, Py_MIN(a->record.size, b->record.size));
+}
+
+/* A merge sort that drops copies, and returns how many records are left. `spare` has room for half of them. */
+static size_t sort_distinct(Keyed *records, size_t size, Keyed *spare) {
+    if (size < 2) return size;
+    Keyed *right = records + size / 2, *right_end = right + sort_distinct(right, size - size / 2, spare), *out = records;
+    Keyed *left = spare, *left_end = left + sort_distinct(records, size / 2, spare);
+    memcpy(left, records, (left_end - left) * sizeof(Keyed));
+    while (left < left_end && right < right_end) {
+        int order = compare(left, right);
+        *out++ = *(order <= 0 ? left : right);
+        left += order <= 0, right += order >= 0;
+    }
+    while (left < left_end) *out++ = *left++;
+    while (right < right_end) *out++ = *right++;
+    return out - records;
+}
+
+static PyObject *ordered(PyObject *module, PyObject *bytes) {
+    Span blob, record;
+    Extent extent = {0};
+    double ts;
+    if (!span_of(bytes, &blob) || !measure(blob, &extent)) return NULL;
+    Keyed *records = PyMem_New(Keyed, extent.records + extent.records / 2);
+    PyObject *sorted = records ? PyBytes_FromStringAndSize(NULL, blob.size) : PyErr_NoMemory();
+    if (sorted) {
+        PyThreadState *state = release_gil(blob.size);
+        for (size_t i = 0; next_record(&blob, &record, &ts); i++) records[i] = keyed(record);
+        size_t left = sort_distinct(records, extent.records, records + extent.records), size = 0;
+        for (size_t i = 0; i < left; size += records[i++].record.size)
+            memcpy(PyBytes_AS_STRING(sorted) + size, records[i].record.at, records[i].record.size);
+        take_gil(state);
+        _PyBytes_Resize(&sorted, size);
+    }
+    PyMem_Free(records);
+    return sorted;
+}
+
+static PyMethodDef functions[] = {
+    {"count", count, METH_O, NULL},
+    {"split", split, METH_O, NULL},
+    {"times", times, METH_O, NULL},
+    {"starting_with", starting_with, METH_VARARGS, NULL},
+    {"listed", listed, METH_O, NULL},
+    {"unlisted", unlisted, METH_VARARGS, NULL},
+    {"ordered", ordered, METH_O, NULL},
+    {NULL},
+};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.blobs", .m_methods = functions};
+
+PyMODINIT_FUNC PyInit_blobs(void) { return PyModuleDef_Init(&definition); }

@@ -1,0 +1,315 @@
+/* JSON Lines to a blob of canonical records. The wording of each rejection is in records/parse.py.
+ *
+ * The GIL is kept: a node gives this a millisecond's work at a time, and would wait longer to get the GIL back. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "folded.h"
+#include "json.h"
+#include "row.h"
+
+#define EXACT_BELOW (1ULL << 53) /* a larger float may have lost its last digits */
+#define MOST_DIGITS 19           /* that always fit in 64 bits */
+#define MOST_FRAMING 48          /* a record's bytes besides its strings */
+#define RELAY_BITS 10
+
+enum { USER, TS, ID, ROOM, TEXT, RELAY, SAME_AS, NICK, FIELDS, OTHER = FIELDS };
+static const char *const NAMES[FIELDS] = {"user", "ts", "id", "room", "text", "relay", "same_as", "nick"};
+
+typedef struct {
+    enum { ABSENT, STRING, INTEGER, REAL } kind; /* null is absent */
+    Span text;
+    double number;
+    char digits[24];
+} Value;
+
+typedef struct {
+    Py_ssize_t longest_line, longest_name, longest_text;
+    double latest_s;
+    PyObject *epoch_seconds;
+    Folding folding;
+
+    const uint8_t *end;
+    uint8_t *spare;
+    Buffer blob, rows, user, same_as;
+    PyObject *relays, *relay_places, *rejected;
+    uint32_t recent_relays[1 << RELAY_BITS];
+
+    Value values[FIELDS];
+    const char *problem; /* NULL while the line is sound, and after an exception */
+    int field;
+} Parser;
+
+static bool fails(Parser *parser, const char *problem, int field) {
+    parser->problem = problem, parser->field = field;
+    return false;
+}
+
+/* ---- From the line's text to its values ---- */
+
+static inline int field_named(Span key) {
+#define IS(name) (key.size == sizeof name - 1 && !memcmp(key.at, name, sizeof name - 1))
+    return IS("id") ? ID : IS("ts") ? TS : IS("user") ? USER : IS("room") ? ROOM : IS("text") ? TEXT
+         : IS("relay") ? RELAY : IS("nick") ? NICK : IS("same_as") ? SAME_AS : OTHER;
+}
+
+static inline bool is_longer(Span text, size_t most_characters) {
+    if (text.size <= most_characters) return false;
+    size_t characters = 0;
+    for (size_t i = 0; i < text.size; i++) characters += (text.at[i] & 0xC0) != 0x80;
+    return characters > most_characters;
+}
+
+/* The nearest double. Digits that a double holds exactly, over a power of ten, are rounded only once. */
+static inline double number_in(Span token) {
+    uint64_t digits = 0, scale = 1, step = 1;
+    size_t i = 0;
+    for (; i < token.size && i < MOST_DIGITS; i++) {
+        if (is_digit(token.at[i])) digits = digits * 10 + (token.at[i] - '0'), scale *= step;
+        else if (token.at[i] == '.') step = 10;
+        else break;
+    }
+    char *rest;
+    if (i == token.size && digits <= EXACT_BELOW) return (double)digits / (double)scale;
+    return PyOS_string_to_double((const char *)token.at, &rest, NULL);
+}
+
+static inline bool read_field(Parser *parser, int field, const uint8_t **place, uint8_t **spare) {
+    Value *value = &parser->values[field];
+    const uint8_t *at = *place;
+    bool is_checked, is_integer;
+    if (*at == '"') {
+        if (!(*place = read_quoted(at, parser->end, spare, &value->text, &is_checked))) return fails(parser, "syntax", OTHER);
+        if (!is_checked && !is_utf8(value->text)) return fails(parser, "encoding", field);
+        value->kind = STRING;
+        size_t longest = field == TEXT ? parser->longest_text : field == TS ? parser->longest_line : parser->longest_name;
+        return !(is_longer(value->text, longest) || (field == USER && !value->text.size)) || fails(parser, "must", field);
+    }
+    if (*at == '-' || is_digit(*at)) {
+        if (!(*place = after_number(at, &is_integer))) return fails(parser, "syntax", OTHER);
+        value->kind = is_integer && field != TS ? INTEGER : REAL;
+        value->text = (Span){at, *place - at};
+        value->number = value->kind == REAL ? number_in(value->text) : 0;
+        if (is_integer && value->text.size == 2 && !memcmp(at, "-0", 2)) value->text = (Span){at + 1, 1};
+        if (value->number == -1.0 && PyErr_Occurred()) return false;
+        return (field != TEXT && isfinite(value->number)) || fails(parser, "must", field);
+    }
+    int depth = 0;
+    if (*at != '[' && *at != '{' && !(*place = after_value(at, parser->end, *spare, &depth))) return fails(parser, "syntax", OTHER);
+    value->kind = ABSENT;
+    return (*at == 'n' && field != USER && field != TS) || fails(parser, "must", field);
+}
+
+/* Stops at the first problem. Otherwise `*place` moves to the end of the line. */
+static bool read_line(Parser *parser, const uint8_t **place) {
+    for (int field = 0; field < FIELDS; field++) parser->values[field].kind = ABSENT;
+    uint8_t *spare = parser->spare;
+    const uint8_t *at = after_space(*place);
+    if (*at != '{') return fails(parser, "syntax", OTHER);
+    at = after_space(at + 1);
+    for (bool more = *at != '}'; more;) {
+        Span key;
+        bool unused;
+        if (*at != '"' || !(at = read_quoted(at, parser->end, &spare, &key, &unused)) || *(at = after_space(at)) != ':')
+            return fails(parser, "syntax", OTHER);
+        at = after_space(at + 1);
+        int field = field_named(key), depth = 0;
+        if (field != OTHER) {
+            if (!read_field(parser, field, &at, &spare)) return false;
+        } else if (!(at = after_value(at, parser->end, spare, &depth))) {
+            return fails(parser, depth > DEEPEST ? "depth" : "syntax", OTHER);
+        }
+        if ((more = *(at = after_space(at)) == ',')) at = after_space(at + 1);
+    }
+    if (*at != '}') return fails(parser, "syntax", OTHER);
+    if (!parser->values[USER].kind) return fails(parser, "missing", USER);
+    if (!parser->values[TS].kind) return fails(parser, "missing", TS);
+    *place = at = after_space(at + 1);
+    return *at == '\n' || at == parser->end || fails(parser, "syntax", OTHER);
+}
+
+/* ---- From its values to a record ---- */
+
+/* Leaves the field's string in its `text`. A data frame writes a column of integers that has gaps as whole floats. */
+static inline bool make_string(Parser *parser, int field, bool is_optional) {
+    Value *value = &parser->values[field];
+    switch (value->kind) {
+    case STRING: return true;
+    case ABSENT: value->text = (Span){(const uint8_t *)"", 0}; return is_optional || fails(parser, "missing", field);
+    case INTEGER: return value->text.size <= (size_t)parser->longest_name || fails(parser, "digits", field);
+    default:
+        if (fabs(value->number) >= EXACT_BELOW || value->number != (long long)value->number) return fails(parser, "must", field);
+        value->text = (Span){(uint8_t *)value->digits, sprintf(value->digits, "%lld", (long long)value->number)};
+        return true;
+    }
+}
+
+static inline bool make_name(Parser *parser, int field, Buffer *out) {
+    return make_string(parser, field, false) && fold_name(&parser->folding, out, &parser->values[field].text);
+}
+
+/* Any time but plain seconds is for `epoch_seconds`. If that refuses it, its ValueError is left set. */
+static inline bool make_time(Parser *parser, double *ts) {
+    Value *value = &parser->values[TS];
+    if (value->kind == REAL && value->number > 0 && value->number <= parser->latest_s) return *ts = value->number, true;
+    PyObject *given = value->kind == REAL ? PyFloat_FromDouble(value->number)
+                                          : PyUnicode_FromStringAndSize((const char *)value->text.at, value->text.size);
+    PyObject *seconds = given ? PyObject_CallOneArg(parser->epoch_seconds, given) : NULL;
+    if (seconds) *ts = PyFloat_AsDouble(seconds);
+    Py_XDECREF(given);
+    Py_XDECREF(seconds);
+    return !PyErr_Occurred() || (PyErr_ExceptionMatches(PyExc_ValueError) && fails(parser, "time", TS));
+}
+
+static inline uint8_t *put_string(uint8_t *out, Span string) {
+    if (string.size < 32) {
+        *out++ = FIXSTR | string.size;
+    } else {
+        int wider = (string.size > UINT8_MAX) + (string.size > UINT16_MAX);
+        *out++ = STR8 + wider;
+        for (int byte = 1 << wider; byte--;) *out++ = string.size >> 8 * byte;
+    }
+    memcpy(out, string.at, string.size);
+    return out + string.size;
+}
+
+static inline uint8_t *put_float(uint8_t *out, double number) {
+    uint64_t bits = __builtin_bswap64(load64((const uint8_t *)&number));
+    *out = FLOAT64;
+    memcpy(out + 1, &bits, sizeof bits);
+    return out + 9;
+}
+
+static bool put_alias(Parser *parser, Row *row) {
+    Value *values = parser->values;
+    if (values[TEXT].kind && values[TEXT].text.size) return fails(parser, "both", OTHER);
+    if (!make_name(parser, SAME_AS, &parser->same_as)) return false;
+    if (!reserve(&parser->blob, MOST_FRAMING + values[USER].text.size + values[SAME_AS].text.size)) return false;
+    uint8_t *start = parser->blob.at + parser->blob.size, *out = start;
+    *out++ = FIXARRAY + ALIAS_FIELDS, *out++ = ALIAS_TAG;
+    out = put_string(put_float(put_string(out, values[USER].text), row->ts), values[SAME_AS].text);
+    row->size = out - start;
+    return true;
+}
+
+static inline bool put_message(Parser *parser, Row *row) {
+    Value *values = parser->values;
+    if (values[SAME_AS].kind && !values[TEXT].kind) return fails(parser, "neither", SAME_AS);
+    if (values[ID].kind && !values[ID].text.size) return fails(parser, "must", ID);
+    if (!make_string(parser, ID, false) || !make_string(parser, ROOM, false) || !make_string(parser, TEXT, false)) return false;
+    Span user = values[USER].text, id = values[ID].text, room = values[ROOM].text, text = values[TEXT].text;
+    if (!reserve(&parser->blob, MOST_FRAMING + user.size + id.size + room.size + text.size + values[NICK].text.size)) return false;
+    uint8_t *start = parser->blob.at + parser->blob.size, *out = start;
+    *out++ = FIXARRAY + MESSAGE_FIELDS, *out++ = MESSAGE_TAG;
+    out = put_float(put_string(put_string(out, user), id), row->ts);
+    out = put_string(put_string(put_string(out, room), text), values[NICK].text);
+    row->size = out - start, row->id_hash = xxh3(id.at, id.size);
+    return true;
+}
+
+/* The relay's place in `relays`, which starts with None, or -1 after an exception. */
+static inline Py_ssize_t place_of_relay(Parser *parser, Span relay) {
+    if (!relay.size) return 0;
+    uint32_t *recent = &parser->recent_relays[xxh3(relay.at, relay.size) >> (64 - RELAY_BITS)];
+    if (*recent) {
+        Py_ssize_t size;
+        const char *known = PyUnicode_AsUTF8AndSize(PyList_GET_ITEM(parser->relays, *recent), &size);
+        if (!known) return -1;
+        if ((size_t)size == relay.size && !memcmp(known, relay.at, size)) return *recent;
+    }
+    Py_ssize_t next = PyList_GET_SIZE(parser->relays), place = -1;
+    PyObject *name = PyUnicode_FromStringAndSize((const char *)relay.at, relay.size), *number = PyLong_FromSsize_t(next);
+    PyObject *found = name && number ? PyDict_SetDefault(parser->relay_places, name, number) : NULL;
+    if (found) place = PyLong_AsSsize_t(found);
+    if (place == next && PyList_Append(parser->relays, name) < 0) place = -1;
+    if (place > 0) *recent = place;
+    Py_XDECREF(name);
+    Py_XDECREF(number);
+    return place;
+}
+
+static bool add_record(Parser *parser, int64_t line) {
+    Value *values = parser->values;
+    Row row = {.line = line, .start = parser->blob.size};
+    if (!make_name(parser, USER, &parser->user) || !make_time(parser, &row.ts)) return false;
+    if (!make_string(parser, RELAY, true) || !make_string(parser, NICK, true)) return false;
+    if (!(values[SAME_AS].kind && values[SAME_AS].text.size ? put_alias : put_message)(parser, &row)) return false;
+    row.name_hash = xxh3(values[USER].text.at, values[USER].text.size);
+    row.relay = place_of_relay(parser, values[RELAY].text);
+    parser->blob.size += row.size;
+    return row.relay >= 0 && append(&parser->rows, &row, sizeof row);
+}
+
+/* ---- The body ---- */
+
+static bool reject(Parser *parser, int64_t line, Span text) {
+    PyObject *detail;
+    if (!strcmp(parser->problem, "time")) {
+        PyObject *type, *error, *traceback;
+        PyErr_Fetch(&type, &error, &traceback);
+        PyErr_NormalizeException(&type, &error, &traceback);
+        detail = PyObject_Str(error);
+        Py_XDECREF(type);
+        Py_XDECREF(error);
+        Py_XDECREF(traceback);
+    } else if (!strcmp(parser->problem, "syntax")) {
+        detail = PyBytes_FromStringAndSize((const char *)text.at, text.size);
+    } else {
+        detail = PyUnicode_FromString(parser->field == OTHER ? "" : NAMES[parser->field]);
+    }
+    PyObject *rejection = Py_BuildValue("LsN", (long long)line, parser->problem, detail);
+    bool is_listed = rejection && PyList_Append(parser->rejected, rejection) == 0;
+    Py_XDECREF(rejection);
+    return is_listed;
+}
+
+static bool parse_lines(Parser *parser, const uint8_t *start, int64_t line) {
+    for (const uint8_t *stop; start < parser->end; start = stop + 1, line++) {
+        const uint8_t *text = after_word(start, "\xEF\xBB\xBF") ?: start;
+        parser->problem = NULL, stop = text;
+        bool is_sound = read_line(parser, &stop);
+        if (!is_sound) {
+            if (!parser->problem) return false;
+            stop = memchr(text, '\n', parser->end - text) ?: parser->end;
+            const uint8_t *filled = text;
+            while (filled < stop && Py_ISSPACE(*filled)) filled++;
+            if (filled == stop) continue;
+        }
+        if (stop - start > parser->longest_line) is_sound = fails(parser, "length", OTHER);
+        if (is_sound && add_record(parser, line)) continue;
+        if (!parser->problem || !reject(parser, line, (Span){text, stop - text})) return false;
+    }
+    return true;
+}
+
+static PyObject *parse(PyObject *module, PyObject *args) {
+    PyObject *body, *parsed = NULL;
+    long long first_line;
+    Parser parser = {0};
+    if (!PyArg_ParseTuple(args, "SL(nnndOOO)", &body, &first_line, &parser.longest_line, &parser.longest_name,
+                          &parser.longest_text, &parser.latest_s, &parser.epoch_seconds, &parser.folding.fold,
+                          &parser.folding.starts_piece))
+        return NULL;
+    const uint8_t *start = (const uint8_t *)PyBytes_AS_STRING(body); /* bytes always end in a zero */
+    size_t size = PyBytes_GET_SIZE(body);
+    Buffer spare = {0};
+    parser.end = start + size;
+    if ((parser.relays = Py_BuildValue("[O]", Py_None)) && (parser.relay_places = PyDict_New()) &&
+        (parser.rejected = PyList_New(0)) && reserve(&spare, size) && reserve(&parser.blob, size) &&
+        reserve(&parser.rows, size / 2)) {
+        parser.spare = spare.at;
+        if (parse_lines(&parser, start, first_line))
+            parsed = Py_BuildValue("NNOO", bytes_of(&parser.blob), bytes_of(&parser.rows), parser.relays, parser.rejected);
+    }
+    Buffer *buffers[] = {&spare, &parser.blob, &parser.rows, &parser.user, &parser.same_as};
+    for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++) PyMem_Free(buffers[i]->at);
+    Py_XDECREF(parser.relays);
+    Py_XDECREF(parser.relay_places);
+    Py_XDECREF(parser.rejected);
+    return parsed;
+}
+
+static PyMethodDef functions[] = {{"parse", parse, METH_VARARGS, NULL}, {NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.lines", .m_methods = functions};
+
+PyMODINIT_FUNC PyInit_lines(void) { return PyModuleDef_Init(&definition); }

@@ -1,0 +1,138 @@
+"""Random and damaged input for the native modules, with every answer checked against plain Python.
+
+python -m tests.native.fuzz --rounds 100000 --seed 1
+"""
+
+import argparse
+import contextlib
+import json
+import random
+from collections import defaultdict
+
+import msgspec
+import numpy as np
+
+from shoal.native import blobs
+from shoal.native.copies import RecordSet, distinct
+from shoal.records.parse import parse
+from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
+from tests.native import reference
+
+ALPHABETS = [
+    "abcXYZ 019",
+    'a"\\/\b\f\n\r\t\x00\x1f\x7f!#',
+    "ПриветΣςẞßİǅéE\u0301\u0323\u0345",
+    "日本語ｶﾞﾟ㎒ﷺ한\u1112\u1161\u11ab\u3131\u314f",
+    "😀👩\u200d❤\ufe0f𝐀\U0001e030\U0010ffff\u07ff\u0800\uffff",
+    "कि्षक़\u09c7\u09be\u0e33ก้\u0f73",
+]
+ODD_VALUES = """null true false nul tru [] {} [1,{"a":[null,"\\u00e9"]}] [1,] {"a"} {"a":1,} "" 0 -0 -0.0 00 01 -
+1. .5 1e 1e3
+1E+3 1e-3 1.5 -7 7.0 1e999 -1e999 1e-999 9007199254740992.0 9007199254740993 18446744073709551616 1767225612400
+1767225612.4001234 1767225612400.25 0.00000000000000000001 123456789012345678901234567890 100000000000 "1767225612.4"
+"2026-01-01T00:00:12.4Z" "2026-01-01T05:30:12+05:30" "01/02/2026" "\\ud800" "\\udc00" "\\ud83d\\ude00" "\\ud83d\\u0041"
+"\\ud83dx" "\\u00g0" "\\x" NaN""".split()  # noqa: SIM905
+JUNK = [
+    *(bytes([byte]) for byte in b'"\\{}[],: \t\r\n\x00\x0b\x0c0-.eu'),
+    *map(bytes.fromhex, ("efbbbf", "80", "c0af", "c3", "e08080", "eda080", "f0808080", "f4908080", "f09f98", "ff")),
+]
+
+
+def some_text(rng):
+    letters = "".join(rng.sample(ALPHABETS, rng.choice((1, 1, 2))))
+    size = rng.choice((255, 256, 1024, 1025)) if rng.random() < 0.01 else rng.randrange(rng.choice((4, 12, 40)))
+    if rng.random() < 0.05:
+        return "".join(chr(rng.choice((rng.randrange(0xD800), rng.randrange(0xE000, 0x20000)))) for _ in range(size))
+    return "".join(rng.choices(letters, k=size))
+
+
+def some_value(rng, field):
+    if rng.random() < 0.05:
+        return rng.choice([*ODD_VALUES, "9" * 1024, "9" * 1025])
+    if field == "ts":
+        return f"{rng.uniform(1.7e9, 1.7e9 + 500):.{rng.randrange(11)}f}"
+    return json.dumps(rng.choice(("r1", "r2", some_text(rng))), ensure_ascii=rng.random() < 0.5)
+
+
+def damaged(rng, data):
+    at = rng.randrange(len(data) + 1)
+    return data[:at] + rng.choice([b"", rng.randbytes(1), *JUNK]) + data[at + rng.choice((0, 0, 1, 2, 1000)) :]
+
+
+def some_line(rng):
+    usual = rng.choice([("id", "ts", "room", "user", "text", "relay")] * 4 + [("ts", "user", "same_as")])
+    fields = [field for field in usual if rng.random() < 0.98]
+    fields += rng.sample(("nick", "same_as", "text", "id", "other", "\\u0075ser"), rng.choice((0, 0, 0, 1, 2)))
+    rng.shuffle(fields)
+    space = rng.choice(("", "", " ", "\t \r"))
+    pairs = (f'{space}"{field}"{space}:{space}{some_value(rng, field)}{space}' for field in fields)
+    line = f"{space}{{{','.join(pairs)}}}{space}".encode()
+    while rng.random() < 0.25:
+        line = damaged(rng, line)
+    return line
+
+
+def check_parsing(body):
+    parsed, (accepted, rejected) = parse(body), reference.parse(body)
+    assert parsed.rejected == rejected, (body, set(parsed.rejected) ^ set(rejected))
+    assert parsed.records == [encode(record) for _, record, _ in accepted], body
+    assert parsed.blob == b"".join(parsed.records)
+    assert list(zip(parsed.lines, parsed.relays, strict=True)) == [(line, relay) for line, _, relay in accepted]
+    for row, (_, record, _) in zip(parsed.rows, accepted, strict=True):
+        assert (row["name_hash"], row["ts"]) == (stable_hash(record.user), record.ts)
+        assert not isinstance(record, Message) or row["id_hash"] == stable_hash(record.id)
+    return parsed
+
+
+def check_dealing(parsed, lanes):
+    windows = (parsed.name_hash % np.uint64(lanes)).view(np.int64), parsed.spans(150)
+    hands, sighted = defaultdict(bytes), {}
+    for lane, slot, record, relay in zip(*windows, parsed.records, parsed.relays, strict=True):
+        hands[lane, slot] += record
+        sighted[lane, slot, relay] = None
+    assert parsed.deal(*windows) == (list(hands.items()), [each for each in sighted if each[2]])
+
+
+def check_blobs(rng, records):
+    stamps = [encode(Stamp(rng.getrandbits(bits), "r", 5.0)) for bits in (7, 8, 16, 32, 64)]
+    records = rng.choices([*records, *stamps, encode(Heard("", 0.0))], k=rng.randrange(3 * len(records) + 1))
+    blob, known, ordered = b"".join(records), records[: rng.randrange(len(records) + 1)], sorted(set(records))
+    assert (blobs.split(blob), blobs.count([blob, blob])) == (records, 2 * len(records))
+    assert np.frombuffer(blobs.times(blob)).tolist() == [decode(record).ts for record in records]
+    assert blobs.listed(blob) == msgspec.msgpack.encode(records)
+    assert blobs.unlisted(blobs.listed(blob)) == blob
+    assert blobs.ordered(blob) == b"".join(ordered)
+    prefix = (rng.choice([*records, b""]) + b"\x00")[: rng.choice((0, 1, 2, 4, 1000))]
+    assert blobs.starting_with(b"".join(ordered), prefix) == b"".join(r for r in ordered if r.startswith(prefix))
+    assert distinct(blob) == b"".join(dict.fromkeys(records))
+    seen = RecordSet()
+    seen.add(b"".join(known))
+    assert (len(seen), seen.nbytes) == (len(set(known)), sum(map(len, set(known))))
+    assert seen.lacking(blob) == b"".join(record for record in dict.fromkeys(records) if record not in known)
+
+    broken = damaged(rng, blob)
+    for call in (blobs.split, blobs.times, blobs.listed, blobs.ordered, distinct, seen.lacking, seen.add):
+        with contextlib.suppress(ValueError):
+            call(broken)
+    with contextlib.suppress(ValueError):
+        blobs.starting_with(broken, prefix)
+    with contextlib.suppress(ValueError):
+        blobs.unlisted(damaged(rng, blobs.listed(blob)))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=1000)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    rng, accepted, rejected = random.Random(arguments.seed), 0, 0
+    for _ in range(arguments.rounds):
+        parsed = check_parsing(b"\n".join(some_line(rng) for _ in range(rng.choice((1, 1, 3, 60)))))
+        check_dealing(parsed, rng.choice((1, 12, 400)))
+        check_blobs(rng, parsed.records)
+        accepted, rejected = accepted + len(parsed.rows), rejected + len(parsed.rejected)
+    print(f"{accepted} lines accepted and {rejected} rejected, as in plain Python")
+
+
+if __name__ == "__main__":
+    main()
