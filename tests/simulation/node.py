@@ -83,7 +83,9 @@ class Node(Process):
         """`other_names` carries what was counted, for the checker."""
         settings, start, end = self.calendar.settings, job.question.start, job.question.end
         scope, load = job.looking_back(self.calendar.page).scope, self._load
-        lanes = await together(self._reader.lane(lane, scope, load, load) for lane in range(settings.lanes))
+        await self.calendar.until_closed(job.read_through)
+        drafts = not job.is_query and job.unless is None
+        lanes = await together(self._reader.lane(lane, scope, load, load, drafts) for lane in range(settings.lanes))
         messages = [decode(record) for lane in lanes for part in lane.parts for record in part]
         messages += [decode(record) for lane in lanes for late in lane.late for record in late.messages]
         aliases = [alias for lane in lanes for alias in lane.aliases]
@@ -97,6 +99,7 @@ class Node(Process):
         await self.world.poison(self, counted["messages"])
         signature = xxhash.xxh3_64_hexdigest(msgspec.json.encode([counted, missing, gaps]))
         await asyncio.sleep(self.world.random.uniform(0, self.world.analysis_s))
+        await self._reader.confirm(lanes)
         if signature == job.unless:
             return None
         return Result(

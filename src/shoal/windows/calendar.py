@@ -10,6 +10,7 @@ may have held data for, whatever any clock says.
 
 import asyncio
 import bisect
+import math
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import compress
@@ -32,6 +33,8 @@ MOST_SPANS_WITH_AWAY = 2048
 MOST_OUTAGES = 256
 MOST_ROSTER_BYTES = 400_000
 
+WATCH_LAG_S = 0.3  # across regions, or to 1,000 nodes; any less, and they would all read the ledger at each close
+CLOSE_POLL_S = 3.0
 DOWN_AFTER_S = 10.0  # a slot that closes this much too late had nobody to close it
 
 
@@ -198,6 +201,7 @@ class Calendar:
     def __init__(self, ledger: Ledger) -> None:
         self.changed = Signal()
         self.urls: dict[str, str] = {}
+        self.used_at = -math.inf  # the loop's time when this node last wanted a slot for records
         self._ledger, self._revision = ledger, 0
         self._rosters: dict[int, Roster] = {}
         self._layouts: dict[tuple[int, tuple[str, ...]], Placement] = {}
@@ -252,11 +256,22 @@ class Calendar:
     async def require(self, holds: Callable[[Page], object], otherwise: str) -> None:
         """Catches up with a caller who has seen a newer page. The watch is usually only moments behind."""
         if not holds(self.page):
-            await self.changed.after(self.changed.count, 0.05)
+            await first_done(self._until(holds), timeout_s=WATCH_LAG_S)
         if not holds(self.page):
             await first_done(self._until(holds), self.refresh())
         if not holds(self.page):
             raise Unavailable(otherwise)
+
+    async def until_closed(self, end: int) -> None:
+        """Waits for the slots before this time to close, but fails if the ledger cannot be reached."""
+
+        def is_closed(page: Page) -> bool:
+            return page.closed + 1 >= page.settings.slot(end)
+
+        while not is_closed(self.page):
+            await first_done(self._until(is_closed), timeout_s=CLOSE_POLL_S)
+            if not is_closed(self.page):
+                await first_done(self._until(is_closed), self.refresh())
 
     async def _until(self, holds: Callable[[Page], object]) -> None:
         while not holds(self.page):
@@ -264,6 +279,7 @@ class Calendar:
 
     async def open(self, slots: Iterable[int]) -> None:
         """Afterwards each slot is opened or closed."""
+        self.used_at = asyncio.get_running_loop().time()
         if wanted := tuple(sorted(self.page.unopened(slots))):
             await self._openings.run(wanted, lambda: self._open(wanted))
 
@@ -272,8 +288,13 @@ class Calendar:
         opened = self._until(lambda page: not page.unopened(slots))
         await first_done(opened, self.update(lambda page: page.opening(slots)))
 
-    async def update(self, change: Callable[[Page], Page]) -> Page:
-        """Applies a change to the newest page. It must be harmless to apply twice."""
+    async def update(self, change: Callable[[Page], Page], *, is_first: bool = False) -> Page:
+        """Applies a change to the newest page. It must be harmless to apply twice.
+
+        A node that expects to be first saves a read, by trying the page that it has.
+        """
+        if is_first and (changed := change(self.page)) != self.page and await self._swap(changed, {}):
+            return self.page
         pause_s = 0.02
         while True:
             page = await self.refresh()

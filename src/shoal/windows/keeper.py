@@ -106,6 +106,7 @@ class Keeper:
             liveness.watch_mates(),
             liveness.mark_absences(),
             liveness.close_slots(),
+            liveness.open_ahead(),
             self.router.look_ahead(),
             self.sealer.run(),
             self.repair.run(),

@@ -1,7 +1,9 @@
-"""Keeps the calendar true: closes slots on time, and marks silent crew mates away so that later slots avoid them."""
+"""Keeps the calendar true: opens and closes slots on time, and marks silent mates away, for later slots to avoid."""
 
 import asyncio
+import contextlib
 import logging
+import math
 import statistics
 from collections.abc import Callable
 from functools import partial
@@ -9,7 +11,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from shoal.runtime.network import Call, Handlers, Network
-from shoal.runtime.tasks import Once, keep_trying, or_none
+from shoal.runtime.tasks import PASSING, Once, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
 
 PROBE_EVERY_S = 1.0
@@ -17,6 +19,9 @@ AWAY_AFTER_S = 5.0
 START_UP_S = 30.0
 CLOSING_TURN_S = 0.15
 MOST_CLOSING_TURNS = 10
+WARM_UP_S = 0.25  # etcd is sent a write at once only if it has answered this lately
+OPEN_AHEAD_S = 6.0
+FLOWING_WITHIN_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +38,7 @@ class Liveness:
         self._started = self._alone_at = self._loop.time()
         self._offsets: dict[str, float] = {}  # each answering mate's wall clock, less this node's steady one
         self._away_at: dict[str, float] = {}
+        self.round_trips_s: dict[str, float] = {}  # the quickest yet to each mate, which load cannot have lengthened
         self._probes = Once[str, None]()
 
     async def _tell_time(self, _: Probe) -> float:
@@ -83,11 +89,13 @@ class Liveness:
             await asyncio.sleep(PROBE_EVERY_S if self._offsets else PROBE_EVERY_S / 5)
 
     async def _probe(self, name: str) -> None:
+        sent_at = self._loop.time()
         if (wall := await or_none(self._network.call(name, Probe()))) is None:
             self._offsets.pop(name, None)
         else:
             self._alone_at = self._alone_at if self.has_company else self._loop.time()
             self._offsets[name] = wall - self._loop.time()
+            self.round_trips_s[name] = min(self._loop.time() - sent_at, self.round_trips_s.get(name, math.inf))
             self._away_at[name] = self._loop.time() + AWAY_AFTER_S
 
     async def mark_absences(self) -> None:
@@ -109,12 +117,34 @@ class Liveness:
         if settings.clock is not None:
             return  # moving a replay clock closes its slots
         while True:
-            slot, layout = self._calendar.page.closed + 1, self._calendar.placement()
-            turn = (layout.seats.get(self._name, 0) - slot) % len(layout.names)
-            delay_s = CLOSING_TURN_S * min(turn, MOST_CLOSING_TURNS + turn / 20)
+            slot = self._calendar.page.closed + 1
+            delay_s = self._delay_s(slot)
             wait_s = (slot + 1) * settings.window_s + settings.grace_s + delay_s - self.now()
-            if wait_s > 0 or not self.has_company:
-                await asyncio.sleep(min(wait_s, PROBE_EVERY_S) + 0.001 if wait_s > 0 else PROBE_EVERY_S / 5)
+            if wait_s > WARM_UP_S:
+                await asyncio.sleep(min(wait_s - WARM_UP_S, PROBE_EVERY_S) + 0.001)
+            elif wait_s > 0:
+                if not delay_s:
+                    spawn(self._calendar.refresh())
+                await asyncio.sleep(wait_s + 0.001)
+            elif not self.has_company:
+                await asyncio.sleep(PROBE_EVERY_S / 5)
             else:
-                close = partial(self._calendar.update, lambda page: page.closing_at(self.now()))
+                close = partial(self._calendar.update, lambda page: page.closing_at(self.now()), is_first=not delay_s)
                 await keep_trying(close, f"close slot {slot}")
+
+    async def open_ahead(self) -> None:
+        """While records flow, a slot is opened before it starts. Or every node would ask for it while senders wait."""
+        calendar, settings = self._calendar, self._calendar.settings
+        while settings.clock is None and settings.window_s > 2 * OPEN_AHEAD_S:
+            slot = settings.slot(self.now() + OPEN_AHEAD_S) + 1
+            await asyncio.sleep(slot * settings.window_s - OPEN_AHEAD_S + self._delay_s(slot) - self.now() + 0.001)
+            is_flowing = self._loop.time() - calendar.used_at < FLOWING_WITHIN_S
+            if is_flowing and settings.slot(self.now()) + 1 == slot:
+                with contextlib.suppress(*PASSING):
+                    await calendar.open([slot])
+
+    def _delay_s(self, slot: int) -> float:
+        """How long this node leaves a slot's opening or closing to others."""
+        layout = self._calendar.placement()
+        turn = (layout.seats.get(self._name, 0) - slot) % len(layout.names)
+        return CLOSING_TURN_S * min(turn, MOST_CLOSING_TURNS + turn / 20)

@@ -13,6 +13,7 @@ from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
 from shoal.refresh.lead.pace import Pace
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job, Plan
+from shoal.refresh.work.region import plan_in_region
 from shoal.refresh.work.tables import TooLarge
 from shoal.refresh.work.worker import Outcome, RollCall, Work
 from shoal.runtime.network import Unavailable
@@ -41,10 +42,12 @@ class Attempts:
         absent, blamed = set(calendar.page.away), set(casualties.names)
         errors = 0
         for number in range(1, MOST_ATTEMPTS + 1):
-            plan = Plan.made(next(self._ids), job, layout, name, absent | blamed)
+            attempt, left_out = next(self._ids), absent | blamed | set(filter(network.is_down, layout.names))
+            plan = plan_in_region(attempt, job, self._keeper, left_out)
+            plan = plan or Plan.made(attempt, job, layout, name, left_out)
             # Only a node that was alive when an attempt began can have died of it.
             alive = spawn(network.call(name, RollCall(route))) if casualties.has_suspects else None
-            working = network.call(name, Work(plan, route.seats))
+            working = network.call(name, Work(plan, Route.from_root(plan.hosts, plan.root).seats))
             outcome = await (self._unless_slow(plan, working) if number == 1 else working)
             if outcome.too_large:
                 raise TooLarge(outcome.too_large)

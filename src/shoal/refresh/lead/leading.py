@@ -1,11 +1,12 @@
 """Leading: claim the head, publish the refresh that is due, then reissue what has changed.
 
-Every node runs this. The one whose turn it is starts at once, and each stand-in waits a little longer than the last,
-then steps in unless the lead says that it is still at work.
+Every node runs this. The one whose turn it is starts in the period's grace, so that the seats are waiting when the last
+slot closes. Each stand-in waits a little longer than the last, then steps in unless the lead says that it is at work.
 """
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable
 from typing import Literal
 
@@ -27,6 +28,7 @@ TURN_S = 0.5
 WITNESSES_FIRST_S = 2.0
 RECOVERY_POLL_S = 1.0
 LONGEST_REST_S = 10.0
+TIMER_SLACK_S = 0.002
 
 log = logging.getLogger(__name__)
 
@@ -62,8 +64,14 @@ class Lead:
 
     def _duty(self, head: Head) -> int | None:
         """The end of the range whose lead has work to do."""
-        tidying = head.reviewed < head.done or head.stale or head.gapped
-        return schedule.due(head.done, self._calendar.page) or (head.done if tidying else None)
+        page, tidying = self._calendar.page, head.reviewed < head.done or head.stale or head.gapped
+        due = schedule.due(head.done, page)
+        if not due and (head.claimed_for > head.done or self._until_lead_in_s() <= 0):  # the lead's clock may be ahead
+            due = schedule.due_next(head.done, page)
+        return due or (head.done if tidying else None)
+
+    def _until_lead_in_s(self) -> float:
+        return schedule.lead_in_at(self._calendar.page) - self._keeper.liveness.now()
 
     async def run(self) -> None:
         self._term_at_start = (await keep_trying(self._archive.fresh_head, "read the results")).term
@@ -85,6 +93,8 @@ class Lead:
 
     def _any_change(self, timeout_s: float | None = None) -> Awaitable[None]:
         signals = self._calendar.changed, self._archive.changed
+        if -TIMER_SLACK_S < (lead_in_s := self._until_lead_in_s()) < (math.inf if timeout_s is None else timeout_s):
+            timeout_s = lead_in_s + 2 * TIMER_SLACK_S
         return first_done(*(signal.after(signal.count) for signal in signals), timeout_s=timeout_s)
 
     async def _claim(self, duty: int) -> tuple[Head, Casualties | None] | None:

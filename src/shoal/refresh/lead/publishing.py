@@ -9,10 +9,12 @@ from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
 from shoal.runtime.network import Unavailable
-from shoal.runtime.tasks import or_none
+from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.settings import CREW_SIZE
+
+LAST_COPY_WAIT_S = 0.1  # readers are waiting, and repair lists a third holder that comes later
 
 
 class Publisher:
@@ -43,6 +45,7 @@ class Publisher:
             more_missing=len(missing[:-MOST_MISSING]),
             failure=result.failure,
         )
+        spawn(self._archive.fresh_head())  # etcd is sent a write at once only if it has just answered
         pointer = replace(pointer, holders=await self._store(pointer, blob))
         after = replace(
             after or (head.without(end).with_gap(end) if missing else head.without(end)),
@@ -59,7 +62,8 @@ class Publisher:
 
     async def _store(self, pointer: Pointer, blob: bytes) -> tuple[str, ...]:
         for nodes in self._places(pointer.lane):
-            if holders := await or_none(self._keeper.objects.store([(pointer.copies[0], blob)], nodes)):
+            storing = self._keeper.objects.store([(pointer.copies[0], blob)], nodes, LAST_COPY_WAIT_S)
+            if holders := await or_none(storing):
                 return holders
         raise Unavailable("no two nodes could store the result")
 

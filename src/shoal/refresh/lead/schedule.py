@@ -1,11 +1,15 @@
 """Which refresh is due, and whose turn it is to lead it."""
 
+import math
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from shoal.records.record import stable_hash
 from shoal.windows.calendar import Page
 
 CATCH_UP_AFTER_S = 60
+LEAD_IN_S = 2.0  # enough to claim, send the plan and find a silent node; queries and reissues wait meanwhile
 
 
 def due(done: int, page: Page) -> int | None:
@@ -24,6 +28,19 @@ def due(done: int, page: Page) -> int | None:
         first += max(settings.horizon_s // every - 1, 0) * every
     slot = next(page.opened_in(settings.slot(first - settings.horizon_s), page.closed + 1), None)
     return last if slot is None else min(last, max(first, (slot * window // every + 1) * every))
+
+
+def lead_in_at(page: Page) -> float:
+    """When work may begin on a range that ends with the first open slot: in its grace, and never on a replay clock."""
+    settings = page.settings
+    if settings.clock is not None:
+        return math.inf
+    return (page.closed + 2) * settings.window_s + max(settings.grace_s - LEAD_IN_S, 0)
+
+
+def due_next(done: int, page: Page) -> int | None:
+    """What `due` will say once one more slot has closed."""
+    return due(done, replace(page, closed=page.closed + 1))
 
 
 def turn(name: str, candidates: Sequence[str], refresh: int) -> int:

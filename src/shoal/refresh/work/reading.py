@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -71,7 +71,7 @@ class Reading(Generic[T, E]):
     """`parts` has what `load` made of each window that may hold messages of the range.
 
     `nearby` has what `load_nearby` made of each other window that may hold copies from before or after it. `late` has
-    the records of either kind that wait in open windows.
+    the records of either kind that wait in open windows. `drafts` are the seals that are still to be confirmed.
     """
 
     parts: list[T] = field(default_factory=list)
@@ -80,6 +80,7 @@ class Reading(Generic[T, E]):
     aliases: list[Alias] = field(default_factory=list)
     windows: list[CoveredWindow] = field(default_factory=list)
     alias_gaps: list[AliasGap] = field(default_factory=list)
+    drafts: list[Seal] = field(default_factory=list)
 
 
 def doubt_gaps(keeper: Keeper, coverage: Coverage, started: float) -> None:
@@ -100,7 +101,7 @@ class Reader:
 
     def __init__(self, keeper: Keeper) -> None:
         self._keeper = keeper
-        self._aliases: dict[Window, list[Alias]] = {}
+        self._aliases: dict[tuple[int, str], list[Alias]] = {}  # by slot and digest
 
     async def lane(
         self,
@@ -108,7 +109,9 @@ class Reader:
         scope: Scope,
         load: Callable[[Seal], Awaitable[T]],
         load_nearby: Callable[[Seal], Awaitable[E]],
+        from_drafts: bool = False,
     ) -> Reading[T, E]:
+        """With `from_drafts` the last window is read while its seal is being written, and the caller must `confirm`."""
         calendar, known = self._keeper.calendar, self._keeper.seals.known
         settings = calendar.settings
         own, closed = settings.slots(scope.start, scope.end), settings.slots(scope.start, scope.read_through)
@@ -123,13 +126,15 @@ class Reader:
 
         async def read(slot: int) -> Seal:
             async with room:
-                seal = await self._keeper.sealer.settled(Window(lane, slot))
+                sealer, is_draft = self._keeper.sealer, from_drafts and slot == closed[-1]
+                seal = await (sealer.drafted if is_draft else sealer.settled)(Window(lane, slot))
                 aliases = await self.aliases(seal) if slot < own.stop or seal.has_late_for(own) else []
                 if seal.records and (slot in own or (slot in closed and seal.has_late_for(own))):
                     reading.parts.append(await load(seal))
                 elif seal.records and (slot in around or seal.holds_late(around)):
                     reading.nearby.append(await load_nearby(seal))
                 reading.aliases += aliases
+                reading.drafts += [seal] * is_draft
                 return seal
 
         async def read_listed(slot: int) -> None:
@@ -170,6 +175,10 @@ class Reader:
         )
         return reading
 
+    async def confirm(self, readings: Iterable[Reading[T, E]]) -> None:
+        """Raises Unavailable unless what was read is what was sealed."""
+        await together(self._keeper.sealer.confirm(draft) for reading in readings for draft in reading.drafts)
+
     async def late(self, window: Window, scope: Scope) -> Contents:
         """The scope's records in a window that was open when it was asked for, and may have closed since."""
         keeper, peek = self._keeper, self._peek(window, scope)
@@ -201,12 +210,12 @@ class Reader:
     async def aliases(self, seal: Seal) -> list[Alias]:
         if seal.aliases is None:
             return []
-        if seal.window not in self._aliases:
+        if (key := (seal.slot, seal.aliases)) not in self._aliases:
             blob = await self._keeper.objects.fetch(seal.aliases, seal.holders, seal.lane)
             floor = self._keeper.calendar.page.alias_floor
-            self._aliases = {window: some for window, some in self._aliases.items() if window.slot >= floor}
-            self._aliases[seal.window] = unpack(blob).aliases
-        return self._aliases[seal.window]
+            self._aliases = {other: some for other, some in self._aliases.items() if other[0] >= floor}
+            self._aliases[key] = unpack(blob).aliases
+        return self._aliases[key]
 
     def _covered(self, window: Window, seal: Seal | None) -> CoveredWindow:
         calendar = self._keeper.calendar

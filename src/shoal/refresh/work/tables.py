@@ -10,6 +10,7 @@ from shoal.records.record import MESSAGE_PREFIXES, Heard, Stamp
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.work.reading import look_back, look_back_retained
+from shoal.refresh.work.region import lanes_to_keep_ready
 from shoal.runtime.tasks import Once, or_none
 from shoal.windows.keeper import Keeper
 from shoal.windows.save.crew import decode_batch
@@ -30,6 +31,17 @@ class Loaded(NamedTuple):
     table: Table
     heard: list[Heard]
     stamps: list[Stamp]
+
+
+class _Key(NamedTuple):
+    """A window is not enough, since what is loaded may be a draft that loses to a rival's seal."""
+
+    slot: int
+    digest: str
+
+    @classmethod
+    def of(cls, seal: Seal) -> "_Key":
+        return cls(seal.slot, seal.digest)
 
 
 class _HeadStart(NamedTuple):
@@ -62,29 +74,31 @@ def _stubs(blob: bytes) -> Stubs:
 class Tables:
     def __init__(self, keeper: Keeper) -> None:
         self._keeper = keeper
-        self._ready: dict[Window, Loaded] = {}
-        self._stubs: dict[Window, Stubs] = {}
+        self._ready: dict[_Key, Loaded] = {}
+        self._stubs: dict[_Key, Stubs] = {}
         self._head_starts: dict[Window, _HeadStart] = {}
-        self._loading = Once[Window, Loaded]()
-        self._stubbing = Once[Window, Stubs]()
+        self._loading = Once[_Key, Loaded]()
+        self._stubbing = Once[_Key, Stubs]()
         self._one_at_a_time = asyncio.Lock()  # more threads would only take turns with the event loop
 
     def if_ready(self, seal: Seal) -> Loaded | None:
-        return self._ready.get(seal.window)
+        return self._ready.get(_Key.of(seal))
 
     async def load(self, seal: Seal) -> Loaded:
-        return self._ready.get(seal.window) or await self._loading.run(seal.window, partial(self._make, seal))
+        return self._ready.get(_Key.of(seal)) or await self._loading.run(_Key.of(seal), partial(self._make, seal))
 
     async def stubs(self, seal: Seal) -> Stubs:
         """A table's stubs outlive it by a horizon. Without them, only the front of each record is decoded."""
-        return self._stubs.get(seal.window) or await self._stubbing.run(seal.window, partial(self._make_stubs, seal))
+        return self._stubs.get(_Key.of(seal)) or await self._stubbing.run(
+            _Key.of(seal), partial(self._make_stubs, seal)
+        )
 
     async def _make_stubs(self, seal: Seal) -> Stubs:
         blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
         async with self._one_at_a_time:
             stubs = await asyncio.to_thread(_stubs, blob)
         if seal.slot >= self._oldest_stubs():
-            self._stubs[seal.window] = stubs
+            self._stubs[_Key.of(seal)] = stubs
         return stubs
 
     def load_within_memory(self) -> Callable[[Seal], Awaitable[Loaded]]:
@@ -104,7 +118,7 @@ class Tables:
         async with self._one_at_a_time:
             loaded = await asyncio.to_thread(_loaded, blob, self._head_starts.pop(seal.window, None))
         if seal.slot >= self._oldest_kept():
-            self._ready[seal.window], self._stubs[seal.window] = loaded, Stubs.of_table(loaded.table, loaded.stamps)
+            self._ready[_Key.of(seal)], self._stubs[_Key.of(seal)] = loaded, Stubs.of_table(loaded.table, loaded.stamps)
         return loaded
 
     def _oldest_kept(self) -> int:
@@ -118,9 +132,7 @@ class Tables:
         return settings.slot(look_back(self._oldest_kept() * settings.window_s, settings))
 
     def _own_lanes(self) -> list[int]:
-        return [
-            lane for lane, crew in enumerate(self._keeper.calendar.placement().crews) if crew[0] == self._keeper.name
-        ]
+        return lanes_to_keep_ready(self._keeper)
 
     async def start_early(self) -> None:
         """Makes most of a period's last tables just before it ends, while nobody is waiting for them."""
@@ -140,14 +152,14 @@ class Tables:
         keeper = self._keeper
         while True:
             seen, page, oldest = keeper.sealer.sealed.count, keeper.calendar.page, self._oldest_kept()
-            self._ready = {window: loaded for window, loaded in self._ready.items() if window.slot >= oldest}
+            self._ready = {key: loaded for key, loaded in self._ready.items() if key.slot >= oldest}
             lanes, oldest_stubs = self._own_lanes(), self._oldest_stubs()
-            self._stubs = {window: stubs for window, stubs in self._stubs.items() if window.slot >= oldest_stubs}
+            self._stubs = {key: stubs for key, stubs in self._stubs.items() if key.slot >= oldest_stubs}
             horizon = page.settings.horizon_s // page.settings.window_s
             for slot in page.opened_in(page.closed + 1 - horizon, page.closed + 1):
                 for window in (Window(lane, slot) for lane in lanes):
-                    if (seal := keeper.seals.known.get(window)) and seal.records and window not in self._ready:
-                        self._loading.start(window, partial(self._make, seal))
+                    if (seal := keeper.seals.known.get(window)) and seal.records and _Key.of(seal) not in self._ready:
+                        self._loading.start(_Key.of(seal), partial(self._make, seal))
             self._prepare_stubs()
             await keeper.sealer.sealed.after(seen)
 
@@ -161,5 +173,5 @@ class Tables:
         slots = list(page.opened_in(settings.slot(look_back_retained(start, page)), settings.slot(start)))
         lanes = [lane for lane, crew in enumerate(keeper.calendar.placement().crews) if keeper.name in crew[:2]]
         for window in (Window(lane, slot) for lane in lanes for slot in slots):
-            if (seal := keeper.seals.known.get(window)) and seal.records and window not in self._stubs:
-                self._stubbing.start(window, partial(self._make_stubs, seal))
+            if (seal := keeper.seals.known.get(window)) and seal.records and _Key.of(seal) not in self._stubs:
+                self._stubbing.start(_Key.of(seal), partial(self._make_stubs, seal))

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -107,10 +108,14 @@ class Worker:
         return Outcome(result)
 
     async def _run_seat(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
+        await self._keeper.calendar.until_closed(plan.job.read_through)
         job, started = plan.job, time.perf_counter()
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
+        is_awaited = not job.is_query and job.unless is None
         load = self._tables.load_within_memory() if job.is_query else self._tables.load
-        readings = await together(self._reader.lane(lane, job.scope, load, self._tables.stubs) for lane in lanes)
+        readings = await together(
+            self._reader.lane(lane, job.scope, load, self._tables.stubs, is_awaited) for lane in lanes
+        )
         until = look_ahead(job.scope.end, job.read_through, self._keeper.calendar.settings)
         parts = [part for reading in readings for part in reading.parts]
         for late in (late for reading in readings for late in reading.late):
@@ -128,8 +133,12 @@ class Worker:
         team.seconds["seal and read"] = time.perf_counter() - started
         thread = ThreadPoolExecutor(1, "seat")  # its own, because seats block on each other
         try:
-            return await asyncio.get_running_loop().run_in_executor(
-                thread, examine, holdings, job.question, self._keeper.calendar.settings, team, job.unless
-            )
+            on_thread = partial(asyncio.get_running_loop().run_in_executor, thread)
+            settings = self._keeper.calendar.settings
+            result = await on_thread(examine, holdings, job.question, settings, team, job.unless)
+            if is_awaited:  # this word follows each seat's last payload up the tree, so the root hardly waits for it
+                await self._reader.confirm(readings)
+                await on_thread(team.collect, True, all)
+            return result
         finally:
             thread.shutdown(wait=False)

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
-from shoal.runtime.tasks import Once, Signal, first_answer, keep_trying, or_none, spawn
+from shoal.runtime.tasks import Once, Signal, first_answer, first_done, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.save.crew import Fence, Testimony, decode_batch
@@ -32,12 +32,20 @@ class Settle(Call[Seal]):
     window: Window
 
 
+class Draft(Call[Seal]):
+    """The same, but answered as soon as the node has stored its union. A rival's seal may yet win."""
+
+    window: Window
+
+
 class Sealer:
     def __init__(self, name: str, calendar: Calendar, network: Network, seals: Seals, objects: Objects) -> None:
         self.sealed = Signal()
         self.handlers: Handlers = {
-            Settle: lambda call: self._sealing.run(call.window, partial(self._seal, call.window))
+            Settle: lambda call: self._sealing.run(call.window, partial(self._seal, call.window)),
+            Draft: self._draft,
         }
+        self._drafts, self._drafted = dict[Window, Seal](), Signal()
         self._name, self._calendar, self._network, self._seals, self._objects = name, calendar, network, seals, objects
         self._sealing, self._tending = Once[Window, Seal](), Once[Window, None]()
         self._room = asyncio.Semaphore(MOST_AT_ONCE)
@@ -72,17 +80,44 @@ class Sealer:
 
     async def settled(self, window: Window) -> Seal:
         """A closed window's seal. The owner makes it, or else the first node after it that can."""
-        if seal := self._seals.known.get(window):
+        if seal := self._at_hand(window):
             return seal
-        if self._calendar.page.span(window.slot) is None:
-            return self._seals.of_unopened(window)
-        nodes = dict.fromkeys((*self._calendar.placement(window.slot).owners(window), self._name))
-        seal = await first_answer(
-            (partial(self._network.call, name, Settle(window)) for name in nodes), OWNER_PATIENCE_S
-        )
-        self._seals.learn(seal)
+        seal = self._seals.learn(await self._ask_owners(Settle(window)))
         self.sealed.fire()
         return seal
+
+    async def drafted(self, window: Window) -> Seal:
+        """What a closed window's seal will almost surely be. Nothing made from it may be shown before `confirm`."""
+        return self._at_hand(window) or await self._ask_owners(Draft(window))
+
+    async def confirm(self, draft: Seal) -> None:
+        """Raises Unavailable unless the ledger has sealed the same records."""
+        seal = await self.settled(draft.window)
+        if (seal.digest, seal.aliases) != (draft.digest, draft.aliases):
+            raise Unavailable(f"lane {draft.lane} of slot {draft.slot} was sealed by a rival, with other records")
+
+    def _at_hand(self, window: Window) -> Seal | None:
+        if seal := self._seals.known.get(window):
+            return seal
+        return None if self._calendar.page.span(window.slot) else self._seals.of_unopened(window)
+
+    async def _ask_owners(self, call: Settle | Draft) -> Seal:
+        nodes = dict.fromkeys((*self._calendar.placement(call.window.slot).owners(call.window), self._name))
+        return await first_answer((partial(self._network.call, name, call) for name in nodes), OWNER_PATIENCE_S)
+
+    async def _draft(self, call: Draft) -> Seal:
+        sealing = self._sealing.start(call.window, partial(self._seal, call.window))
+        while not sealing.done() and call.window not in self._drafts:
+            await first_done(asyncio.shield(sealing), self._drafted.after(self._drafted.count))
+        return sealing.result() if sealing.done() else self._drafts[call.window]
+
+    async def _propose(self, draft: Seal) -> Seal | None:
+        self._drafts[draft.window] = draft
+        self._drafted.fire()
+        try:
+            return await self._seals.propose(draft)
+        finally:
+            del self._drafts[draft.window]
 
     async def _seal(self, window: Window) -> Seal:
         await self._calendar.require(lambda page: window.slot <= page.closed, "the slot is not closed")
@@ -95,7 +130,7 @@ class Sealer:
                 raise Unavailable("the window is not retained")
             crew = self._calendar.placement(window.slot).crews[window.lane]
             proposal = await self._store(window, await self._recover(window, crew), crew)
-            if seal := await self._seals.propose(proposal):
+            if seal := await self._propose(proposal):
                 return seal
             raise Unavailable("the window is not retained")
 

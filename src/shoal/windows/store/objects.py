@@ -58,7 +58,9 @@ class Objects:
             await self._disk.remove(digest)
         raise Unavailable(f"{self._name} has no copy of {digest}")
 
-    async def store(self, objects: list[tuple[Copy, bytes]], nodes: Sequence[str]) -> tuple[str, ...]:
+    async def store(
+        self, objects: list[tuple[Copy, bytes]], nodes: Sequence[str], last_copy_s: float = LAST_COPY_WAIT_S
+    ) -> tuple[str, ...]:
         """The nodes that have synced every object: at least two, and all unless one is slow."""
         puts = {name: spawn(or_none(self._network.call(name, Put(objects)))) for name in nodes}
 
@@ -68,7 +70,7 @@ class Objects:
         for put in asyncio.as_completed(puts.values()):
             await put
             if len(holders()) >= quorum(nodes):
-                await asyncio.wait(puts.values(), timeout=LAST_COPY_WAIT_S)
+                await asyncio.wait(puts.values(), timeout=last_copy_s)
                 return holders()
         raise Unavailable(f"only {len(holders())} of {', '.join(nodes)} could store an object")
 
