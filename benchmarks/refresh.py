@@ -1,9 +1,10 @@
 """The main job: refresh lag under full ingest, what it costs, and whether the answer is right.
 
     python -m benchmarks.refresh --nodes 25 --faults kill-lead,kill-owner,pause
+    python -m benchmarks.refresh --nodes 24 --etcd --regions --faults pause-zone
     python -m benchmarks.refresh --cluster D --users 2000000 --relays 400 --reports 'reports/*.json'
 
-The first form runs a cluster and its relays on this machine. The second watches a cluster that `shoal generate` is
+The first two run a cluster and its relays on this machine. The last watches a cluster that `shoal generate` is
 already feeding with the same network. It cannot reach those machines, so it prints each fault for you to cause.
 """
 
@@ -18,11 +19,13 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
 import msgspec
 
+from benchmarks import regions
 from benchmarks.refresh_figures import Refresh, print_acknowledgements, print_answers, print_costs, print_refresh
 from shoal.client.cluster import Cluster, Refused
 from shoal.deploy.local import cluster as local
@@ -33,7 +36,7 @@ from shoal.traffic.report import Report
 from shoal.traffic.scenario import Scenario
 
 SHOAL = [sys.executable, "-m", "shoal"]
-FAULTS = ("kill-lead", "kill-owner", "pause")
+FAULTS = ("kill-lead", "kill-owner", "pause", "pause-lead", "pause-zone")
 USERS_A_NODE = 5000
 
 
@@ -53,6 +56,7 @@ def read_arguments():
     add("--faults", type=lambda text: text.split(","), default=[], help=f"one more refresh for each: {FAULTS}")
     add("--feeders", type=int, default=4, help="processes that play the relays")
     add("--etcd", action="store_true")
+    add("--regions", action="store_true", help=f"three zones, with round trips of {regions.ROUND_TRIPS_MS} ms")
     add("--verify", action=argparse.BooleanOptionalAction, default=True, help="check the last refresh centrally")
     arguments = parser.parse_args()
     arguments.users = arguments.users or USERS_A_NODE * arguments.nodes
@@ -112,18 +116,22 @@ def fault_at_period_end(fault, running, name):
     if fault is None or running is None:
         yield
         return
-    process = running.processes[name]
-    process.send_signal(signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+    zone = [other for other in running.configs if regions.zone_of(other) == regions.zone_of(name)]
+    processes = [running.processes[each] for each in (zone if fault == "pause-zone" else [name])]
+    for process in processes:
+        process.send_signal(signal.SIGSTOP if fault.startswith("pause") else signal.SIGKILL)
     yield
-    if fault == "pause":
-        process.send_signal(signal.SIGCONT)
+    if fault.startswith("pause"):
+        for process in processes:
+            process.send_signal(signal.SIGCONT)
     else:
-        process.wait()
+        processes[0].wait()
         running.start(name)
 
 
 def victim_of(fault, period, names):
-    return names[(period if fault == "kill-lead" else period + len(names) // 2) % len(names)]
+    """A zone that is paused is the lead's."""
+    return names[(period + len(names) // 2 if fault in ("kill-owner", "pause") else period) % len(names)]
 
 
 async def watch(arguments, directory, running):
@@ -175,7 +183,11 @@ def main():
     with contextlib.ExitStack() as stack:
         if not arguments.cluster:
             times = {"window_s": arguments.window, "every_s": arguments.window, "horizon_s": arguments.horizon}
-            running = stack.enter_context(local.temporary(arguments.nodes, etcd=arguments.etcd, **times))
+            folder = Path(tempfile.mkdtemp(prefix="shoal-"))
+            if arguments.regions:
+                stack.enter_context(regions.far_apart(folder, arguments.nodes, arguments.etcd, **times))
+            server = local.running(folder, arguments.nodes, times, etcd=arguments.etcd, scratch=True)
+            running = stack.enter_context(server)
         directory = arguments.cluster or running.directory
         with relays_feeding(arguments, directory) if running else contextlib.nullcontext():
             refreshes, counts = asyncio.run(watch(arguments, directory, running))

@@ -7,7 +7,7 @@ from shoal.refresh.result import Result
 from shoal.traffic.score import score
 from shoal.traffic.truth import truth
 
-LEAST_SHARE = 0.99
+LEAST_SHARE = 0.999
 
 
 class Refresh(NamedTuple):
@@ -21,7 +21,8 @@ def print_refresh(refresh):
     phases = ", ".join(f"{name} {seconds:.2f}" for name, seconds in cost.seconds.items())
     kinds = ", ".join(f"{kind} {size / 1e6:.0f}" for kind, size in cost.bytes.items())
     print(f"version {result.version} ({refresh.fault or 'no fault'}): lag {refresh.lag_s:.2f} s, ", end="")
-    print(f"{result.messages:,} messages, {len(result.groups)} groups, lead {cost.lead}, attempt {cost.attempts}")
+    print(f"{result.messages:,} messages, {len(result.groups)} groups, ", end="")
+    print(f"lead {cost.lead}, attempt {cost.attempts}, {cost.hops} hops")
     print(
         f"  seconds: {phases}; grace, failed attempts and publishing {refresh.lag_s - sum(cost.seconds.values()):.2f}"
     )
