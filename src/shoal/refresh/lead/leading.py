@@ -66,12 +66,13 @@ class Lead:
         """The end of the range whose lead has work to do."""
         page, tidying = self._calendar.page, head.reviewed < head.done or head.stale or head.gapped
         due = schedule.due(head.done, page)
-        if not due and (head.claimed_for > head.done or self._until_lead_in_s() <= 0):  # the lead's clock may be ahead
+        if not due and (head.claimed_for > head.done or self._until_lead_in_s(head) <= 0):  # clocks may differ
             due = schedule.due_next(head.done, page)
         return due or (head.done if tidying else None)
 
-    def _until_lead_in_s(self) -> float:
-        return schedule.lead_in_at(self._calendar.page) - self._keeper.liveness.now()
+    def _until_lead_in_s(self, head: Head) -> float:
+        is_reissuing = bool(head.stale or head.gapped) or head.reviewed < head.done
+        return schedule.lead_in_at(self._calendar.page, is_reissuing) - self._keeper.liveness.now()
 
     async def run(self) -> None:
         self._term_at_start = (await keep_trying(self._archive.fresh_head, "read the results")).term
@@ -93,7 +94,8 @@ class Lead:
 
     def _any_change(self, timeout_s: float | None = None) -> Awaitable[None]:
         signals = self._calendar.changed, self._archive.changed
-        if -TIMER_SLACK_S < (lead_in_s := self._until_lead_in_s()) < (math.inf if timeout_s is None else timeout_s):
+        lead_in_s = self._until_lead_in_s(self._archive.head)
+        if -TIMER_SLACK_S < lead_in_s < (math.inf if timeout_s is None else timeout_s):
             timeout_s = lead_in_s + 2 * TIMER_SLACK_S
         return first_done(*(signal.after(signal.count) for signal in signals), timeout_s=timeout_s)
 

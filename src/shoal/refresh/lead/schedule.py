@@ -10,6 +10,7 @@ from shoal.windows.calendar import Page
 
 CATCH_UP_AFTER_S = 60
 LEAD_IN_S = 2.0  # enough to claim, send the plan and find a silent node; queries and reissues wait meanwhile
+MOST_TAKEN_FROM_REISSUES = 0.02  # of a period
 
 
 def due(done: int, page: Page) -> int | None:
@@ -30,12 +31,13 @@ def due(done: int, page: Page) -> int | None:
     return last if slot is None else min(last, max(first, (slot * window // every + 1) * every))
 
 
-def lead_in_at(page: Page) -> float:
+def lead_in_at(page: Page, is_reissuing: bool) -> float:
     """When work may begin on a range that ends with the first open slot: in its grace, and never on a replay clock."""
     settings = page.settings
     if settings.clock is not None:
         return math.inf
-    return (page.closed + 2) * settings.window_s + max(settings.grace_s - LEAD_IN_S, 0)
+    lead_in_s = min(LEAD_IN_S, settings.every_s * MOST_TAKEN_FROM_REISSUES) if is_reissuing else LEAD_IN_S
+    return (page.closed + 2) * settings.window_s + max(settings.grace_s - lead_in_s, 0)
 
 
 def due_next(done: int, page: Page) -> int | None:
