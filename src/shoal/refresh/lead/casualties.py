@@ -6,6 +6,7 @@ noted in the ledger, because the lead may be next. None of this is on the path o
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from itertools import islice
 
 import msgspec
@@ -18,6 +19,8 @@ from shoal.windows.settings import CREW_SIZE
 MOST_DOWN = 3  # a range that kills its lead has stand-ins from all over the ring
 MOST_DEATHS = 4  # for nodes that are started again at once
 LONGEST_REASON = 200
+
+HasRestarted = Callable[[], Awaitable[bool]]
 
 
 class CannotAnalyse(Exception):
@@ -51,12 +54,14 @@ class Casualties:
                 inquest.cancel()
             await self._keeper.ledger.delete(casualties_key(self._end), casualties_key(self._end + 1))
 
-    def suspect(self, name: str, *, has_restarted: bool = False) -> None:
+    def suspect(self, name: str, has_restarted: HasRestarted | None = None) -> None:
         """The node fell silent during an attempt. The next attempt need not wait to hear whether it is dead."""
         self._inquests.append(spawn(self._inquire(name, has_restarted)))
 
-    async def _inquire(self, name: str, has_restarted: bool) -> None:
-        is_dead = has_restarted or await self._keeper.second_opinion.is_gone(name)
+    async def _inquire(self, name: str, has_restarted: HasRestarted | None) -> None:
+        is_dead = await self._keeper.second_opinion.is_gone(name)
+        if not is_dead and has_restarted and await has_restarted():
+            is_dead = True
         if is_dead is None:  # nobody is left to ask, which is how a second death among three nodes looks
             is_dead = bool(self.names) and self._keeper.name not in self.names
         if is_dead:

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable
+from functools import partial
 from typing import Literal
 
 from msgspec.structs import replace
@@ -128,8 +129,15 @@ class Lead:
             raise
         was_witness = head.term > self._term_at_start or len(names) == 1  # or else the whole cluster may have stopped
         if fate != "stood back" and was_witness:
-            casualties.suspect(head.lead, has_restarted=fate == "restarted")
+            casualties.suspect(head.lead, partial(self._has_restarted, head, fate))
         return claimed, casualties
+
+    async def _has_restarted(self, head: Head, fate: Fate | None) -> bool:
+        """A lead that was silent may be back by the time that it is looked for, and its link a moment later."""
+        if fate is None:
+            await asyncio.sleep(TURN_S)
+            fate = await or_none(self._keeper.network.call(head.lead, IsLeading(head.term)))
+        return fate == "restarted"
 
     async def _while_lead(self, head: Head, casualties: Casualties | None) -> None:
         async def until_replaced() -> None:
