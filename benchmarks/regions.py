@@ -105,7 +105,8 @@ async def _serve(doors):
                 opening = await reader.read(1 << 16)
                 their_reader, their_writer = await asyncio.open_connection(HOST, port)
             except OSError:
-                return writer.close()
+                writer.close()
+                return
             there, back = map(_Line, (their_writer, writer), delays_s(opening))
             there.put(opening)
             await asyncio.gather(there.carry(reader), back.carry(their_reader))

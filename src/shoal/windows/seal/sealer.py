@@ -10,11 +10,12 @@ import itertools
 from collections.abc import Sequence
 from functools import partial
 
+from shoal.native import blobs
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
 from shoal.runtime.tasks import Once, Signal, first_answer, first_done, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
-from shoal.windows.save.crew import Fence, Testimony, decode_batch
+from shoal.windows.save.crew import Fence, Testimony
 from shoal.windows.seal.contents import digest_of, pack
 from shoal.windows.seal.seals import Seal, Seals, as_runs
 from shoal.windows.settings import Window
@@ -165,11 +166,10 @@ class Sealer:
         return len(heard) == len(crew) or sum(testimony.vouches for testimony in heard) >= quorum(crew)
 
     async def _store(self, window: Window, batches: list[bytes], crew: Sequence[str]) -> Seal:
-        records = itertools.chain.from_iterable(map(decode_batch, batches))
-        packed = await asyncio.to_thread(pack, window, records, self._calendar.settings)
-        blobs = {"messages": packed.main} | ({"aliases": packed.aliases} if packed.aliases else {})
-        copies = {kind: Copy(kind, *window, digest_of(blob)) for kind, blob in blobs.items()}
-        objects = [(copies[kind], blob) for kind, blob in blobs.items()]
+        packed = await asyncio.to_thread(pack, window, map(blobs.unlisted, batches), self._calendar.settings)
+        by_kind = {"messages": packed.main} | ({"aliases": packed.aliases} if packed.aliases else {})
+        copies = {kind: Copy(kind, *window, digest_of(blob)) for kind, blob in by_kind.items()}
+        objects = [(copies[kind], blob) for kind, blob in by_kind.items()]
         return Seal(
             lane=window.lane,
             slot=window.slot,
