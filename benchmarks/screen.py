@@ -18,7 +18,7 @@ from shoal.detector.index.tokens import Index, message_of, word_of
 from shoal.detector.screen.entries import screen
 from shoal.records.keywords import ADDRESS
 from shoal.records.question import Question
-from shoal.records.record import mixed
+from shoal.records.record import Message, encode, mixed
 from shoal.records.table import Table
 from shoal.traffic import text
 from shoal.traffic.chance import Chance, runs
@@ -53,8 +53,9 @@ def table_of(network, seat, seats):
     words, starts = hashed(tokens) & ~np.uint64(ADDRESS), np.cumulative_sum(lengths, include_initial=True)
     texts = np.add.reduceat(mixed(words + hashed(runs(lengths)[1])), starts[:-1])
     names, user = np.unique(user, return_inverse=True)
+    places, stores = np.zeros(len(key), np.int64), Table.of([encode(Message("u", "1", 0.0, "#room", "text"))]).stores
     return Table(
-        list(map(str, names)), user.astype(np.int32), key, ms / 1000, hashed(room), texts, starts, words, key, []
+        list(map(str, names)), user.astype(np.int32), key, ms / 1000, hashed(room), texts, starts, words, places, stores
     )
 
 
@@ -69,7 +70,7 @@ def checked(team, table):
     entries, talk = screen(index, team)
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    ids, talk = table.id[index.row], index.tokens[talk]
+    ids, talk = index.table.id[index.row], index.tokens[talk]
     kept = mixed(ids[entries.message] + hashed(entries.word) + hashed(2 * entries.weight + entries.timed))
     return int(kept.sum()) + int(mixed(ids[message_of(talk)] + word_of(talk)).sum()), peak
 

@@ -6,6 +6,7 @@ payload cannot go on before it would have arrived. The last clock to stop gives 
 """
 
 import asyncio
+import contextlib
 import gc
 import multiprocessing
 import socket
@@ -23,8 +24,19 @@ HOP_S = (0.001, 0.005)
 LINK_S_PER_BYTE = 8e-9
 CPU_S_PER_BYTE = 3e-9
 CPU_S_PER_PAYLOAD = 100e-6
+STEPS_A_JOB = 1 << 16
 
 _HEADER = struct.Struct("<IIId")
+
+
+class Phase(NamedTuple):
+    """A seat's clock and hops at the phase's end, and its CPU time and bytes since the last one's."""
+
+    name: str
+    clock_s: float
+    hops: int
+    cpu_s: float
+    received: int
 
 
 class Cost(NamedTuple):
@@ -36,6 +48,7 @@ class Cost(NamedTuple):
     received: int
     payloads: int
     answer: Any
+    phases: list[Phase]
 
 
 class SocketPost:
@@ -44,13 +57,16 @@ class SocketPost:
         self._hop_s = np.random.default_rng(seat).uniform(*HOP_S, len(addresses)).tolist()
         self._loop = asyncio.new_event_loop()
         self._writers: dict[int, asyncio.StreamWriter] = {}
+        self._first_step = 0
         self._inbox: dict[tuple[int, int], asyncio.Future] = defaultdict(self._loop.create_future)
         self._loop.run_until_complete(asyncio.start_server(self._read, sock=listener, backlog=256))
 
     def timed(self, work: Callable[[], Any]) -> Cost:
         self._clock = self._link_free = self._compute = self._cpu = 0.0
         self._received = self._payloads = 0
+        self._first_step += STEPS_A_JOB
         self._arrivals: dict[int, list[tuple[float, int]]] = defaultdict(list)
+        self._phases: list[Phase] = []
         self._cores.acquire()
         self._mark = time.thread_time()
         try:
@@ -58,10 +74,19 @@ class SocketPost:
             self._charge_compute()
         finally:
             self._cores.release()
-        return Cost(self._clock, self._compute, self._compute + self._cpu, self._received, self._payloads, answer)
+        cpu_s = self._compute + self._cpu
+        return Cost(self._clock, self._compute, cpu_s, self._received, self._payloads, answer, self._phases)
+
+    def end_phase(self, name: str, hops: int) -> None:
+        self._charge_compute()
+        cpu_s = self._compute + self._cpu - sum(phase.cpu_s for phase in self._phases)
+        received = self._received - sum(phase.received for phase in self._phases)
+        self._phases.append(Phase(name, self._clock, hops, cpu_s, received))
+        self._mark = time.thread_time()
 
     def send(self, seat: int, step: int, payload: bytes) -> None:
         self._charge_compute()
+        step += self._first_step
         self._charge_payload(len(payload))
         self._link_free = max(self._link_free, self._clock) + len(payload) * LINK_S_PER_BYTE
         arrival = self._link_free + self._hop_s[seat]
@@ -73,6 +98,7 @@ class SocketPost:
 
     def receive(self, seat: int, step: int) -> bytes:
         self._charge_compute()
+        step += self._first_step
         if not self._inbox[seat, step].done():
             self._cores.release()
             self._loop.run_until_complete(self._inbox[seat, step])
@@ -109,6 +135,18 @@ class SocketPost:
             writer.close()
 
 
+class TimedTeam(Team):
+    def __init__(self, post: SocketPost, seat: int, size: int) -> None:
+        super().__init__(post, seat, range(size), size, root=0)
+        self._post = post
+
+    @contextlib.contextmanager
+    def phase(self, name, kind):
+        with super().phase(name, kind):
+            yield
+        self._post.end_phase(name, self.hops)
+
+
 def _through_one_link(arrivals: list[tuple[float, int]]) -> float:
     done = 0.0
     for arrival, size in sorted(arrivals):
@@ -128,10 +166,10 @@ def run_seats(size: int, cores: int, prepare: Callable[[int], Any], jobs: list[C
     def sit(seat: int) -> None:
         try:
             post = SocketPost(seat, listeners[seat], addresses, free_cores)
-            team = Team(post, seat, range(size), size, root=0)
             with free_cores:
                 data = prepare(seat)
-            reports.put([post.timed(lambda job=job: job(team, data)) for job in jobs])
+            gc.freeze()
+            reports.put([post.timed(lambda job=job: job(TimedTeam(post, seat, size), data)) for job in jobs])
             post.serve()
         except Exception as error:
             reports.put(error)
