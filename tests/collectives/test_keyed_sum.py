@@ -74,7 +74,7 @@ def screened(table, seats):
         own = table.take(table.user % seats == team.seat)
         index = Index.of(own, PERIOD, team)
         entries, is_talk = screen(index, team)
-        ids, talk = own.id[index.row], index.tokens[is_talk]
+        ids, talk = index.table.id[index.row], index.tokens[is_talk]
         kept = np.column_stack([ids[entries.message], entries.word, entries.weight, entries.timed])
         return kept, np.column_stack([ids[message_of(talk)], word_of(talk)])
 

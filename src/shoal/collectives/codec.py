@@ -9,7 +9,7 @@ from msgspec.msgpack import Ext
 
 from shoal.collectives import packing
 
-FORMAT = b"\x02"
+FORMAT = b"\x03"
 _ARRAY, _SCALAR, _TUPLE, _LONG = range(4)
 _PLAIN = {type(None), bool, float, str, bytes}
 
@@ -35,9 +35,9 @@ def decode(payload: bytes) -> Any:
 def _extended(value: object) -> object:
     if type(value) in _PLAIN:
         return value
+    if isinstance(value, np.ndarray):
+        return Ext(_ARRAY, packing.pack(value))
     match value:
-        case np.ndarray():
-            return Ext(_ARRAY, packing.pack(value))
         case np.generic():
             return Ext(_SCALAR, packing.pack(np.asarray(value)))
         case int():
@@ -59,7 +59,7 @@ def _plain_key(key: object) -> object:
 
 
 def _unpack(data: memoryview) -> Any:
-    return msgspec.msgpack.decode(data, ext_hook=_unpack_extension)
+    return _decoder.decode(data)
 
 
 def _unpack_extension(code: int, data: memoryview) -> object:
@@ -72,3 +72,6 @@ def _unpack_extension(code: int, data: memoryview) -> object:
     if code == _LONG:
         return int.from_bytes(data, "little", signed=True)
     raise ValueError(f"extension {code} is unknown")
+
+
+_decoder = msgspec.msgpack.Decoder(ext_hook=_unpack_extension)

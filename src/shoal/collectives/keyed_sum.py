@@ -1,15 +1,15 @@
 """One seat's part in a keyed sum, made ready before it travels, so that several sums can share their hops."""
 
-import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from itertools import pairwise
 
 import numpy as np
+from scipy.sparse import csc_array
 
 from shoal.arrays import Array
 from shoal.arrays.ordering import Keys, in_order
-from shoal.arrays.runs import block_starts, blocks, firsts, ranges
+from shoal.arrays.runs import blocks, firsts
+from shoal.native import merging
 
 Answer = Callable[[Keys, Array], Array]
 
@@ -69,26 +69,11 @@ class Ask:
     def merged(self, parts: Sequence[Sequence[Array]]) -> "Ask":
         """The same sum for several seats' keys and totals, in place of ours. The result is their rows end to end."""
         keys, totals = zip(*parts, strict=True)
-        lengths = list(map(len, keys))
-        starts = block_starts(max(keys, key=len), sum(lengths), self.route_shift)
-        cuts = np.array([[0, *theirs.searchsorted(starts).tolist(), len(theirs)] for theirs in keys])
-        all_keys, all_totals = np.concatenate(keys), np.concatenate(totals)
-        cuts += np.cumsum([0, *lengths[:-1]])[:, None]
-        place = np.empty(len(all_keys), np.int32)
-        all_distinct, all_sums, before = [], [], 0
-        for lows, highs in pairwise(cuts.T):
-            at = ranges(lows, highs - lows)
-            distinct, sums, own = _add_up(all_keys.take(at), all_totals.take(at, axis=0), self.route_shift)
-            place[at] = own + before
-            all_distinct.append(distinct)
-            all_sums.append(sums)
-            before += len(distinct)
-        return replace(
-            self,
-            keys=np.concatenate(all_distinct),
-            totals=np.concatenate(all_sums),
-            finish=lambda rows: rows.take(place, axis=0),
-        )
+        all_keys, ends = np.concatenate(keys), np.cumsum(list(map(len, keys)))
+        distinct, place = np.empty_like(all_keys), np.empty(len(all_keys), np.int32)
+        count = merging.merge(all_keys, ends, distinct, place)
+        sums = _added(np.concatenate(totals), place, count)
+        return replace(self, keys=distinct[:count], totals=sums, finish=lambda rows: rows.take(place, axis=0))
 
     def then(self, step: Callable[[Array], Array]) -> "Ask":
         """The same ask, with `step` applied to its result."""
@@ -110,11 +95,17 @@ def _add_up(keys: Keys, values: Array, route_shift: int) -> tuple[Keys, Array, A
     is_first[:1] = False
     place = np.empty(len(keys), np.int32)
     place[order] = np.cumsum(is_first, dtype=np.int32)
-    totals = np.zeros((len(distinct), *values.shape[1:]), _wide(values))
-    width = math.prod(values.shape[1:])
-    cells = place if width == 1 else (place[:, None] * np.int64(width) + np.arange(width)).ravel()
-    np.add.at(totals.ravel(), cells, values.astype(totals.dtype, copy=False).ravel())
-    return distinct, _narrowed(totals), place
+    return distinct, _added(values, place, len(distinct)), place
+
+
+def _added(values: Array, place: Array, count: int) -> Array:
+    """The total of the values in each of `count` places."""
+    if values.ndim == 1:
+        totals = np.zeros(count, _wide(values))
+        np.add.at(totals, place, values.astype(totals.dtype, copy=False))
+        return _narrowed(totals)
+    picks = csc_array((np.ones(len(place), _wide(values)), place, np.arange(len(place) + 1)), (count, len(place)))
+    return _narrowed(picks @ values.astype(picks.dtype, copy=False))
 
 
 def _wide(values: Array) -> np.dtype[np.generic]:

@@ -1,0 +1,73 @@
+/* Merges sorted runs of keys through a tree of losers, with no branch that depends on a key. */
+#include "buffers.h"
+
+enum { KEYS, ENDS, DISTINCT, PLACES, BUFFERS };
+
+typedef struct {
+    uint64_t key, run;
+} Entry;
+
+typedef struct {
+    size_t at, end;
+} Run;
+
+static inline uint64_t next_key(const uint64_t *keys, Run run) { return run.at < run.end ? keys[run.at] : UINT64_MAX; }
+
+/* `tree` has room for 3 entries a run, and `count` is a power of two. */
+static size_t merge_runs(const uint64_t *keys, Run *runs, size_t count, Entry *tree, uint64_t *distinct, int32_t *places) {
+    Entry *winners = tree + count;
+    for (size_t run = 0; run < count; run++) winners[count + run] = (Entry){next_key(keys, runs[run]), run};
+    for (size_t node = count - 1; node; node--) {
+        bool right_wins = winners[2 * node + 1].key < winners[2 * node].key;
+        winners[node] = winners[2 * node + right_wins];
+        tree[node] = winners[2 * node + !right_wins];
+    }
+    uint64_t key = winners[1].key, run = winners[1].run, last = UINT64_MAX;
+    size_t found = 0;
+    while (key != UINT64_MAX) {
+        found += key != last;
+        distinct[found - 1] = last = key;
+        __builtin_prefetch(keys + runs[run].at + 16);
+        places[runs[run].at++] = found - 1;
+        key = next_key(keys, runs[run]);
+        for (size_t node = (count + run) / 2; node; node /= 2) {
+            Entry rival = tree[node];
+            uint64_t swaps = -(uint64_t)(rival.key < key);
+            uint64_t key_change = (rival.key ^ key) & swaps, run_change = (rival.run ^ run) & swaps;
+            tree[node] = (Entry){rival.key ^ key_change, rival.run ^ run_change};
+            key ^= key_change;
+            run ^= run_change;
+        }
+    }
+    bool any_left = false; /* the largest key of all looks like a run's end */
+    for (run = 0; run < count; run++)
+        for (; runs[run].at < runs[run].end; any_left = true) places[runs[run].at++] = found;
+    if (any_left) distinct[found++] = UINT64_MAX;
+    return found;
+}
+
+static PyObject *merge(PyObject *module, PyObject *args) {
+    Py_buffer b[BUFFERS];
+    if (!PyArg_ParseTuple(args, "y*y*w*w*", b + KEYS, b + ENDS, b + DISTINCT, b + PLACES)) return NULL;
+    size_t size = ITEMS(b[KEYS], uint64_t), given = ITEMS(b[ENDS], uint64_t), count = 1, start = 0, found = 0;
+    while (count < given) count *= 2;
+    Run *runs = PyMem_Calloc(count, sizeof(Run) + 3 * sizeof(Entry));
+    if (!runs) return released(b, BUFFERS, PyErr_NoMemory(), NULL);
+    bool fits = size <= INT32_MAX && ITEMS(b[DISTINCT], uint64_t) == size && ITEMS(b[PLACES], int32_t) == size;
+    for (size_t run = 0; run < given; start = runs[run++].end) {
+        runs[run] = (Run){start, ((uint64_t *)b[ENDS].buf)[run]};
+        fits &= start <= runs[run].end;
+    }
+    if ((fits &= start == size)) {
+        Py_BEGIN_ALLOW_THREADS
+        found = merge_runs(b[KEYS].buf, runs, count, (Entry *)(runs + count), b[DISTINCT].buf, b[PLACES].buf);
+        Py_END_ALLOW_THREADS
+    }
+    PyMem_Free(runs);
+    return released(b, BUFFERS, fits ? PyLong_FromSize_t(found) : NULL, "the runs do not fit the keys");
+}
+
+static PyMethodDef functions[] = {{"merge", merge, METH_VARARGS, NULL}, {NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.merging", .m_methods = functions};
+
+PyMODINIT_FUNC PyInit_merging(void) { return PyModuleDef_Init(&definition); }
