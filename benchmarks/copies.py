@@ -75,7 +75,7 @@ def main() -> None:
         )
         return people.messages, people.counted_earlier
 
-    messages, left_out = run_team(SEATS, partial(count, 900))[0]
+    messages, left_out = map(sum, zip(*run_team(SEATS, partial(count, 900)), strict=True))
     print(f"{messages // SEATS:,} messages a seat; {left_out:,} counted earlier; {len(aliases):,} aliases")
     report({f"count, {back_s} s back": partial(run_team, SEATS, partial(count, back_s)) for back_s in (0, 150, 900)})
     report(

@@ -172,3 +172,16 @@ def test_a_sum_takes_at_most_two_hops_each_way(size, each_way):
         return team.hops
 
     assert run_team(size, work, root=size - 1)[-1] == 3 * each_way
+
+
+@pytest.mark.parametrize("size", [*SIZES, 22, 31])
+def test_every_seat_agrees_on_each_part_once_in_two_hops(size):
+    def work(team):
+        alone, hops = team.agree([team.seat], joined), team.hops
+        items, along = team.exchange_and_agree({0: [team.seat]}, [team.seat], joined)
+        assert sorted(alone) == sorted(along) == list(range(size))
+        assert items == list(range(size if team.seat == 0 else 0))
+        assert hops <= 2
+        assert team.hops <= 4
+
+    run_team(size, work)

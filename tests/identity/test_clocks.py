@@ -5,7 +5,7 @@ import pytest
 from shoal.collectives.threads import run_team
 from shoal.identity.clocks import MOST_ERRORS, joined, outvoted
 from shoal.records.record import Heard, Stamp
-from shoal.refresh.work.hearing import hear
+from shoal.refresh.work.hearing import Relays, hear
 
 
 @pytest.mark.parametrize(
@@ -37,9 +37,10 @@ def test_any_team_lists_the_same_relays_when_there_are_too_many():
     draw, starts = random.Random(1), [0, 150, 300]
     heard = [Heard(f"r{draw.randrange(9000)}", float(draw.choice(starts))) for _ in range(20_000)]
     alone, shared = (
-        run_team(seats, lambda team: hear(heard[team.seat :: team.size], {}, starts, team))[0] for seats in (1, 5)
+        Relays.merged(run_team(seats, lambda team: hear(heard[team.seat :: team.size], {}, starts, team).relays))
+        for seats in (1, 5)
     )
     assert alone == shared
     assert alone.capped
     everywhere = set.intersection(*({each.relay for each in heard if each.ts == start} for start in starts))
-    assert all(everywhere <= set(slot.heard) for slot in alone.relays)
+    assert all(everywhere <= set(slot.heard) for slot in alone.covered(starts))

@@ -7,6 +7,7 @@ import pytest
 
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
+from shoal.identity import aliases as resolving
 from shoal.identity.names import as_shown, founding_name
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
@@ -65,7 +66,9 @@ def said(user, ts=150.0, id="m", room="#a", text="hi"):
 
 @pytest.mark.parametrize("since", [100, 70])
 @pytest.mark.parametrize("seed", range(120))
-def test_any_split_counts_what_the_rules_say(seed, since):
+def test_any_split_counts_what_the_rules_say(seed, since, monkeypatch):
+    monkeypatch.setattr(resolving, "_LAZY_ROUNDS", 1 + seed % 3)
+    monkeypatch.setattr(resolving, "MOST_AT_ROOT", [0, 10, 1000, 1000][seed % 4])
     draw = random.Random(seed)
     names = [f"n{i}" for i in range(draw.choice([3, 8, 30]))]
     times = [float(t) for t in draw.sample(range(40, 220, 10), draw.choice([1, 2, 12]))]
@@ -84,10 +87,11 @@ def test_any_split_counts_what_the_rules_say(seed, since):
         draw.shuffle(aliases)
         parts = count(messages, aliases, seats, question, retain_s, since)
         assert rows(parts) == expected
-        assert {(p.messages, p.users) for p in parts} == {(len(expected), len({row[0] for row in expected}))}
-        assert {part.counted_earlier for part in parts} == {earlier}
+        assert sum(part.messages for part in parts) == len(expected)
+        assert sum(part.users for part in parts) == len({row[0] for row in expected})
+        assert sum(part.counted_earlier for part in parts) == earlier
         other_names = sorted((name, *others) for part in parts for name, others in part.other_names.items())
-        summaries |= {(part.fingerprint, *other_names) for part in parts}
+        summaries.add((sum(part.fingerprint for part in parts) % 2**64, *other_names))
     assert len(summaries) == 1
 
 
@@ -207,7 +211,7 @@ def test_a_wrong_clock_moves_no_message_across_a_rename(seats, error, renames_to
 
 def test_copies_under_two_names_count_once_and_both_names_are_known():
     parts = count([said("guest"), said("alice"), said("bob")], [Alias("guest", 100.0, "alice")], seats=4)
-    assert (parts[0].messages, parts[0].users) == (2, 2)
+    assert sum(part.messages for part in parts) == sum(part.users for part in parts) == 2
     assert [part.other_names for part in parts if part.other_names] == [{"alice": ["guest"]}]
 
 
@@ -220,14 +224,15 @@ def test_an_earlier_name_is_known_only_if_a_copy_under_it_prevailed(seats):
 
 
 @pytest.mark.parametrize("loop", [False, True])
-def test_a_long_chain_takes_few_exchanges(loop, monkeypatch):
+@pytest.mark.parametrize(("most_at_root", "most_exchanges"), [(20_000, 9), (0, 4 * math.log2(3000))])
+def test_a_long_chain_takes_few_exchanges(loop, most_at_root, most_exchanges, monkeypatch):
     length = 3000
     aliases = [Alias(f"n{i}", 100.0, f"n{(i + 1) % length if loop else i + 1}") for i in range(length)]
-    exchanges = []
-    exchange = Team.exchange
-    monkeypatch.setattr(Team, "exchange", lambda team, items: exchanges.append(team.seat) or exchange(team, items))
+    exchanges, exchange = [], Team.exchange_and_agree
+    monkeypatch.setattr(resolving, "MOST_AT_ROOT", most_at_root)
+    monkeypatch.setattr(Team, "exchange_and_agree", lambda team, *a: exchanges.append(team.seat) or exchange(team, *a))
     assert [row[0] for row in rows(count([said("n7")], aliases, seats=3))] == ["n0" if loop else f"n{length}"]
-    assert exchanges.count(0) < 4 * math.log2(length)
+    assert exchanges.count(0) < most_exchanges
 
 
 def test_the_fingerprint_follows_what_counts():

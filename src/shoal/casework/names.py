@@ -27,7 +27,7 @@ class Names:
             aliases += await self._aliases_of(further, scope)
             further = {alias.same_as for alias in aliases} - asked
         known, asked_about = Aliases(aliases, life_s), [each for each in aliases if each.user in names]
-        holders = known.people([*asked_about, *known.retakings(end)], Team.solo()) or {}
+        holders = known.people([*asked_about, *known.retakings(end)], Team.solo())
         people = defaultdict[str, set[str]](set)
         for alias in asked_about:
             if (person := known.shown(holders[alias], holders, end)) != alias.user:

@@ -1,9 +1,10 @@
 """All-to-all traffic in two hops: along the sender's row to a corner, then along the target's column."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import pairwise
-from typing import Any
+from typing import Any, TypeVar
 
+import msgspec
 import numpy as np
 
 from shoal.arrays import Array
@@ -12,7 +13,13 @@ from shoal.collectives.keyed_sum import Ask
 from shoal.collectives.wire import Wire
 from shoal.runtime.grid import Grid
 
+T = TypeVar("T")
+
 _Resolve = Callable[[Sequence[Ask]], list[Array]]
+_Parcel = tuple[int, int, bytes]
+"""The source, the target and the encoded items."""
+
+_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(list[_Parcel]).decode
 
 
 class AllToAll:
@@ -25,23 +32,39 @@ class AllToAll:
         self._column = grid.column(seat)
         self._seats_before = np.cumsum([0, *(len(grid.column(column)) for column in range(grid.width))]).tolist()
 
-    def exchange(self, items: Mapping[int, list[Any]]) -> list[Any]:
-        """Corners pass parcels on unopened."""
+    def agree(self, part: T, merge: Callable[[list[T]], T]) -> T:
+        """Each seat has one corner in a column, so a column's seats hold every part between them."""
+        part = merge(self._wire.swap(self._corners, [part] * len(self._corners), self._feeders))
+        return merge(self._wire.swap(self._column, [part] * len(self._column), self._column))
+
+    def exchange(self, items: Mapping[int, list[Any]], note: T, merge: Callable[[list[T]], T]) -> tuple[list[Any], T]:
+        """Corners pass parcels on unopened, and the notes are merged on the way as in `agree`."""
         seat, width = self._wire.seat, self._grid.width
-        by_column: list[list[list[Any]]] = [[] for _ in range(width)]
+        by_column: list[list[_Parcel]] = [[] for _ in range(width)]
         for target, batch in items.items():
             if not 0 <= target < self._grid.size:
                 raise ValueError(f"There is no seat {target} in a team of {self._grid.size}.")
             if batch and target != seat:
-                by_column[target % width].append([seat, int(target), codec.encode(batch)])
-        by_target: dict[int, list[list[Any]]] = {target: [] for target in self._column}
-        for parcels in self._wire.swap(self._corners, by_column, self._feeders):
-            for source, target, parcel in parcels:
-                by_target[target].append([source, parcel])
-        arrived = self._wire.swap(self._column, by_target.values(), self._column)
-        batches = {source: codec.decode(parcel) for parcels in arrived for source, parcel in parcels}
+                by_column[target % width].append((seat, int(target), codec.encode(batch)))
+        parcels, note = self._pass_on(self._corners, by_column, self._feeders, note, merge)
+        by_target: dict[int, list[_Parcel]] = {target: [] for target in self._column}
+        for parcel in parcels:
+            by_target[parcel[1]].append(parcel)
+        parcels, note = self._pass_on(self._column, by_target.values(), self._column, note, merge)
+        batches = {source: codec.decode(batch) for source, _, batch in parcels}
         batches[seat] = items.get(seat, [])
-        return [item for source in sorted(batches) for item in batches[source]]
+        return [item for source in sorted(batches) for item in batches[source]], note
+
+    def _pass_on(
+        self,
+        targets: Sequence[int],
+        parcels: Iterable[list[_Parcel]],
+        sources: Sequence[int],
+        note: T,
+        merge: Callable[[list[T]], T],
+    ) -> tuple[list[_Parcel], T]:
+        arrived = self._wire.swap(targets, ([_encode(some), note] for some in parcels), sources)
+        return [parcel for some, _ in arrived for parcel in _decode(some)], merge([note for _, note in arrived])
 
     def keyed(self, asks: Sequence[Ask]) -> list[Array]:
         """Seats own ranges of the keys, column after column, so sorted keys are cut and never regrouped."""

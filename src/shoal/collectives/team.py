@@ -150,7 +150,17 @@ class Team:
 
     def exchange(self, items: Mapping[int, list[T]]) -> list[T]:
         """Hand each list to its seat, and return the items handed to us, in the order of their senders."""
-        return self._hops.exchange(items)
+        return self._hops.exchange(items, False, any)[0]
+
+    def agree(self, part: T, merge: Callable[[list[T]], T]) -> T:
+        """Like `combine` in half the hops, for small parts. All seats merge, so `merge` must be exact in any order."""
+        return self._hops.agree(part, merge)
+
+    def exchange_and_agree(
+        self, items: Mapping[int, list[T]], part: R, merge: Callable[[list[R]], R]
+    ) -> tuple[list[T], R]:
+        """Both, for the hops and payloads of one."""
+        return self._hops.exchange(items, part, merge)
 
     def _check_each_once(self, lanes: Array) -> None:
         times = np.bincount(lanes, minlength=len(self.lanes))

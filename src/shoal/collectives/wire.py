@@ -49,8 +49,9 @@ class Wire:
         """One step: send a value to each target, and return one from each source. Our own is not encoded."""
         self.next_step()
         outgoing: Mapping[int, object] = dict(zip(targets, values, strict=True))
+        encoded: dict[int, bytes] = {}
         for target, value in outgoing.items():
             if target != self.seat:
-                self.send(target, codec.encode(value))
+                self.send(target, encoded.get(id(value)) or encoded.setdefault(id(value), codec.encode(value)))
         own = outgoing.get(self.seat)
         return [own if source == self.seat else codec.decode(self.receive(source)) for source in sources]

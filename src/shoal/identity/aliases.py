@@ -2,7 +2,7 @@
 
 An alias's person depends on that alias alone, since its `same_as` is resolved at the alias's own time. So each alias
 that matters walks its chain once. A walk that reaches another alias takes over all of that one's progress, which
-doubles its stride each round.
+doubles its stride each round. Once few walks are left, the root is told their next strides, and finishes them all.
 
 An alias of a name to itself frees it. Whoever holds the name after that is a new person.
 """
@@ -11,9 +11,10 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from copy import copy
 from itertools import chain, count
 from operator import attrgetter
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -25,7 +26,8 @@ from shoal.records.record import Alias, stable_hashes
 
 # Most aliases are old and most chains short, so at first only the aliases that are asked about walk. A walk then gains
 # just one link a round; if any is unfinished after this many, all aliases walk, and the rest takes log(length) rounds.
-_LAZY_ROUNDS = 4
+_LAZY_ROUNDS = 3
+MOST_AT_ROOT = 20_000  # walks, which take the root about as long as a round takes a large team
 
 SAME_EVENT_S = 1.0  # relays that each stamp one rename with their own clock differ by less
 
@@ -39,7 +41,7 @@ class Holder(NamedTuple):
     ts: float
 
 
-class _Walk(msgspec.Struct, gc=False):
+class _Walk(msgspec.Struct, array_like=True, gc=False):
     """Has reached `name`, to be resolved at `ts`. Of the aliases passed, `least` is the smallest by (ts, user).
 
     Time never rises along a chain, so that alias's time is `ts` too.
@@ -61,6 +63,41 @@ class _Walk(msgspec.Struct, gc=False):
                 name, finished = least, True
             least = min(least, self.least)
         self.name, self.ts, self.least, self.finished = name, ts, least, finished
+
+
+class _Ask(msgspec.Struct, array_like=True, gc=False):
+    """A seat's walk of this number has reached `name` at `ts`. One that is not `wanted` only helps others along."""
+
+    seat: int
+    number: int
+    wanted: bool
+    name: str
+    ts: float
+
+
+class _Stride(msgspec.Struct, array_like=True, gc=False):
+    """The progress of the alias that was in force where the ask had reached."""
+
+    ask: _Ask
+    walk: _Walk
+
+
+def _finished(strides: list[_Stride]) -> list[_Stride]:
+    """The wanted strides, each taken to its chain's end. Every unfinished walk of the team must have asked."""
+    onward = {(stride.ask.name, stride.ask.ts): stride.walk for stride in strides}
+    for start in onward:
+        path: dict[tuple[str, float], _Walk] = {}
+        at, end = start, None
+        while end is None:
+            if (walk := onward.get(at)) is None:
+                end = _Walk(*at, "", finished=True)
+            elif at in path:
+                loop = list(path.values())[list(path).index(at) :]
+                end = _Walk(min(each.least for each in loop), walk.ts, "", finished=True)
+            else:
+                path[at], at, end = walk, (walk.name, walk.ts), walk if walk.finished else None
+        onward.update(dict.fromkeys(path, end))
+    return [_Stride(stride.ask, onward[stride.ask.name, stride.ask.ts]) for stride in strides if stride.ask.wanted]
 
 
 def _frees(alias: Alias) -> bool:
@@ -143,37 +180,54 @@ class Aliases:
             return name
         return former_holder(name, last.ts if last and until == math.inf else until)
 
-    def people(self, wanted: Iterable[Alias], team: Team) -> dict[Alias, Holder] | None:
-        """The person at the end of each wanted alias's chain; None if no seat wants any. A collective operation."""
+    def people(self, wanted: Iterable[Alias], team: Team) -> dict[Alias, Holder]:
+        """The person at the end of each wanted alias's chain. A collective operation."""
         walks = {alias: _Walk.along(alias) for alias in wanted}
-        if not team.combine(bool(walks), any):
-            return None
-        unfinished = list(walks.values())
+        answers = dict(walks)
         for rounds in count(1):
-            self._advance(walks, team)
-            unfinished = [walk for walk in unfinished if not walk.finished]
-            if not team.combine(bool(unfinished), any):
+            waiting = [walk for walk in walks.values() if not walk.finished]  # the wanted come first
+            strides, asked = self._strides(waiting, sum(not walk.finished for walk in answers.values()), walks, team)
+            if not asked:
+                break
+            if rounds > _LAZY_ROUNDS and asked <= MOST_AT_ROOT:
+                strides = _finished(msgspec.convert(team.collect(strides, _joined) or [], list[_Stride]))
+            if not _advance(waiting, strides, team):
                 break
             if rounds == _LAZY_ROUNDS:
                 for alias in chain.from_iterable(self._by_name.values()):
                     walks.setdefault(alias, _Walk.along(alias))
-        return {alias: Holder(walk.name, walk.ts) for alias, walk in walks.items() if walk.finished}
+        return {alias: Holder(walk.name, walk.ts) for alias, walk in answers.items()}
 
-    def _advance(self, walks: dict[Alias, _Walk], team: Team) -> None:
-        """Every unfinished walk asks the seat of the name that it has reached."""
-        waiting = [walk for walk in walks.values() if not walk.finished]
-        asks: dict[int, list[Any]] = defaultdict(list)
+    def _strides(
+        self, waiting: list[_Walk], wanted: int, walks: dict[Alias, _Walk], team: Team
+    ) -> tuple[list[_Stride], int]:
+        """Every waiting walk asks the seat of the name that it has reached. Returns our answers and the team's asks."""
+        asks: dict[int, list[_Ask]] = defaultdict(list)
         seats = team.seats_of(stable_hashes([walk.name for walk in waiting])).tolist()
         for number, (seat, walk) in enumerate(zip(seats, waiting, strict=True)):
-            asks[seat].append((team.seat, number, walk.name, walk.ts))
-
-        answers: dict[int, list[Any]] = defaultdict(list)
-        for seat, number, name, ts in team.exchange(asks):
-            if reached := self.in_force(name, ts):
+            asks[seat].append(_Ask(team.seat, number, number < wanted, walk.name, walk.ts))
+        arrived, asked = team.exchange_and_agree(asks, len(waiting), sum)
+        strides = []
+        for ask in msgspec.convert(arrived, list[_Ask]):
+            if reached := self.in_force(ask.name, ask.ts):
                 walk = walks.get(reached) or walks.setdefault(reached, _Walk.along(reached))
-                answers[seat].append((number, walk.name, walk.ts, walk.least, walk.finished))
+                strides.append(_Stride(ask, copy(walk)))
+        return strides, asked
 
-        for walk in waiting:
-            walk.finished = True  # no answer means that the name has no alias
-        for number, name, ts, least, finished in team.exchange(answers):
-            waiting[number].take_over(name, ts, least, finished)
+
+def _advance(waiting: list[_Walk], strides: list[_Stride], team: Team) -> bool:
+    """Hands each stride to the walk that asked for it. Whether any wanted walk may still be unfinished."""
+    answers: dict[int, list[_Stride]] = defaultdict(list)
+    for stride in strides:
+        answers[stride.ask.seat].append(stride)
+    goes_on = any(stride.ask.wanted and not stride.walk.finished for stride in strides)
+    arrived, goes_on = team.exchange_and_agree(answers, goes_on, any)
+    for walk in waiting:
+        walk.finished = True  # no answer means that the name has no alias
+    for stride in msgspec.convert(arrived, list[_Stride]):
+        waiting[stride.ask.number].take_over(*msgspec.structs.astuple(stride.walk))
+    return goes_on
+
+
+def _joined(parts: list[list[_Stride]]) -> list[_Stride]:
+    return list(chain.from_iterable(parts))

@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain, groupby
-from operator import attrgetter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,8 +19,12 @@ ClockErrors = Mapping[str, Sequence[int]]
 def outvoted(stamps: Iterable[Stamp], since: float, until: float) -> dict[str, list[int]]:
     """Of the stamps in this span. All those of one message must be passed together."""
     errors = set[tuple[str, int]]()
-    for _, same in groupby(sorted({each for each in stamps if since <= each.ts < until}), attrgetter("message")):
-        votes = sorted((each.ts, each.relay) for each in same)
+    by_message = defaultdict[int, list[tuple[float, str]]](list)
+    for each in stamps:
+        if since <= each.ts < until:
+            by_message[each.message].append((each.ts, each.relay))
+    for votes in by_message.values():
+        votes.sort()
         if votes[-1][0] - votes[0][0] <= AGREE_S:
             continue
         own = dict[str, float]()

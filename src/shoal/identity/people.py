@@ -23,7 +23,7 @@ _BLOCK = 8192  # rows hashed at once: few enough that the temporaries reuse thei
 
 @dataclass(frozen=True)
 class Counted:
-    """`table` and `other_names` are this seat's. The counts, and an order-free hash of the messages, are the team's.
+    """One seat's. The counts add up to the team's, and so, modulo 2**64, do the `fingerprint`s of the messages.
 
     `counted_earlier` messages have a copy in the range, but are left out for one before it.
     """
@@ -85,9 +85,9 @@ def counted(
             rooms = stable_hashes(question.rooms)
             seat.inside &= stack.each(lambda part: np.isin(part.room, rooms))
         table = stack.take(seat.inside)
-        totals = team.sum(np.array([len(table), len(table.names), counted_earlier, _hash(table)], np.uint64))
+        totals = len(table), len(table.names), counted_earlier, _hash(table)
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
-    return Counted(table, {person: names for person, names in others.items() if names}, *map(int, totals))
+    return Counted(table, {person: names for person, names in others.items() if names}, *totals)
 
 
 def _drop_copies(seat: _Seat, nearby: Nearby) -> int:
@@ -113,8 +113,6 @@ def _put_under_people(seat: _Seat, aliases: Aliases, end: int, team: Team) -> No
     stack, outside = seat.stack, seat.outside
     now, around, in_force = _aliased_rows(seat, aliases)
     holders = aliases.people([*in_force, *aliases.retakings(end)], team)
-    if holders is None:
-        return
     own = [holders[alias] for alias in in_force]
     seats = team.seats_of(stable_hashes([holder.name for holder in own]))
     stays = seats == team.seat

@@ -203,8 +203,8 @@ def _agree(table: Table, by_activity: Array, question: Question, team: Team) -> 
         return merge_rows(ticks), sum(users), add(list(words)), max(most)
 
     own = Bins.ticks(table.ts, question), len(table.names), by_activity, len(table.words)
-    widened, users, words, most = team.combine(own, merge, lambda whole: (Bins.widened(whole[0], question), *whole[1:]))
-    bins = Bins(*widened)
+    ticks, users, words, most = team.agree(own, merge)
+    bins = Bins(*Bins.widened(ticks, question))
     messages, quiet = int(bins.messages.sum()), 1 << int((np.cumsum(words)[1:] <= QUIET_WORDS).sum())
     return bins, Totals(users, messages, int(words.sum()) / max(messages, 1), most // TOKENS_AT_ONCE + 1, quiet)
 

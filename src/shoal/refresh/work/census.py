@@ -1,0 +1,80 @@
+"""What seats tell the root of their reading and counting. Only the result needs it, so it travels last."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import xxhash
+
+from shoal.collectives.team import Team
+from shoal.detector.index import loud
+from shoal.identity.nearby import Nearby
+from shoal.identity.people import Counted
+from shoal.records.record import stable_hashes
+from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
+from shoal.refresh.work.hearing import Relays
+
+
+class Census(msgspec.Struct, array_like=True):
+    """Of one seat, or of several. `in_rooms` is the messages in each room that was asked for."""
+
+    messages: int
+    users: int
+    counted_earlier: int
+    fingerprint: int
+    in_rooms: list[int]
+    windows: list[CoveredWindow]
+    alias_gaps: list[AliasGap]
+    relays: Relays
+    capped: loud.Capped
+
+    @classmethod
+    def of(
+        cls,
+        people: Counted,
+        windows: Sequence[CoveredWindow],
+        alias_gaps: Sequence[AliasGap],
+        relays: Relays,
+        rooms: Sequence[str],
+    ) -> "Census":
+        said_in, wanted = np.sort(people.table.room if rooms else people.table.room[:0]), stable_hashes(rooms)
+        in_rooms = (np.searchsorted(said_in, wanted, "right") - np.searchsorted(said_in, wanted)).tolist()
+        counts = people.messages, people.users, people.counted_earlier, people.fingerprint
+        return cls(*counts, in_rooms, list(windows), list(alias_gaps), relays, loud.capped_in(people.table))
+
+    def collected(self, team: Team) -> "Census | None":
+        """The whole team's, on the root."""
+        whole = team.collect(_encode(self), lambda parts: _encode(_merged(list(map(_decode, parts)))))
+        return None if whole is None else _decode(whole)
+
+    def coverage(self, starts: Sequence[int], nearby: Nearby) -> Coverage:
+        return Coverage(
+            sorted(self.windows, key=lambda window: (window.start, window.lane)),
+            self.relays.covered(starts),
+            sorted(self.alias_gaps),
+            nearby.since,
+            self.counted_earlier,
+            relays_capped=self.relays.capped,
+            wrong_clocks={relay: list(errors) for relay, errors in nearby.clocks.items()},
+        )
+
+    def signature(self, coverage: Coverage) -> str:
+        parts = self.fingerprint, [slot.heard for slot in coverage.relays], coverage.missing, coverage.alias_gaps
+        return xxhash.xxh3_64_hexdigest(msgspec.json.encode(parts))
+
+
+_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Census).decode
+
+
+def _merged(parts: list[Census]) -> Census:
+    return Census(
+        sum(part.messages for part in parts),
+        sum(part.users for part in parts),
+        sum(part.counted_earlier for part in parts),
+        sum(part.fingerprint for part in parts) % 2**64,
+        [sum(counts) for counts in zip(*(part.in_rooms for part in parts), strict=True)],
+        [window for part in parts for window in part.windows],
+        [gap for part in parts for gap in part.alias_gaps],
+        Relays.merged([part.relays for part in parts]),
+        loud.merged([part.capped for part in parts]),
+    )
