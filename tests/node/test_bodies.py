@@ -13,7 +13,7 @@ from aiohttp import web as aiohttp_web
 from aiohttp.test_utils import TestServer
 
 from shoal.node.http import web
-from shoal.node.rpc.links import PATH
+from shoal.node.rpc.dialler import PATH
 from tests.support.cluster import json_lines, rig, wait_for
 from tests.support.scripted import START, sighting
 

@@ -14,7 +14,7 @@ import pytest
 import shoal.node.process  # noqa: F401  (it defines every call)
 from shoal.collectives import codec
 from shoal.node.rpc.channel import Kind
-from shoal.node.rpc.links import PATH
+from shoal.node.rpc.dialler import PATH
 from shoal.runtime.network import Call
 from tests.support.cluster import rig
 from tests.support.scripted import END, START, chatter

@@ -16,6 +16,7 @@ from shoal.node.rpc import links
 from shoal.node.rpc.channel import PIECE_BYTES
 from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
+from shoal.node.rpc.link import DOWN_AFTER_TICKS, MOST_PATIENT_TICKS
 from shoal.runtime.network import Call, Unavailable
 
 pytestmark = pytest.mark.timeout(120)
@@ -29,20 +30,26 @@ class Act(Call[int]):
     how: str
 
 
+class Wait(Act):
+    is_patient = True
+
+
 class OpenGate(Gate):
     async def require(self, lease_s):
         pass
 
 
 class Peer:
-    """Node b, behind a relay of bytes that a test can stop or cut."""
+    """A node behind a relay of bytes that a test can stop or cut."""
 
-    def __init__(self):
+    def __init__(self, name):
+        self.urls = {}
         self.notes, self.waiting, self.cancelled = asyncio.Queue(), asyncio.Event(), asyncio.Event()
         self.flowing, self.writers = asyncio.Event(), []
         self.flowing.set()
         self.dispatcher = Dispatcher()
-        self.dispatcher.open({Echo: self.echo, Act: self.act})
+        self.links = links.Links(self.urls.get, self.dispatcher, Dialler(name, "secret", None, OpenGate(None)))
+        self.dispatcher.open({Echo: self.echo, Act: self.act, Wait: self.act} | self.links.handlers)
         self.dispatcher.accept_note = self.notes.put_nowait
 
     async def echo(self, call):
@@ -76,11 +83,11 @@ class Peer:
             writer.transport.abort()
 
 
-@pytest.fixture
-async def peer():
-    peer, app = Peer(), web.Application(middlewares=[errors_as_json])
+@contextlib.asynccontextmanager
+async def serving(name):
+    peer, app = Peer(name), web.Application(middlewares=[errors_as_json])
     app[api_peers.PEER_TOKEN] = "secret"
-    keeper = SimpleNamespace(name="b", calendar=SimpleNamespace(urls={"a": "http://a"}))
+    keeper = SimpleNamespace(name=name, calendar=SimpleNamespace(urls={"a": "http://a", "third": "http://third"}))
     app[READINESS] = Readiness(
         SimpleNamespace(keeper=keeper, dispatcher=peer.dispatcher, access=SimpleNamespace(gate=OpenGate(None)))
     )
@@ -90,20 +97,36 @@ async def peer():
     peer.address = runner.addresses[0]
     async with await asyncio.start_server(peer.relay, "127.0.0.1", 0) as relay:
         peer.url = f"http://127.0.0.1:{relay.sockets[0].getsockname()[1]}"
+        watch = asyncio.create_task(peer.links.watch())
         yield peer
+        watch.cancel()
         peer.flowing.set()
         peer.cut()
     await runner.cleanup()
 
 
 @pytest.fixture
+async def peer():
+    async with serving("b") as peer:
+        yield peer
+
+
+@pytest.fixture
+async def third(peer):
+    """A go-between, which reaches b without the relay."""
+    async with serving("third") as third:
+        third.urls["b"] = "http://{}:{}".format(*peer.address)
+        yield third
+
+
+@pytest.fixture
 async def connect(peer):
     watches = []
 
-    def connect(token="secret", name="a"):
-        network = links.Links(
-            {"b": peer.url, "c": peer.url}.get, Dispatcher(), Dialler(name, token, None, OpenGate(None))
-        )
+    def connect(token="secret", name="a", third=None):
+        urls = {"b": peer.url, "c": peer.url} | ({"third": third.url} if third else {})
+        dialler = Dialler(name, token, None, OpenGate(None))
+        network = links.Links(urls.get, Dispatcher(), dialler, lambda _: ["third"] if third else [])
         watches.append(asyncio.create_task(network.watch()))
         return network
 
@@ -159,7 +182,7 @@ async def test_a_call_that_goes_wrong_is_unavailable_and_keeps_the_link(connect,
 
 async def test_a_slow_answer_is_not_silence(connect):
     with pytest.raises(TimeoutError):
-        await asyncio.wait_for(connect().call("b", Act("wait")), 1.5 * links.TICK_S * links.DOWN_AFTER_TICKS)
+        await asyncio.wait_for(connect().call("b", Act("wait")), 1.5 * links.TICK_S * DOWN_AFTER_TICKS)
 
 
 async def test_a_silent_peer_fails_its_calls_and_is_used_again_when_it_wakes(connect, peer):
@@ -200,13 +223,62 @@ async def test_a_note_that_cannot_arrive_is_reported_lost(connect, peer, node):
     assert await lost == node
 
 
+@pytest.mark.parametrize("is_cut", [False, True])
+async def test_notes_lost_on_a_link_are_sent_again_through_a_third_node(connect, peer, third, is_cut):
+    network, lost = connect(third=third), future()
+    await network.call("b", Echo(b""))
+    peer.flowing.clear()
+    network.tell("b", b"before", lost)
+    if is_cut:
+        peer.cut()
+    assert await peer.notes.get() == b"before" and network.is_down("b")
+    network.tell("b", b"after", lost)
+    assert await peer.notes.get() == b"after" and not lost.done()
+
+
+async def test_a_note_is_kept_only_until_it_is_known_to_have_arrived_even_on_a_busy_link(connect, peer):
+    network = connect()
+    network.tell("b", bytes(3 * PIECE_BYTES), future())
+    while network._links["b"]._notes:
+        await network.call("b", Echo(b""))
+    assert peer.notes.qsize() == 1
+
+
+async def test_a_patient_call_outlasts_a_silent_link_and_others_do_not(connect, peer, third):
+    network = connect(third=third)
+    patient = asyncio.create_task(network.call("b", Wait("wait")))
+    await peer.waiting.wait()
+    peer.flowing.clear()
+    with pytest.raises(Unavailable, match="silent"):
+        await network.call("b", Echo(b""))
+    peer.flowing.set()
+    assert await answers_again(network) and not patient.done() and not peer.cancelled.is_set()
+    patient.cancel()
+
+
+@pytest.mark.parametrize(("is_heard", "ticks"), [(False, DOWN_AFTER_TICKS), (True, MOST_PATIENT_TICKS)])
+async def test_patience_is_only_for_a_node_that_others_hear_and_has_an_end(connect, peer, third, is_heard, ticks):
+    if not is_heard:
+        third.urls["b"] = peer.url
+    network, lost = connect(third=third), future()
+    patient = asyncio.create_task(network.call("b", Wait("wait")))
+    await peer.waiting.wait()
+    peer.flowing.clear()
+    network.tell("b", b"note", lost)
+    link, longest = network._links["b"], 0
+    while not patient.done():
+        longest = max(longest, link._quiet_ticks)
+        await asyncio.sleep(0.01)
+    assert isinstance(patient.exception(), Unavailable) and longest == ticks - 1 and lost.done() != is_heard
+
+
 async def test_only_the_answer_to_a_ping_vouches_for_a_note(connect, peer):
     network, lost = connect(), future()
     await network.call("b", Echo(b""))
     link = network._links["b"]
     peer.flowing.clear()
     network.tell("b", b"note", lost)
-    while not link._pinged:
+    while link._pinged is None:
         await asyncio.sleep(0.01)
     link._channel.frames += 1  # as a reply does that was already on its way
     assert await lost == "b"
@@ -226,7 +298,7 @@ async def test_sounding_an_idle_link_finds_a_silent_peer_and_spares_a_live_one(p
     network = connect()
     network.sound("b")
     assert await network.call("b", Echo(b"live")) == b"live"
-    await asyncio.sleep((links.DOWN_AFTER_TICKS + 2) * links.TICK_S)
+    await asyncio.sleep((DOWN_AFTER_TICKS + 2) * links.TICK_S)
     assert not network.is_down("b")
     peer.flowing.clear()
     network.sound("b")

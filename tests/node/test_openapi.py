@@ -9,7 +9,7 @@ import pytest
 
 from shoal.node import process
 from shoal.node.http import openapi
-from shoal.node.rpc.links import PATH
+from shoal.node.rpc.dialler import PATH
 from tests.support.cluster import json_lines, rig
 from tests.support.scripted import END, START, sighting
 from tests.support.shift import run_two_periods

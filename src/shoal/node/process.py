@@ -33,6 +33,7 @@ from shoal.node.http.auditing import audit_answer
 from shoal.node.http.web import errors_as_json, runner_of
 from shoal.node.locks import sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
+from shoal.node.rpc.detours import go_betweens
 from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.links import Links
@@ -94,13 +95,20 @@ async def _live(
     gate = await keep_trying(lambda: _open_gate(config, me, ledger, calendar), "read the tokens")
 
     dispatcher, tls = Dispatcher(), client_context(config.tls) if config.tls else None
-    links = Links(lambda name: calendar.urls.get(name), dispatcher, Dialler(me.name, config.peer_token, tls, gate))
+    links = Links(
+        lambda name: calendar.urls.get(name),
+        dispatcher,
+        Dialler(me.name, config.peer_token, tls, gate),
+        lambda name: go_betweens(calendar.placement(), me.name, name),
+    )
     keeper = Keeper(me, calendar, ledger, links, store, time.time)
     refresher = Refresher(keeper)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
     webhooks = Webhooks(ledger, refresher.archive, casework.report)
     parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, Access(keeper, gate, audit), webhooks)
-    dispatcher.open(keeper.handlers | refresher.handlers | parts.casework.handlers | survey.handlers(parts))
+    dispatcher.open(
+        links.handlers | keeper.handlers | refresher.handlers | parts.casework.handlers | survey.handlers(parts)
+    )
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
     own_duties = links.watch(), metrics.time_refreshes(parts), webhooks.keep_sending(me.name, calendar)

@@ -14,9 +14,13 @@ class Unavailable(Exception):
 
 
 class Call(msgspec.Struct, Generic[Reply], array_like=True, tag=True):
-    """A request to a node. Its bytes, and its reply's, are counted under `traffic`."""
+    """A request to a node. Its bytes, and its reply's, are counted under `traffic`.
+
+    A patient call is costly to make again, so it outwaits a silent link for as long as other nodes hear its node.
+    """
 
     traffic: ClassVar[str] = "control"
+    is_patient: ClassVar[bool] = False
 
 
 Handlers = dict[type[Call[Any]], Callable[[Any], Awaitable[Any]]]
@@ -30,7 +34,7 @@ class Network(Protocol):
         """
 
     def tell(self, node: str, note: bytes, lost: asyncio.Future[str]) -> None:
-        """Sends one way. Unless `lost` is done by then, it gets the node's name if the note may not have arrived."""
+        """Sends one way, perhaps twice, until `lost` is done. That gets the node's name if no route reaches it."""
 
     def listen(self, accept: Callable[[bytes], None]) -> None:
         """Names what takes this node's notes."""

@@ -11,14 +11,14 @@ from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
 from shoal.node.http.web import Refusal, allow, json, read_json
 from shoal.node.metrics import scrape
 from shoal.node.parts import parts_of
-from shoal.node.rpc import links
+from shoal.node.rpc import link
 from shoal.node.survey import cluster_status
 from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import Roster
 from shoal.windows.settings import Member
 
-LINKS_RETURN_S = 1.5 * links.RECONNECT_PAUSE_S
+LINKS_RETURN_S = 1.5 * link.RECONNECT_PAUSE_S
 CATCH_UP_WAIT_S = 5.0
 
 Newcomers: Any = Member | list[Member]

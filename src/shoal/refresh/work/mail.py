@@ -41,7 +41,7 @@ class _Box:
 
 
 class SeatPost:
-    """One seat's `Post`. `lost` ends with the name of a node that a payload may not have reached.
+    """One seat's `Post`. `lost` ends with the name of a node that a payload could not reach by any route.
 
     A seat that is given `may_run` stops at its next payload whenever that is clear.
     """

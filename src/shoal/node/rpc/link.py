@@ -1,0 +1,185 @@
+"""One lasting websocket to a peer, and the judging of its silence.
+
+Silence is counted in this node's own ticks and not in seconds, so that a node that was itself paused or starved does
+not wake up to find everybody else dead. A silent link fails its calls. If third nodes still hear the peer, only the
+link is at fault: its notes are sent again through one of them, and its patient calls wait for it to clear.
+"""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, cast
+
+import aiohttp
+
+from shoal.node.rpc.channel import Channel, Kind
+from shoal.node.rpc.dialler import PATH, Dialler
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import or_none, spawn
+
+STRANGER = f"refuses {PATH} (404): it runs another release (upgrade all nodes at once), or has lost its address"
+SILENT = "is silent"
+PING_AFTER_TICKS = 2
+ASK_OTHERS_EVERY_TICKS = 4
+DOWN_AFTER_TICKS = 8
+MOST_PATIENT_TICKS = 32  # TCP's fifth try comes 6.2 s after a loss
+RECONNECT_PAUSE_S = 0.3
+
+Detour = Callable[[str, list[bytes]], Awaitable[bool]]
+log = logging.getLogger(__name__)
+
+
+class _Note(NamedTuple):
+    payload: bytes
+    lost: asyncio.Future[str]
+
+
+class Link:
+    """While it is down, calls fail at once and it keeps trying to connect."""
+
+    def __init__(self, name: str, url: str, dialler: Dialler, detour: Detour) -> None:
+        self.name, self.url = name, url
+        self.down: str | None = None
+        self.unused_ticks = self._quiet_ticks = self._frames = self._note_ticks = 0
+        self._heard_of_at = 0  # the quiet tick since which a third node has heard the peer
+        self._dialler, self._detour, self._numbers = dialler, detour, itertools.count(1)
+        self._waiting: dict[int, asyncio.Future[bytes]] = {}
+        self._patient: set[int] = set()
+        self._notes: list[_Note] = []  # those that may not have arrived
+        self._pinged: int | None = None  # how many of them the answer to the ping will vouch for
+        self._sounded = self._connected = self._stalled = False
+        self._channel = Channel(self._receive)
+        self._task = spawn(self._connect())
+
+    async def call(self, payload: bytes, is_patient: bool) -> bytes:
+        self.unused_ticks = 0
+        if self.down and not (is_patient and self._stalled):
+            raise Unavailable(f"{self.name} {self.down}")
+        number, channel = next(self._numbers), self._channel
+        reply = self._waiting[number] = asyncio.get_running_loop().create_future()
+        if is_patient:
+            self._patient.add(number)
+        channel.send(Kind.CALL, number, payload)
+        try:
+            return cast(bytes, await reply)
+        finally:
+            self._patient.discard(number)
+            if self._waiting.pop(number, None):
+                channel.send(Kind.CANCEL, number)
+
+    def tell(self, note: bytes, lost: asyncio.Future[str]) -> None:
+        self.unused_ticks = 0
+        self._notes.append(_Note(note, lost))
+        if self.down:
+            self._send_round()
+        else:
+            self._channel.send(Kind.NOTE, next(self._numbers), note)
+
+    def sound(self) -> None:
+        self.unused_ticks, self._sounded = 0, True
+
+    def tick(self) -> None:
+        """Suspicion outlasts a cancelled call, so that impatient callers still find out a silent peer."""
+        self.unused_ticks = 0 if self._waiting else self.unused_ticks + 1
+        expecting = self._waiting or self._notes or self._sounded or self._pinged is not None or self._quiet_ticks
+        if self._frames != self._channel.frames or not expecting or (self.down and not self._stalled):
+            self._frames, self._quiet_ticks, self._heard_of_at = self._channel.frames, 0, 0
+            if self._stalled:
+                self.down, self._stalled = None, False
+        else:
+            self._quiet_ticks += 1
+        self._note_ticks = self._note_ticks + 1 if self._notes else 0
+        if self._pinged is None and max(self._quiet_ticks, self._note_ticks) >= PING_AFTER_TICKS:
+            self._pinged = len(self._notes) if self._channel.is_drained else 0  # a ping passes a large note
+            self._sounded, self._note_ticks = False, 0
+            self._channel.send(Kind.PING, 0)
+        if self._quiet_ticks >= DOWN_AFTER_TICKS:
+            self._judge_silence()
+        if self._quiet_ticks and not self._quiet_ticks % ASK_OTHERS_EVERY_TICKS and (self._notes or self._patient):
+            spawn(self._ask_others(self._quiet_ticks, self._channel, self._frames))
+
+    def close(self) -> None:
+        self._task.cancel()
+        self._lose(self._take_notes())
+        self._fail("is no longer linked", quietly=True)
+
+    async def _ask_others(self, tick: int, channel: Channel, frames: int) -> None:
+        if await or_none(self._detour(self.name, [])) and channel is self._channel and channel.frames == frames:
+            self._heard_of_at = max(self._heard_of_at, tick)
+
+    def _judge_silence(self) -> None:
+        is_alive = self._quiet_ticks - self._heard_of_at < DOWN_AFTER_TICKS
+        if not is_alive:
+            self._lose(self._take_notes())
+        if is_alive and self._patient and self._quiet_ticks < MOST_PATIENT_TICKS:
+            self._stall()
+            return
+        self._fail(SILENT)
+        if self._connected:
+            self._task.cancel()
+            self._task = spawn(self._connect())
+
+    def _stall(self) -> None:
+        """The socket is kept, since its end would cancel the patient calls."""
+        if not self._stalled:
+            log.warning("The link to %s is silent, though other nodes hear it.", self.name)
+        self.down, self._stalled = SILENT, True
+        self._send_round()
+        for number, reply in self._waiting.items():
+            if number not in self._patient and not reply.done():
+                reply.set_exception(Unavailable(f"{self.name} {SILENT}"))
+
+    def _take_notes(self) -> list[_Note]:
+        notes, self._notes, self._pinged = self._notes, [], self._pinged and 0
+        return [note for note in notes if not note.lost.done()]
+
+    def _send_round(self) -> None:
+        async def send(notes: list[_Note]) -> None:
+            if not await or_none(self._detour(self.name, [note.payload for note in notes])):
+                self._lose(notes)
+
+        if notes := self._take_notes():
+            spawn(send(notes))
+
+    def _lose(self, notes: list[_Note]) -> None:
+        for note in notes:
+            if not note.lost.done():
+                note.lost.set_result(self.name)
+
+    def _receive(self, kind: Kind, number: int, payload: bytes) -> None:
+        if kind is Kind.PING:
+            del self._notes[: self._pinged or 0]
+            self._pinged = None
+        elif (reply := self._waiting.pop(number, None)) and not reply.done():
+            if kind is Kind.REPLY:
+                reply.set_result(payload)
+            else:
+                reply.set_exception(Unavailable(f"{self.name} says: {payload.decode(errors='replace')}"))
+
+    def _fail(self, why: str, quietly: bool = False) -> None:
+        is_news = self.down != STRANGER if why == STRANGER else not self.down
+        if is_news and not quietly:
+            log.warning("%s %s.", self.name, why)
+        waiting, self._waiting, self.down = self._waiting, {}, why
+        self._send_round()
+        self._channel, self._pinged, self._sounded, self._stalled = Channel(self._receive), None, False, False
+        self._frames = self._quiet_ticks = self._heard_of_at = 0
+        for reply in waiting.values():
+            if not reply.done():
+                reply.set_exception(Unavailable(f"{self.name} {why}"))
+
+    async def _connect(self) -> None:
+        while True:
+            self._connected = False
+            try:
+                async with self._dialler.dial(self.name, self.url) as socket:
+                    self._connected, self.down, self._stalled = True, None, False
+                    self._quiet_ticks = self._heard_of_at = 0
+                    await self._channel.run(socket)
+                self._fail("closed the link")
+            except (aiohttp.ClientError, OSError) as error:
+                is_stranger = isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 404
+                self._fail(STRANGER if is_stranger else f"cannot be reached ({str(error) or 'timed out'})")
+            self._connected = False
+            await asyncio.sleep(RECONNECT_PAUSE_S)
