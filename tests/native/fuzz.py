@@ -17,6 +17,7 @@ from shoal.native.copies import RecordSet, distinct
 from shoal.records.parse import parse
 from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
 from tests.native import reference
+from tests.native.counting import check_counting
 
 ALPHABETS = [
     "abcXYZ 019",
@@ -130,6 +131,8 @@ def main():
         parsed = check_parsing(b"\n".join(some_line(rng) for _ in range(rng.choice((1, 1, 3, 60)))))
         check_dealing(parsed, rng.choice((1, 12, 400)))
         check_blobs(rng, parsed.records)
+        if rng.random() < 0.1:
+            check_counting(rng.randrange(2**32))
         accepted, rejected = accepted + len(parsed.rows), rejected + len(parsed.rejected)
     print(f"{accepted} lines accepted and {rejected} rejected, as in plain Python")
 

@@ -103,16 +103,16 @@ def _added(values: Array, place: Array, count: int) -> Array:
     if values.ndim == 1:
         totals = np.zeros(count, _wide(values))
         np.add.at(totals, place, values.astype(totals.dtype, copy=False))
-        return _narrowed(totals)
+        return narrowed(totals)
     picks = csc_array((np.ones(len(place), _wide(values)), place, np.arange(len(place) + 1)), (count, len(place)))
-    return _narrowed(picks @ values.astype(picks.dtype, copy=False))
+    return narrowed(picks @ values.astype(picks.dtype, copy=False))
 
 
 def _wide(values: Array) -> np.dtype[np.generic]:
     return values.dtype if values.dtype.kind == "f" else np.dtype(np.int64)
 
 
-def _narrowed(totals: Array) -> Array:
+def narrowed(totals: Array) -> Array:
     if totals.dtype.kind == "f" or totals.min(initial=0) < 0 or (most := totals.max(initial=0)) >> 32:
         return totals
     return totals.astype(np.min_scalar_type(most))

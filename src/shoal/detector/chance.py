@@ -19,15 +19,12 @@ def sigmas(count: Array | float, total: Array | float, share: Array | float) -> 
     return np.asarray(np.sqrt(np.maximum(deviance, 0)) * (count > total * share))
 
 
-def repeats_beyond(times: Array, expected: Array, chance: float) -> Array:
-    """Whether someone who says a word at all would say it this many times with less than this chance."""
-    longest = np.minimum(times, _LONGEST_HABIT)
-    return np.asarray(expected * longest < _largest_means(chance)[longest] * times)
-
-
 @functools.cache
-def _largest_means(chance: float) -> Array:
-    """For each k, the Poisson mean at which P(at least k | at least 1) is `chance`."""
+def largest_means(chance: float) -> Array:
+    """For each k, the Poisson mean at which P(at least k | at least 1) is `chance`.
+
+    Someone who says a word at all would say it k times with less than that chance, if less than this is expected.
+    """
     times = np.arange(2, _LONGEST_HABIT + 1)
     mean = times.astype(float)
     for _ in range(8):

@@ -1,15 +1,14 @@
 """The screen: keep the tokens that ordinary talk does not explain, so that Tucker3 spends no component on a room."""
 
 import functools
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import blocks, distinct, firsts, ranges, runs
-from shoal.collectives.keyed_sum import Ask
+from shoal.arrays.runs import distinct, firsts, runs
+from shoal.collectives.keyed_sum import Ask, narrowed
 from shoal.collectives.team import Team
-from shoal.detector.chance import repeats_beyond
 from shoal.detector.index.bins import BIN_BITS
 from shoal.detector.index.tokens import (
     FEWEST_COPIERS,
@@ -17,22 +16,19 @@ from shoal.detector.index.tokens import (
     WORD_BITS,
     Index,
     is_address,
-    key_of,
     message_of,
     sliced,
     word_of,
 )
+from shoal.detector.screen.cells import CellCounter, Cells, Own
 from shoal.detector.screen.lines import in_fixed_lines
-from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, marks, places, room_codes, without_room
+from shoal.detector.screen.marks import FEWEST_USERS, Mark, marks
 from shoal.detector.screen.phrases import Phrase, in_shared_phrases
 from shoal.detector.screen.strongest import within_bounds
 from shoal.detector.screen.visitors import PASSING_THROUGH, Visitors
 
-FREQUENT = 10_000
-"""Above this many uses, a word is counted by room only in rooms large enough to move its count."""
 TALKATIVE = 4.0
 """Whoever says a given word tends to be talkative: about this many times the mean user, in real chat."""
-REPEAT_CHANCE = 0.25
 FULL_WEIGHT = 16
 FAINT = 0.2
 """An entry with this share of the full weight would have under a five-hundredth of its energy."""
@@ -41,7 +37,8 @@ SWEPT_ROOMS = 3
 """Whoever says a word in this many rooms within one bin makes a burst alone, and its time links them to nobody."""
 
 _ROOM_BITS = MESSAGE_BITS - BIN_BITS - 1
-_HABIT, _REPEAT, _COPY, _FIXED = 256, 512, 1024, 2048
+_MARK_BITS = 8
+_HABIT, _REPEAT, _COPY, _FIXED = (int(flag) << _MARK_BITS for flag in (Own.HABIT, Own.REPEAT, Own.COPY, 2 * max(Own)))
 
 
 @dataclass(frozen=True)
@@ -151,14 +148,11 @@ def _is_own_repeat(mark: Array) -> Array:
 
 def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
     """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk."""
-    place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
-    facts = np.stack([index.user, place, index.room_size, index.copied * _COPY], 1, dtype=np.int32, casting="unsafe")
+    counter = CellCounter(index)
     visitors = Visitors(index)
     at, mark, talk, before, along = [], [], [], 0, [in_fixed_lines(index), *visitors.asks]
     for part, tokens in enumerate(sliced(index.tokens, index.totals.slices)):
-        ask = Ask.joined([_marked(index, tokens[block], facts) for block in blocks(tokens, MESSAGE_BITS)])
-        marked, *lines = team.ask(replace(ask, part=(part, index.totals.slices)), *along)
-        del ask
+        marked, *lines = team.ask(_marked(index, counter.count(tokens), part), *along)
         if lines:
             along, in_lines = [], sliced(np.union1d(lines[0], visitors.tokens(*lines[1:])), index.totals.slices)
         marked[np.searchsorted(tokens, in_lines[part])] |= _FIXED
@@ -180,53 +174,15 @@ def _dropped_links(index: Index, tokens: Array, mark: Array) -> Array:
     return at[index.in_room[message_of(tokens[at])] <= PASSING_THROUGH]
 
 
-def _marked(index: Index, all_tokens: Array, facts: Array) -> Ask:
-    """Each token's marks. A message's `facts` lie together, to be fetched at once."""
-    starts, lengths = runs(key_of(all_tokens))
-    uses = index.uses_of(word_of(all_tokens.take(starts)))
-    enough = np.repeat(uses >= FEWEST_USERS, lengths)
-    lengths *= uses >= FEWEST_USERS
-    tokens = all_tokens[enough]
-    message, word_part = message_of(tokens), key_of(tokens)
-    user, place, room_size, copy = facts.take(message, axis=0).T
-    place = place.astype(np.uint32)
-
-    new_user = firsts(word_part) | firsts(user)
-    repeated, habit, devoted = _repeats(index, new_user, message, user, np.repeat(uses, lengths))
-    role = (new_user | firsts(place ^ without_room(place))).astype(np.uint8)
-    role[devoted] *= np.uint8(Role.DEVOTED)
-    role[habit] = np.maximum(role[habit], new_user[habit] * np.uint8(Role.HABIT))
-    counted = new_user | firsts(place)
-    least_size = (uses > FREQUENT) * np.ceil(30 * np.sqrt(uses, dtype=np.float32)).astype(np.int32)
-    by_room = room_size >= np.repeat(least_size, lengths)
-    by_room[habit] = True
-    place = place * by_room | without_room(place)
-    own = copy.astype(np.uint16)
-    own[repeated] |= _REPEAT
-    own[habit] |= _HABIT
+def _marked(index: Index, cells: Cells, part: int) -> Ask:
+    """Each token's marks, below what its seat knows of it."""
+    keys, counts, place, own = cells
 
     def by_token(mark: Array) -> Array:
-        all_marks = np.zeros(len(enough), np.uint16)
-        all_marks[enough] = own | mark
-        return all_marks
+        return np.asarray(np.append(mark, np.uint8(0)).take(place) | own.astype(np.uint16) << _MARK_BITS)
 
     answer = functools.partial(marks, bin_shares=index.bins.shares, second_use=TALKATIVE / 2 / index.totals.users)
-    return Ask.of(word_part | (place | role), counted, answer, MESSAGE_BITS).then(by_token)
-
-
-def _repeats(index: Index, new_user: Array, message: Array, user: Array, uses: Array) -> tuple[Array, Array, Array]:
-    """Tokens whose user repeats the word: somewhat, beyond chance, and in much of what they say in that room."""
-    again = np.flatnonzero(~new_user)
-    starts, times = runs(again - np.arange(len(again)))
-    first, times = again[starts] - 1, times + 1
-    activity = index.activity.take(user[first])
-    expected = index.volume.take(user[first]) * (uses[first] / index.totals.messages)
-    always = times >= np.maximum(3, 0.75 * activity)
-    is_habit = always | repeats_beyond(times, expected, HABIT_CHANCE)
-    is_repeat = is_habit | (repeats_beyond(times, expected, REPEAT_CHANCE) & (times >= 4 * expected))
-    habit = ranges(first[is_habit], times[is_habit])
-    is_devoted = np.repeat(times[is_habit], times[is_habit]) >= 0.3 * index.in_room.take(message[habit])
-    return ranges(first[is_repeat], times[is_repeat]), habit, habit[is_devoted]
+    return Ask(keys, narrowed(counts), answer, MESSAGE_BITS, by_token, (part, index.totals.slices))
 
 
 def _scripted(index: Index, word: Array, message: Array, bursting: Array) -> Ask:

@@ -61,10 +61,6 @@ def places(room_code: Array, bin_: Array) -> Array:
     return np.asarray(room_code << _ROOM_SHIFT | bin_.astype(np.uint32) << _ROLE_BITS)
 
 
-def without_room(place: Array) -> Array:
-    return place & np.uint32((1 << _ROOM_SHIFT) - 1)
-
-
 def marks(keys: Array, counts: Array, bin_shares: Array, second_use: float) -> Array:
     """`second_use` times a word's uses is the chance that a user who says it says it again."""
     if not len(keys):
