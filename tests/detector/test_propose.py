@@ -88,6 +88,8 @@ def test_only_keywords_whose_users_are_alike_have_company(timed):
     habits = np.column_stack([random.integers(0, 6, 2000), random.integers(6, 300, (2000, 4))])
     keyword = np.concatenate([habits.ravel(), np.tile(script, 8)]).astype(np.uint64)
     user = np.concatenate([np.repeat(np.arange(2000), 5), np.repeat(np.arange(2000, 2008), 6)])
+    order = np.lexsort((user, keyword))
+    keyword, user = keyword[order], user[order]
     member = user >= 2000
     [alike] = Team.solo().ask(in_company(keyword, user, member & timed, np.full(len(user), FULL_WEIGHT, np.uint8)))
     assert alike[member].all()

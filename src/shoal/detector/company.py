@@ -7,7 +7,7 @@ keywords are hashed to a few signs (SimHash), which add up over a keyword's user
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, runs
+from shoal.arrays.runs import IN_CACHE, firsts, runs
 from shoal.collectives.keyed_sum import Ask
 from shoal.detector.screen.entries import FULL_WEIGHT
 from shoal.records.record import mixed
@@ -20,34 +20,44 @@ MARGIN = 0.8
 """Divided by the number of users, about three times the error of the estimate."""
 ENOUGH_LIKENESS = 0.15
 """Asked of so few users that the margin would be more."""
+_PAIRS_AT_ONCE = IN_CACHE // 8
 
 
 def in_company(keyword: Array, user: Array, timed: Array, weight: Array) -> Ask:
-    """For each entry, whether its keyword's users are alike: all of them, or those on its side of `timed`."""
-    keywords, users = distinct(keyword), distinct(user)
-    side = 2 * np.searchsorted(keywords, keyword) + timed
-    said = Matrix((weight, (np.searchsorted(users, user), side)), (len(users), 2 * len(keywords)), np.int32)
-    bits = np.unpackbits(mixed(~keywords).astype("<u8").view(np.uint8).reshape(-1, 8), axis=1, count=SIGNS)
-    signs = np.repeat(2 * bits.astype(np.int8) - 1, 2, axis=0)
-    row = np.repeat(np.arange(len(users)), np.diff(said.indptr))
-    pairs, lengths = runs(row * len(keywords) + said.indices // 2)
-    own = np.repeat(np.add.reduceat(said.data, pairs), lengths).astype(np.int32)
-    others = np.sign((said @ signs)[row] - own[:, None] * signs[said.indices]).astype(np.int8)
+    """For each entry, in order of keyword and user, whether its keyword's users are alike.
+
+    Those who said it in a burst count as alike: they have the time in common.
+    """
+    pairs, entries = runs(np.cumsum(firsts(keyword) | firsts(user)))
+    keyword, user, timed = keyword[pairs], user[pairs], np.logical_or.reduceat(timed, pairs)
+    weight = np.add.reduceat(weight, pairs, dtype=np.int32)
+    starts, lengths = runs(keyword)
+    others = _other_signs(keyword[starts], lengths, user, weight)
     decided = np.count_nonzero(others, axis=1)
-    times = np.ceil(np.sqrt(said.data / FULL_WEIGHT)).astype(np.int32) * (decided > 0)
-    sides, place = np.unique(said.indices, return_inverse=True)
-    by_side = Matrix((times, (place, np.arange(len(row)))), (len(sides), len(row)))
-    totals = np.column_stack([by_side @ (others + 1), by_side.sum(1), by_side @ times, by_side @ (times * decided)])
-    keys = keywords[sides // 2] << np.uint64(1) | (sides % 2).astype(np.uint64)
-    return Ask.scrambled(keys, totals, _alike, 1).then(lambda alike: alike[np.searchsorted(sides, side)])
+    times = np.ceil(np.sqrt(weight / FULL_WEIGHT)).astype(np.int32) * (decided > 0)
+    by_keyword = Matrix((times, np.arange(len(times)), np.append(starts, len(times))), (len(starts), len(times)))
+    totals = np.column_stack([by_keyword @ column for column in (others + 1, decided > 0, times, times * decided)])
+    return Ask.scrambled(keyword[starts], totals, _alike).then(
+        lambda alike: np.repeat(np.repeat(alike, lengths) | timed, entries)
+    )
 
 
-def _alike(keys: Array, totals: Array) -> Array:
-    starts, lengths = runs(keys >> np.uint64(1))
-    return np.asarray(_agree(totals) | np.repeat(_agree(np.add.reduceat(totals, starts)), lengths))
+def _other_signs(keywords: Array, lengths: Array, user: Array, weight: Array) -> Array:
+    """For each of each keyword's `lengths` users, the signs of the weighted sum of their other keywords' signs."""
+    bits = np.unpackbits(mixed(~keywords).astype("<u8").view(np.uint8).reshape(-1, 8), axis=1, count=SIGNS)
+    signs = 2 * bits.astype(np.int8) - 1
+    said = Matrix(
+        (weight, user, np.cumulative_sum(lengths, include_initial=True)), (len(keywords), user.max(initial=0) + 1)
+    )
+    sums, keyword = said.T @ signs, np.repeat(np.arange(len(keywords)), lengths)
+    others = np.empty((len(user), SIGNS), np.int8)
+    for first in range(0, len(user), _PAIRS_AT_ONCE):
+        at = slice(first, first + _PAIRS_AT_ONCE)
+        others[at] = np.sign(sums.take(user[at], axis=0) - weight[at, None] * signs.take(keyword[at], axis=0))
+    return others
 
 
-def _agree(totals: Array) -> Array:
+def _alike(_: Array, totals: Array) -> Array:
     """Likeness is the mean product of two different users' signs."""
     weight, squares, alone = totals[:, SIGNS:].T
     together = np.square(totals[:, :SIGNS] - weight[:, None]).sum(1) - alone

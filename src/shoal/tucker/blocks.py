@@ -15,7 +15,7 @@ LEAST_COSINE = 0.1503
 """Between two blocks' columns of users."""
 NEARLY_BEST = 0.6007
 """A link must be this close to the best of both its ends, so that a common word does not join two groups."""
-MOST_CELLS = 400
+MOST_CELLS = 1000
 """A larger block is slow to solve, so its links must be `STRICTER`, until they reach `SURE_COSINE`."""
 STRICTER, SURE_COSINE = 1.3, 0.6
 

@@ -80,7 +80,7 @@ def _beyond_scatter(energy: Array, axes: Array) -> Array:
 def _leading(rows: Matrix, least_energy: float) -> tuple[Array, Array]:
     """The squared singular values above `least_energy`, and their right vectors."""
     cells, rank = rows.shape[1], FIRST_RANK
-    while cells > max(DIRECT_CELLS, rank):
+    while cells > max(DIRECT_CELLS, 4 * rank):
         basis = np.random.default_rng(0).standard_normal((cells, rank))
         for _ in range(STEPS):
             basis = np.linalg.qr(rows.T @ (rows @ basis))[0]
