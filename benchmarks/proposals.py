@@ -8,9 +8,6 @@ A run needs about 80 MB for each seat.
 import argparse
 import functools
 
-import numpy as np
-import scipy.sparse
-
 from benchmarks.collectives import describe
 from benchmarks.refresh import USERS_A_NODE
 from benchmarks.screen import QUESTION, table_of
@@ -21,7 +18,6 @@ from shoal.detector.scale import scaled
 from shoal.detector.screen.entries import screen
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
-from shoal.tucker.summary import compressed, stacked, uncompressed
 
 
 def screened(team, held):
@@ -37,40 +33,7 @@ def proposals(team, held):
     return len(propose(held["index"], held["entries"], team)[0])
 
 
-def summaries(team, held):
-    """The climb alone. Both climbs answer with the energy that reached the root."""
-    tensor, _, stands_for = held["scaled"]
-    merge = stacked if team.is_root else lambda parts: compressed(stacked(parts))
-    whole = team.collect(uncompressed(tensor, stands_for), merge)
-    return whole and round(float(np.square(whole.core.data).sum()), 6)
-
-
-def gram_matrices(team, held):
-    """The other exact form: each seat's Gram matrix between cells, as a sparse triangle, added up."""
-
-    def triangle(cells, totals, gram):
-        return cells, totals, np.diff(gram.indptr), gram.indices, gram.data.view(np.uint64)
-
-    def merge(parts):
-        cells = np.unique(np.concatenate([part[0] for part in parts]))
-        totals, rows, columns = np.zeros(len(cells)), [], []
-        for theirs, their_totals, lengths, their_columns, _ in parts:
-            place = np.searchsorted(cells, theirs).astype(np.int32)
-            totals[place] += their_totals
-            rows.append(np.repeat(place, lengths))
-            columns.append(place[their_columns])
-        values = np.concatenate([part[4] for part in parts]).view(np.float64)
-        entries = values, (np.concatenate(rows), np.concatenate(columns))
-        return triangle(cells, totals, scipy.sparse.csr_array(entries, (len(cells), len(cells))))
-
-    tensor, _, stands_for = held["scaled"]
-    own = uncompressed(tensor, stands_for)
-    whole = team.collect(triangle(own.cells, own.totals, scipy.sparse.triu(own.core.T @ own.core, format="csr")), merge)
-    on_diagonal = whole and np.repeat(np.arange(len(whole[0])), whole[2]) == whole[3]
-    return whole and round(float(whole[4].view(np.float64)[on_diagonal].sum()), 6)
-
-
-JOBS = [scale, proposals, summaries, gram_matrices]
+JOBS = [scale, proposals]
 
 
 def report(runs):

@@ -10,40 +10,34 @@ import time
 import numpy as np
 import pyttb
 
-from shoal.collectives.team import Team
-from shoal.tucker.decompose import Model, Sparse, decompose, rotate
-from tests.support.tensors import best_f1, groups_of, planted
+from tests.support.tensors import best_f1, groups_of, model_of, planted, user_factor
 
+GROUPS = 25
 RANKS = (50, 50, 20)
 MAX_SWEEPS = 30
+SETTLED = 1.01
 
 
-def shoal_run(tensor: Sparse) -> tuple[float, Model]:
+def shoal_run(tensor):
     start = time.perf_counter()
-    model = decompose(tensor, RANKS, Team.solo())
+    model = model_of(tensor)
     return time.perf_counter() - start, model
 
 
-def pyttb_sweeps(tensor: Sparse, dense: bool):
-    """Yields the seconds so far and the model after each sweep. Building pyttb's tensor is not timed."""
+def pyttb_run(tensor, dense, fit):
+    """Seconds, sweeps and fit when pyttb first reaches `fit`, or stops gaining. Building its tensor is not timed."""
     peer = pyttb.sptensor(np.c_[tensor.user, tensor.keyword, tensor.bin], tensor.value[:, None], tensor.shape)
     peer = peer.to_tensor() if dense else peer
     rng = np.random.default_rng(0)
-    factors, seconds = [rng.random(shape) for shape in zip(tensor.shape, RANKS, strict=True)], 0.0
+    factors, fits = [rng.random(shape) for shape in zip(tensor.shape, RANKS, strict=True)], [0.0]
+    start = time.perf_counter()
     for _ in range(MAX_SWEEPS):
-        start = time.perf_counter()
         found = pyttb.tucker_als(peer, RANKS, maxiters=1, init=factors, printitn=0)[0]
-        seconds += time.perf_counter() - start
-        factors, core = list(found.factor_matrices), found.core.double()
-        yield seconds, Model(*factors, core, np.square(core).sum() / np.square(tensor.value).sum())
-
-
-def pyttb_run(tensor: Sparse, dense: bool, fit: float) -> tuple[float, int]:
-    """Seconds and sweeps until pyttb first reaches `fit`."""
-    for sweeps, (seconds, model) in enumerate(pyttb_sweeps(tensor, dense), 1):
-        if model.fit >= fit:
-            return seconds, sweeps
-    raise SystemExit(f"pyttb did not reach a fit of {fit:.5f} in {MAX_SWEEPS} sweeps.")
+        factors = list(found.factor_matrices)
+        fits.append(np.square(found.core.double()).sum() / np.square(tensor.value).sum())
+        if fits[-1] >= fit or fits[-1] < SETTLED * fits[-2]:
+            break
+    return time.perf_counter() - start, len(fits) - 1, fits[-1]
 
 
 def main() -> None:
@@ -53,18 +47,16 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--dense", action="store_true", help="give pyttb a dense tensor")
     flags = parser.parse_args()
-    tensor, groups = planted(flags.users, flags.keywords, groups=25, noise_per_user=8, seed=flags.seed)
-    print(f"{tensor.shape}, {len(tensor.value):,} entries, ranks {RANKS}")
+    tensor, groups = planted(flags.users, flags.keywords, groups=GROUPS, noise_per_user=8, seed=flags.seed)
+    print(f"{tensor.shape}, {len(tensor.value):,} entries; pyttb has ranks {RANKS}")
     ratios = []
     for _ in range(3):
         ours, model = shoal_run(tensor)
-        theirs, sweeps = pyttb_run(tensor, flags.dense, model.fit)
+        theirs, sweeps, fit = pyttb_run(tensor, flags.dense, model.fit)
         ratios.append(theirs / ours)
-        print(f"fit {model.fit:.5f}: Shoal {ours:.3f} s, pyttb {theirs:.2f} s ({sweeps} sweeps), {ratios[-1]:.0f}x")
-    *_, (_, converged) = pyttb_sweeps(tensor, flags.dense)
-    found, expected = (groups_of(rotate(each, Team.solo())) for each in (model, converged))
-    f1 = best_f1(expected[: len(groups)], found).mean()
-    print(f"against {MAX_SWEEPS} sweeps of pyttb: {model.fit / converged.fit:.2%} of its fit, mean group F1 {f1:.3f}")
+        print(f"Shoal {ours:.3f} s to fit {model.fit:.4f}; pyttb {theirs:.2f} s to fit {fit:.4f} in {sweeps} sweeps")
+    users = user_factor(model, tensor)
+    print(f"{users.shape[1]} components; mean F1 of the planted groups {best_f1(groups, groups_of(users)).mean():.3f}")
     print(f"median {statistics.median(ratios):.0f}x, worst {min(ratios):.0f}x")
 
 
