@@ -4,13 +4,15 @@ import pytest
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
 from shoal.detector.company import in_company
+from shoal.detector.detect import detect
 from shoal.detector.factors import factors_of
 from shoal.detector.index.tokens import Index
 from shoal.detector.propose import propose
 from shoal.detector.scale import scaled
 from shoal.detector.screen.entries import FULL_WEIGHT, screen
+from shoal.records.question import Question
 from shoal.records.record import stable_hashes
-from tests.support.chat import PERIOD, Chat
+from tests.support.chat import PERIOD, Chat, best_f1
 
 CROWD = 3000
 
@@ -94,3 +96,18 @@ def test_only_keywords_whose_users_are_alike_have_company(timed):
     [alike] = Team.solo().ask(in_company(keyword, user, member & timed, np.full(len(user), FULL_WEIGHT, np.uint8)))
     assert alike[member].all()
     assert alike[~member].mean() < 0.3
+
+
+def test_a_room_query_finds_subjects_that_are_a_small_part_of_a_busy_rooms_talk():
+    chat = Chat(users=200, seed=1)
+    people = chat.newcomers(200, "#den", messages=25)
+    circles = [people[first : first + 20] for first in range(0, 60, 20)]
+    for circle in circles:
+        subject = chat.rare(12)
+        for person in circle * 6:
+            chat.say(person, chat.any_time(), chat.pick(subject, 2) + chat.filler())
+    table = chat.table()
+    den = table.take(table.room == stable_hashes(["#den"]))
+    groups = detect(den, Question(PERIOD.start, PERIOD.end, rooms=("#den",)), Team.solo()).groups
+    talkers = [group for group in groups if group.pattern == "conversation"]
+    assert min(best_f1(circle, talkers) for circle in circles) >= 0.9

@@ -26,7 +26,7 @@ _PAIRS_AT_ONCE = IN_CACHE // 8
 def in_company(keyword: Array, user: Array, timed: Array, weight: Array) -> Ask:
     """For each entry, in order of keyword and user, whether its keyword's users are alike.
 
-    Those who said it in a burst count as alike: they have the time in common.
+    Those who said it in a burst have the time in common. If they are half of its users, so do the rest.
     """
     pairs, entries = runs(np.cumsum(firsts(keyword) | firsts(user)))
     keyword, user, timed = keyword[pairs], user[pairs], np.logical_or.reduceat(timed, pairs)
@@ -36,7 +36,9 @@ def in_company(keyword: Array, user: Array, timed: Array, weight: Array) -> Ask:
     decided = np.count_nonzero(others, axis=1)
     times = np.ceil(np.sqrt(weight / FULL_WEIGHT)).astype(np.int32) * (decided > 0)
     by_keyword = Matrix((times, np.arange(len(times)), np.append(starts, len(times))), (len(starts), len(times)))
-    totals = np.column_stack([by_keyword @ column for column in (others + 1, decided > 0, times, times * decided)])
+    columns = others + 1, decided > 0, times, times * decided
+    in_bursts = np.add.reduceat(timed, starts, dtype=np.int32)
+    totals = np.column_stack([*(by_keyword @ column for column in columns), in_bursts, lengths])
     return Ask.scrambled(keyword[starts], totals, _alike).then(
         lambda alike: np.repeat(np.repeat(alike, lengths) | timed, entries)
     )
@@ -59,8 +61,8 @@ def _other_signs(keywords: Array, lengths: Array, user: Array, weight: Array) ->
 
 def _alike(_: Array, totals: Array) -> Array:
     """Likeness is the mean product of two different users' signs."""
-    weight, squares, alone = totals[:, SIGNS:].T
+    weight, squares, alone, in_bursts, users = totals[:, SIGNS:].T
     together = np.square(totals[:, :SIGNS] - weight[:, None]).sum(1) - alone
     pairs = weight**2 - squares
     least = np.minimum(ENOUGH_LIKENESS * pairs, LIKENESS_BY_CHANCE * pairs + MARGIN * squares)
-    return np.asarray((together > SIGNS * least) & (pairs > squares))
+    return np.asarray(((together > SIGNS * least) & (pairs > squares)) | (2 * in_bursts >= users))

@@ -21,6 +21,7 @@ from shoal.detector.confirm.tally import Tally
 from shoal.detector.confirm.verdict import Found, Verdict
 from shoal.detector.index.tokens import Index, message_of, word_of
 from shoal.detector.propose import Seed, propose
+from shoal.detector.scale import FAINT
 from shoal.detector.screen.entries import FULL_WEIGHT, Entries
 
 FEWEST_TALKERS = 3
@@ -82,7 +83,7 @@ class _Conversations:
 def conversations(index: Index, team: Team) -> tuple[list[Found], float]:
     """The subgroups, and the model's fit."""
     entries = _distinctive(index)
-    seeds, fit = propose(index, entries, team)
+    seeds, fit = propose(index, entries, team, FAINT)
     with team.phase("confirm", "evidence"):
         verdicts, matches = confirm(_Conversations(index, entries), [_whole(index, seed) for seed in seeds], team)
     return [found([one], matches) for one in distinct_groups(best_first(verdicts))], fit

@@ -8,8 +8,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import ranges
 from shoal.collectives.team import Team
 from shoal.detector.index.tokens import WORD_BITS, Index
-from shoal.detector.propose import LEAST_ENERGY
-from shoal.detector.scale import scaled
+from shoal.detector.scale import CLEAR, scaled
 from shoal.detector.screen.entries import screen
 from shoal.tucker.decompose import Model, decompose
 from shoal.tucker.hosvd import Block
@@ -46,6 +45,6 @@ def factors_of(index: Index) -> Model[Factors]:
         words = (block.keywords % (1 << WORD_BITS)).astype(np.uint64)
         return Factors(users, words, block.core, block.user_factor(part), block.keyword_factor, block.time_factor)
 
-    model = decompose(tensor, LEAST_ENERGY, team, read, stands_for)
+    model = decompose(tensor, CLEAR.component, team, read, stands_for)
     assert model is not None  # a team of one is its own root
     return model

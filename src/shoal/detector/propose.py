@@ -10,15 +10,13 @@ from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges, runs
 from shoal.collectives.team import Team
 from shoal.detector.index.tokens import Index
-from shoal.detector.scale import scaled
+from shoal.detector.scale import CLEAR, Floors, scaled
 from shoal.detector.screen.entries import Entries
 from shoal.tucker.decompose import decompose
 from shoal.tucker.hosvd import Block
 from shoal.tucker.tensor import Sparse
 from shoal.tucker.varimax import tie_breaks
 
-LEAST_ENERGY = 0.0201
-"""A tight group's component has up to 1. A minority of one room's regulars has about 0.04."""
 FEWEST_SAYERS = 3
 LEAST_LOADING = 0.2003
 """Of a component's largest. The cells with less are not sent to the seats."""
@@ -51,28 +49,29 @@ class _Components(NamedTuple):
     loads: Array
 
 
-def propose(index: Index, entries: Entries, team: Team) -> tuple[list[Seed], float]:
+def propose(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -> tuple[list[Seed], float]:
     """A seed for each component, and the model's fit."""
     with team.phase("scale", "counts"):
-        tensor, message, stands_for = scaled(index, entries, team)
+        tensor, message, stands_for = scaled(index, entries, team, floors)
     with team.phase("tucker", "factors"):
-        model = decompose(tensor, LEAST_ENERGY, team, _components, stands_for)
+        model = decompose(tensor, floors.component, team, lambda block: _components(block, floors), stands_for)
         joined = [np.concatenate(column) for column in zip(*model.blocks, strict=True)] if model else []
         columns, fit = team.broadcast((joined, model.fit) if model else None)
         return _seeds(_Components(*columns), tensor, message) if columns else [], fit
 
 
-def _components(block: Block) -> _Components:
+def _components(block: Block, floors: Floors) -> _Components:
     """A cell's loading over its total is the mean score of those who said it. Squared scores add up to 1."""
     keyword, bin_ = np.divmod(block.cells, len(block.time_factor))
     keyword = np.searchsorted(block.keywords, keyword)
     loadings = block.loadings()[:, keyword, bin_].clip(0)
     energy = np.square(loadings)
     anchor = (np.add.reduceat(energy, runs(keyword)[0], axis=1) * tie_breaks(block.keywords)).argmax(1)
+    breadth = (energy * (keyword != anchor[:, None])).sum(1)
     energy *= keyword == anchor[:, None]
     typical = (energy * loadings / block.totals).sum(1) / (energy.sum(1) + np.finfo(float).tiny)
     sizes = np.round(np.maximum(typical, 1e-4) ** -2 + 0.0123)
-    many = (sizes >= FEWEST_SAYERS) & (typical > 0)
+    many = (sizes >= FEWEST_SAYERS) & (typical > 0) & (breadth >= floors.breadth)
     weights, loadings = block.projection.T[many], loadings[many]
     scale = _LARGEST / np.abs(weights).max(1)
     weights = weights * scale[:, None]

@@ -24,12 +24,27 @@ USER_FLOOR, CELL_FLOOR = 2 * _ENTRY, 6 * _ENTRY
 
 MOST_REPEATS = 2
 """One user's entries in one cell count as at most this many, so that only several users can fill a cell."""
-LEAST_STRENGTH, LEAST_ALONE = 0.015, 0.08
-"""The energy that a keyword's component must promise: with other keywords, and without."""
 FULL_CELL = 256 * _ENTRY
 """A fuller cell is sampled down to this, by users' names, so that a crowd's size costs nothing."""
 _KEYWORD_BITS = 63 - BIN_BITS
 _UNIT = 1024
+
+
+class Floors(NamedTuple):
+    """The least energy of a component, in all and beside its strongest keyword; and what a keyword must promise, with
+    other keywords and without.
+    """
+
+    component: float
+    breadth: float
+    keyword: float
+    lone_keyword: float
+
+
+CLEAR = Floors(component=0.0201, breadth=0, keyword=0.015, lone_keyword=0.08)
+"""For screened entries. A tight group's component has up to 1, and a minority of one room's regulars about 0.04."""
+FAINT = Floors(component=0.0051, breadth=0.00201, keyword=0.004, lone_keyword=0.005)
+"""For unscreened entries, where a subject is a small part of what its people say, and has several words."""
 
 
 class Scaled(NamedTuple):
@@ -40,7 +55,7 @@ class Scaled(NamedTuple):
     stands_for: Array
 
 
-def scaled(index: Index, entries: Entries, team: Team) -> Scaled:
+def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -> Scaled:
     """The tensor of the keywords that could make a component, however many those are.
 
     Dividing by the roots of a user's and a cell's totals gives any tight group a singular value near 1, whatever its
@@ -62,7 +77,7 @@ def scaled(index: Index, entries: Entries, team: Team) -> Scaled:
         in_company(word, user, entries.timed, entries.weight),
     )
     cell_total, strength, alone = weighed.T
-    at = np.flatnonzero((accompanied & (strength > LEAST_STRENGTH)) | (alone > LEAST_ALONE))
+    at = np.flatnonzero((accompanied & (strength > floors.keyword)) | (alone > floors.lone_keyword))
     tensor = Sparse(
         user=user[at],
         keyword=word[at],
