@@ -95,6 +95,9 @@ def summary(nodes: list[NodeStatus], troubles: list[Trouble]) -> str:
         "draining": [node.name for node in nodes if node.state == "draining"],
         "shedding work for want of CPU": [node.name for node in nodes if node.shedding],
     }
+    for node in nodes:
+        if node.slow:
+            doings.setdefault(f"set aside for {node.slow}", []).append(node.name)
     aside = "".join(f" ({_some(names)} {_is(len(names))} {doing})" for doing, names in doings.items() if names)
     up = f"All {len(nodes)} nodes are up" if nodes[1:] else "The node is up"
     return f"{up}{aside}, and nothing is missing."

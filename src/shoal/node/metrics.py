@@ -55,6 +55,7 @@ class _Figures:
             ("backlog_records", "Records on their way through this node", node.backlog),
             ("disk_full", "1 while this node refuses records for want of disk space", int(node.disk_full)),
             ("shedding", "1 while this node sheds work for want of CPU", int(node.shedding)),
+            ("slow", "1 while this node is set aside as slow", int(bool(node.slow))),
             ("copies_short", "Objects that this node should hold and does not", node.copies_short),
             ("nodes_away", "Nodes that new windows avoid", len(keeper.calendar.page.away)),
             ("peak_memory_bytes", "The most memory that this process has used", node.memory_bytes),

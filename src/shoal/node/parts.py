@@ -7,6 +7,7 @@ from aiohttp import web
 from shoal.access.service import Access
 from shoal.casework.service import Casework
 from shoal.casework.webhooks import Webhooks
+from shoal.node.checkups import Checkups
 from shoal.node.gauges import Gauges
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.turns import Turns
@@ -24,6 +25,7 @@ class Parts:
     casework: Casework
     access: Access
     webhooks: Webhooks
+    checkups: Checkups
     parsing: Turns = field(default_factory=Turns)
 
 

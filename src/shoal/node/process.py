@@ -19,6 +19,7 @@ from shoal.casework.webhooks import Webhooks
 from shoal.ledger.interface import Ledger
 from shoal.ledger.opening import open_ledger
 from shoal.node import metrics, survey
+from shoal.node.checkups import Checkups
 from shoal.node.config import NodeConfig
 from shoal.node.gauges import Gauges
 from shoal.node.http import access as api_access
@@ -105,13 +106,24 @@ async def _live(
     refresher = Refresher(keeper)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
     webhooks = Webhooks(ledger, refresher.archive, casework.report)
-    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, Access(keeper, gate, audit), webhooks)
+    checkups = Checkups(me.name, calendar, links, keeper.liveness)
+    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, Access(keeper, gate, audit), webhooks, checkups)
     dispatcher.open(
-        links.handlers | keeper.handlers | refresher.handlers | parts.casework.handlers | survey.handlers(parts)
+        links.handlers
+        | checkups.handlers
+        | keeper.handlers
+        | refresher.handlers
+        | parts.casework.handlers
+        | survey.handlers(parts)
     )
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
-    own_duties = links.watch(), metrics.time_refreshes(parts), webhooks.keep_sending(me.name, calendar)
+    own_duties = (
+        links.watch(),
+        metrics.time_refreshes(parts),
+        webhooks.keep_sending(me.name, calendar),
+        *checkups.duties(),
+    )
     duties = *own_duties, *casework.duties(), *parts.access.duties(), *keeper.duties(), *refresher.duties()
     await first_done(keeper.until_retired(), together(duties))
 

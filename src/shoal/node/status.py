@@ -35,6 +35,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     """Counts are since the node started, and `memory_bytes` is its peak. `rejections` counts lines by reason.
 
     `refresh_failure` says why the node's last try at leading failed, until a version has been published since.
+    `slow` says why the node is set aside: it keeps its copies, but has no seat or turn until it recovers.
     `untimely_relays` counts each relay's lines that were refused for their time, until five minutes pass with none.
     """
 
@@ -45,6 +46,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     refresh_failure: str | None = None
     disk_full: bool = False
     shedding: bool = False
+    slow: str | None = None
     copies_short: int = 0
     backlog: int = 0
     saved: int = 0

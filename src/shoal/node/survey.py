@@ -45,6 +45,7 @@ def own_status(parts: Parts) -> NodeStatus:
         refresh_failure=parts.refresher.lead.setback,
         disk_full=keeper.disk.is_full(),
         shedding=keeper.is_shedding,
+        slow=parts.checkups.reason if parts.checkups.is_set_aside else None,
         copies_short=keeper.repair.copies_short,
         backlog=keeper.backlog,
         saved=gauges.saved,

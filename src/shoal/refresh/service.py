@@ -7,7 +7,6 @@ from shoal.refresh.archive.catalog import ResultCatalog
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.attempts import Attempts
 from shoal.refresh.lead.leading import Lead
-from shoal.refresh.lead.pace import Pace
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
 from shoal.refresh.work.reading import Reader
@@ -20,11 +19,10 @@ from shoal.windows.keeper import Keeper
 class Refresher:
     def __init__(self, keeper: Keeper) -> None:
         self.archive, self.reader, self.tables = Archive(keeper), Reader(keeper), Tables(keeper)
-        self.overload, pace = Overload(keeper, self.archive), Pace(keeper.network)
-        attempts = Attempts(keeper, pace)
+        self.overload, attempts = Overload(keeper, self.archive), Attempts(keeper)
         self.queries = Queries(keeper, self.archive, self.overload, attempts.run)
         self.lead = Lead(keeper, self.archive, attempts.run)
-        self.handlers: Handlers = self.lead.handlers | pace.handlers | Worker(keeper, self.reader, self.tables).handlers
+        self.handlers: Handlers = self.lead.handlers | Worker(keeper, self.reader, self.tables).handlers
         keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:

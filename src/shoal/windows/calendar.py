@@ -22,7 +22,7 @@ from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
 from shoal.windows.placement import Placement, Roster
-from shoal.windows.settings import MOST_SKIPPED, RESULTS_OUTLIVE_MESSAGES, Member, Settings, Window
+from shoal.windows.settings import CREW_SIZE, MOST_SKIPPED, RESULTS_OUTLIVE_MESSAGES, Member, Settings, Window
 
 KEY = "calendar"
 FORMAT = 2
@@ -32,6 +32,7 @@ MOST_SPANS = 8192
 MOST_SPANS_WITH_AWAY = 2048
 MOST_OUTAGES = 256
 MOST_ROSTER_BYTES = 400_000
+NODES_FOR_ONE_SLOW = 10
 
 WATCH_LAG_S = 0.3  # across regions, or to 1,000 nodes; any less, and they would all read the ledger at each close
 CLOSE_POLL_S = 3.0
@@ -57,7 +58,8 @@ class Outage(msgspec.Struct, frozen=True):
 class Page(msgspec.Struct, frozen=True, kw_only=True):
     """The calendar at one moment. Slots up to `closed` take no writes; slots below `floor` are forgotten.
 
-    `epoch` rises when a restarted node catches up on open windows.
+    `epoch` rises when a restarted node catches up on open windows. Nodes that are `away` are left out of new crews.
+    Those that are `slow` stay in theirs, so that copies stay spread over the zones, but nobody waits for them.
     """
 
     settings: Settings
@@ -70,6 +72,22 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     away: tuple[str, ...] = ()
     opened: tuple[Span, ...] = ()
     outages: tuple[Outage, ...] = ()
+    slow: tuple[str, ...] = ()
+
+    @property
+    def avoided(self) -> frozenset[str]:
+        """The nodes that get no seat and no turn."""
+        return frozenset((*self.away, *self.slow))
+
+    def best_first(self, names: Iterable[str]) -> list[str]:
+        return sorted(names, key=lambda name: (name in self.away, name in self.slow))
+
+    def listing_slow(self, name: str, is_slow: bool, nodes: int) -> "Page":
+        """Unless too many of the cluster's `nodes` are listed already: the rest must do their work."""
+        others = set(self.slow) - {name}
+        room = max(nodes // NODES_FOR_ONE_SLOW, 1) if nodes >= CREW_SIZE else 0
+        is_listed = is_slow and (name in self.slow or len(others) < room)
+        return replace(self, slow=tuple(sorted(others | {name} if is_listed else others)))
 
     @property
     def range_floor(self) -> int:
@@ -234,6 +252,10 @@ class Calendar:
             self._layouts[key] = Placement(self._rosters[source.roster], source.away)
         return self._layouts[key]
 
+    def owners(self, window: Window) -> list[str]:
+        """Who is asked to act as the window's owner, in order."""
+        return self.page.best_first(self.placement(window.slot).owners(window))
+
     def crewed_by(self, name: str, start: int, stop: int = sys.maxsize) -> list[Window]:
         slots = self.page.opened_in(start, stop)
         return [Window(lane, slot) for slot in slots for lane in self.placement(slot).lanes_of(name)]
@@ -315,7 +337,8 @@ class Calendar:
             if (roster := change(self._rosters[page.roster])) == self._rosters[page.roster]:
                 return
             names = {member.name for member in roster.members}
-            changed = replace(page, roster=page.roster + 1, away=tuple(name for name in page.away if name in names))
+            away, slow = (tuple(name for name in some if name in names) for some in (page.away, page.slow))
+            changed = replace(page, roster=page.roster + 1, away=away, slow=slow)
             value = _encode_roster(roster, self._rosters[page.roster])
             if await self._swap(changed, {_roster_key(changed.roster): value}):
                 return

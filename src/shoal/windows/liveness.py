@@ -109,7 +109,8 @@ class Liveness:
     def _with_absences(self, page: Page) -> Page:
         now = self._loop.time()
         silent = {name for name, at in self._away_at.items() if at < now and self._network.is_down(name)}
-        return replace(page, away=tuple(sorted({*page.away, *silent} - {self._name})))
+        away = tuple(sorted({*page.away, *silent} - {self._name}))
+        return replace(page, away=away, slow=tuple(name for name in page.slow if name not in away))
 
     async def close_slots(self) -> None:
         """Nodes take turns to close a slot, each a little later than the last, so that they seldom race."""
@@ -145,6 +146,8 @@ class Liveness:
 
     def _delay_s(self, slot: int) -> float:
         """How long this node leaves a slot's opening or closing to others."""
-        layout = self._calendar.placement()
-        turn = (layout.seats.get(self._name, 0) - slot) % len(layout.names)
+        page, names = self._calendar.page, self._calendar.placement().names
+        first = slot % len(names)
+        order = page.best_first((*names[first:], *names[:first]))
+        turn = order.index(self._name) if self._name in order else len(order)
         return CLOSING_TURN_S * min(turn, MOST_CLOSING_TURNS + turn / 20)

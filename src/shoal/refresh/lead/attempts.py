@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from shoal.refresh.everyone import Route
 from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
-from shoal.refresh.lead.pace import Pace
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job, Plan
 from shoal.refresh.work.region import plan_in_region
@@ -28,8 +27,8 @@ log = logging.getLogger(__name__)
 
 
 class Attempts:
-    def __init__(self, keeper: Keeper, pace: Pace) -> None:
-        self._keeper, self._pace = keeper, pace
+    def __init__(self, keeper: Keeper) -> None:
+        self._keeper = keeper
         self._ids = (f"{keeper.name}-{time.time_ns()}-{number}" for number in itertools.count())
 
     async def run(self, job: Job, casualties: Casualties) -> Result | None:
@@ -43,6 +42,7 @@ class Attempts:
         errors = 0
         for number in range(1, MOST_ATTEMPTS + 1):
             attempt, left_out = next(self._ids), absent | blamed | set(filter(network.is_down, layout.names))
+            left_out.update(calendar.page.slow)
             plan = plan_in_region(attempt, job, self._keeper, left_out)
             plan = plan or Plan.made(attempt, job, layout, name, left_out)
             # Only a node that was alive when an attempt began can have died of it.
@@ -76,7 +76,7 @@ class Attempts:
     async def _unless_slow(self, plan: Plan, working: Awaitable[Outcome]) -> Outcome:
         """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""
         work = asyncio.ensure_future(working)
-        straggler = asyncio.ensure_future(self._pace.straggler(plan))
+        straggler = asyncio.ensure_future(self._straggler(plan))
         try:
             done, _ = await asyncio.wait([work, straggler], return_when=asyncio.FIRST_COMPLETED)
         finally:
@@ -84,5 +84,11 @@ class Attempts:
             straggler.cancel()
         if work in done:
             return work.result()
-        log.warning("%s gets to run less than half of the time.", straggler.result())
         return Outcome(blamed=straggler.result())
+
+    async def _straggler(self, plan: Plan) -> str:
+        """Waits until a host other than the lead sets itself aside."""
+        calendar = self._keeper.calendar
+        while not (slow := set(calendar.page.slow).intersection(plan.hosts) - {self._keeper.name}):
+            await calendar.changed.after(calendar.changed.count)
+        return min(slow)

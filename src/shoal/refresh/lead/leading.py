@@ -103,8 +103,8 @@ class Lead:
     async def _claim(self, duty: int) -> tuple[Head, Casualties | None] | None:
         """The head, and who has died on the first range to be made, if this node takes that over from another."""
         keeper, loop = self._keeper, asyncio.get_running_loop()
-        names, away = self._calendar.placement().names, self._calendar.page.away
-        candidates = [name for name in names if name not in away] or names
+        names, avoided = self._calendar.placement().names, self._calendar.page.avoided
+        candidates = [name for name in names if name not in avoided] or names
         until = loop.time() + TURN_S * schedule.turn(keeper.name, candidates, duty // self._calendar.settings.every_s)
         if self._archive.head.claimed_for == duty and self._archive.head.term <= self._term_at_start:
             until += WITNESSES_FIRST_S  # only a node that saw the last lead begin can tell that it died at its work

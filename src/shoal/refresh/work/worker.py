@@ -48,6 +48,7 @@ class Outcome(msgspec.Struct):
 class Work(Call[Outcome]):
     """Fill the first of these seats, and pass the plan to the rest."""
 
+    is_patient = True
     plan: Plan
     seats: list[int]
 

@@ -61,12 +61,12 @@ class _Leg:
         choices: Callable[[Window], Sequence[str]],
     ) -> None:
         self._calendar, self._network, self._call, self._choices = calendar, network, call, choices
-        self._routed_by = calendar.placement()
+        self._routed_by = calendar.page
         self._routes: dict[Window, Sequence[str]] = {}
 
     async def send(self, parcels: Parcels, turn: int = 0) -> Unsaved:
-        if not turn and (len(self._routes) > MOST_ROUTES or self._routed_by is not self._calendar.placement()):
-            self._routes, self._routed_by = {}, self._calendar.placement()
+        if not turn and (len(self._routes) > MOST_ROUTES or self._routed_by is not self._calendar.page):
+            self._routes, self._routed_by = {}, self._calendar.page
         routes, by_node = self._routes, defaultdict[str, Parcels](dict)
         unsaved: Unsaved = {}
         for window, records in parcels.items():
@@ -104,7 +104,7 @@ class Router:
         self._name, self._calendar, self._network, self._gap_s, self._wall = name, calendar, network, gap_s, wall
         self._busy_until = 0.0
         self._to_corners = _Leg(calendar, network, Forward, self._corners)
-        self._to_owners = _Leg(calendar, network, Save, self._owners)
+        self._to_owners = _Leg(calendar, network, Save, calendar.owners)
         self.entering = Waves(self._enter, entering_gap_s)
         passing = Waves(self._to_owners.send, lambda: gap_s() if self._has_rows() else 0)
         to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
@@ -136,7 +136,7 @@ class Router:
         if self._has_rows() and sum(map(len, parcels.values())) <= MOST_POOLED_BYTES:
             self._note_use()
             hub = self._calendar.placement().names[self._hub_seat()]
-            if hub not in self._calendar.page.away:
+            if hub not in self._calendar.page.avoided:
                 with contextlib.suppress(Unavailable):
                     return await self._network.call(hub, Pool(parcels))
         return await self._to_corners.send(parcels)
@@ -164,14 +164,10 @@ class Router:
         grid = self._calendar.placement().grid
         return grid.width < grid.size
 
-    def _owners(self, window: Window) -> Sequence[str]:
-        """Those who are away come last, or each hub in turn would have to find out that they are silent."""
-        return sorted(self._calendar.placement(window.slot).owners(window), key=self._calendar.page.away.__contains__)
-
     def _corners(self, window: Window, column_first: bool = False) -> Sequence[str]:
         """One way round, then the other, then straight from here."""
         layout = self._calendar.placement()
-        here, there = layout.seats.get(self._name, 0), layout.seats.get(self._owners(window)[0], 0)
+        here, there = layout.seats.get(self._name, 0), layout.seats.get(self._calendar.owners(window)[0], 0)
         ways = layout.grid.corner(here, there), layout.grid.corner(there, here)
         names = dict.fromkeys(layout.names[seat] for seat in (*(ways[::-1] if column_first else ways), here))
-        return sorted(names, key=self._calendar.page.away.__contains__)
+        return self._calendar.page.best_first(names)

@@ -103,7 +103,7 @@ class Sealer:
         return None if self._calendar.page.span(window.slot) else self._seals.of_unopened(window)
 
     async def _ask_owners(self, call: Settle | Draft) -> Seal:
-        nodes = dict.fromkeys((*self._calendar.placement(call.window.slot).owners(call.window), self._name))
+        nodes = dict.fromkeys((*self._calendar.owners(call.window), self._name))
         return await first_answer((partial(self._network.call, name, call) for name in nodes), OWNER_PATIENCE_S)
 
     async def _draft(self, call: Draft) -> Seal:
@@ -137,7 +137,7 @@ class Sealer:
 
     def _is_first_try(self, window: Window) -> bool:
         """When a slot closes, every owner would ask the ledger at once for a seal that is almost never there."""
-        closed, owner = self._calendar.page.closed, self._calendar.placement(window.slot).owners(window)[0]
+        closed, owner = self._calendar.page.closed, self._calendar.owners(window)[0]
         is_first = window.slot == closed and owner == self._name and self._tried_slots.get(window.lane) != closed
         if is_first:
             self._tried_slots[window.lane] = closed

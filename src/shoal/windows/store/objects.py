@@ -70,7 +70,8 @@ class Objects:
         for put in asyncio.as_completed(puts.values()):
             await put
             if len(holders()) >= quorum(nodes):
-                await asyncio.wait(puts.values(), timeout=last_copy_s)
+                if prompt := [put for name, put in puts.items() if name not in self._calendar.page.slow]:
+                    await asyncio.wait(prompt, timeout=last_copy_s)
                 return holders()
         raise Unavailable(f"only {len(holders())} of {', '.join(nodes)} could store an object")
 
@@ -91,4 +92,4 @@ class Objects:
 
     def _sources(self, holders: Sequence[str], lane: int | None) -> list[str]:
         crew = () if lane is None else self._calendar.placement().crews[lane]
-        return list(dict.fromkeys((self._name, *holders, *crew)))
+        return list(dict.fromkeys((self._name, *self._calendar.page.best_first(holders), *crew)))

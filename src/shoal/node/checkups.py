@@ -1,0 +1,163 @@
+"""A node that finds itself slow lists itself in the calendar, and is then given nothing that others would wait for.
+
+It judges only itself, so however bad its view is, it condemns no peer. One too ill to do so is silent, and marked away.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import math
+import random
+import statistics
+from collections import deque
+from collections.abc import Coroutine
+from functools import partial
+from typing import Any
+
+from shoal.node.vitals import LEAST_CORE, Ailment, Trip, Trips, Vitals, core_share, is_starved
+from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.tasks import PASSING, Once, or_none, together
+from shoal.windows.calendar import Calendar
+from shoal.windows.liveness import Liveness
+
+TRIP_EVERY_S = 1.0
+MOST_PANEL = 8
+CORE_EVERY_S = 60.0
+CORE_AGAIN_S = 10.0  # for a node that is set aside, or whose timers run late
+CORE_BEFORE_END_S = 10.0, 15.0  # of a period: in time for the plan, and not all nodes at once
+CORE_TESTS_IN_A_ROW = 3
+CORE_WITNESSES = 3
+MOST_OVERSLEEP_S = 0.01
+WELL_FOR_S = 30.0  # before it is taken back; twice as long after each relapse
+MOST_WELL_FOR_S = 960.0
+STRICTNESS_WHEN_SLOW = 1.5  # so that a node at the limit stays on one side of it
+
+REASONS: dict[Ailment, str] = {
+    "link": "a slow link",
+    "loss": "lost packets or stalls",
+    "cpu": "want of CPU",
+}
+
+log = logging.getLogger(__name__)
+
+
+class AskVitals(Call[Vitals | None]):
+    pass
+
+
+class AskCoreShare(Call[float]):
+    pass
+
+
+class Checkups:
+    """`reason` says why this node was last found slow."""
+
+    def __init__(self, name: str, calendar: Calendar, network: Network, liveness: Liveness) -> None:
+        self.reason = "slowness before a restart"
+        self.handlers: Handlers = {AskVitals: self._tell_vitals, AskCoreShare: lambda _: self._core_share()}
+        self._name, self._calendar, self._network, self._liveness = name, calendar, network, liveness
+        self._loop = asyncio.get_running_loop()
+        self._trips, self._core_test = Trips(), Once[None, float]()
+        self._overslept_s = deque([0.0], maxlen=5)
+        self._is_starved = False
+        self._ill_at = self._loop.time() if self.is_set_aside else -math.inf
+        self._well_for_s, self._back_at = WELL_FOR_S, -math.inf
+
+    @property
+    def is_set_aside(self) -> bool:
+        return self._name in self._calendar.page.slow
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        return [self._watch_link(), self._watch_core()]
+
+    async def _tell_vitals(self, _: AskVitals) -> Vitals | None:
+        return self._trips.vitals
+
+    async def _core_share(self) -> float:
+        return await self._core_test.run(None, partial(asyncio.to_thread, core_share))
+
+    def _panel(self) -> list[str]:
+        """Sound peers from the same row, to which there are links anyway, and the next few in the ring."""
+        layout, avoided = self._calendar.placement(), self._calendar.page.avoided
+        seat = layout.seats.get(self._name, 0)
+        row = sorted(layout.grid.row(seat), key=lambda other: abs(other - seat))
+        names = dict.fromkeys((*itertools.islice(layout.ring_from(self._name), 4), *(layout.names[n] for n in row)))
+        sound = (name for name in names if name not in avoided and not self._network.is_down(name))
+        return [name for name in sound if name != self._name][:MOST_PANEL]
+
+    def _has_neighbours(self, panel: list[str]) -> bool:
+        """With no zones, all nodes are in one."""
+        layout = self._calendar.placement()
+        zones = [
+            layout.roster.members[layout.seats[name]].zone for name in (self._name, *panel) if name in layout.seats
+        ]
+        return bool(zones) and zones[0] in zones[1:]
+
+    async def _watch_link(self) -> None:
+        for turn in itertools.count():
+            due = self._loop.time() + TRIP_EVERY_S
+            await asyncio.sleep(TRIP_EVERY_S)
+            self._overslept_s.append(self._loop.time() - due)
+            if panel := self._panel():
+                await self._time_trip(panel[turn % len(panel)])
+            strictness = STRICTNESS_WHEN_SLOW if self.is_set_aside else 1.0
+            ailment = self._trips.ailment(self._has_neighbours(panel), strictness)
+            await self._report("cpu" if self._is_starved else ailment)
+
+    async def _time_trip(self, peer: str) -> None:
+        sent_at = self._loop.time()
+        try:
+            vitals = await self._network.call(peer, AskVitals())
+        except Unavailable:
+            return
+        self._trips.add(Trip(peer, self._loop.time() - sent_at, vitals, self._overslept_s[-1]))
+
+    async def _watch_core(self) -> None:
+        before_end_s, every_s = random.uniform(*CORE_BEFORE_END_S), self._calendar.settings.every_s
+        while True:
+            wait_s = CORE_EVERY_S * random.uniform(0.8, 1.2)
+            if self._calendar.page.clock is None:
+                until_s = -(self._liveness.now() + before_end_s + CORE_AGAIN_S) % every_s + CORE_AGAIN_S
+                wait_s = until_s if until_s < wait_s + CORE_AGAIN_S else wait_s
+            due = self._loop.time() + wait_s
+            await asyncio.sleep(CORE_AGAIN_S)
+            while (left_s := due - self._loop.time()) > 0.01 and not self._doubts_core():
+                await asyncio.sleep(min(left_s, 2 * TRIP_EVERY_S))
+            if len(self._calendar.urls) > 2:
+                self._is_starved = await self._test_core()
+
+    def _doubts_core(self) -> bool:
+        return self.is_set_aside or statistics.median(self._overslept_s) > MOST_OVERSLEEP_S
+
+    async def _test_core(self) -> bool:
+        """Peers take the same test at the same moment, since a refresh or a shared machine makes all of them busy."""
+        if await self._core_share() >= LEAST_CORE:
+            return False
+        for _ in range(CORE_TESTS_IN_A_ROW):
+            await asyncio.sleep(TRIP_EVERY_S)
+            names = self._name, *random.sample(panel := self._panel(), min(len(panel), CORE_WITNESSES))
+            own, *theirs = await together(or_none(self._network.call(name, AskCoreShare())) for name in names)
+            if own is None or not is_starved(own, [share for share in theirs if share is not None]):
+                return False
+            if self._is_starved:
+                break
+        return True
+
+    async def _report(self, ailment: Ailment | None) -> None:
+        now, page = self._loop.time(), self._calendar.page
+        if ailment:
+            self._ill_at, self.reason = now, REASONS[ailment]
+        is_slow = bool(ailment) or (self.is_set_aside and now - self._ill_at < self._well_for_s)
+        size = len(self._calendar.urls)
+        if is_slow == self.is_set_aside or page.listing_slow(self._name, is_slow, size) == page:
+            return
+        with contextlib.suppress(*PASSING):
+            await self._calendar.update(lambda page: page.listing_slow(self._name, is_slow, size))
+            if is_slow and self.is_set_aside:
+                is_relapse = now - self._back_at < MOST_WELL_FOR_S
+                self._well_for_s = min(2 * self._well_for_s, MOST_WELL_FOR_S) if is_relapse else WELL_FOR_S
+                log.warning("This node sets itself aside for %s.", self.reason)
+            elif not is_slow:
+                self._back_at = now
+                log.info("This node is no longer slow, and takes its turns again.")
