@@ -7,7 +7,7 @@ from shoal.collectives.team import Team
 from shoal.detector.index import tokens
 from shoal.detector.index.tokens import Index
 from shoal.detector.screen.entries import screen
-from tests.support.chat import PERIOD, Chat
+from tests.support.chat import PERIOD, Chat, best_f1, central
 
 
 def padded(chat, words):
@@ -64,3 +64,11 @@ def test_lines_are_kept_in_a_network_too_large_to_search_whole(planted, monkeypa
     monkeypatch.setattr(tokens, "TOKENS_AT_ONCE", 50_000)
     assert Index.of(chat.table(), PERIOD, Team.solo()).totals.quiet == 1
     assert screened(chat).issuperset(people["common words in padding"])
+
+
+def test_padding_does_not_dilute_a_link():
+    chat = Chat(600, seed=6)
+    accounts = chat.newcomers(20)
+    for turn, person in enumerate(accounts):
+        chat.say(person, 44 * turn, padded(chat, ["watches.example/sale"]))
+    assert best_f1(accounts, central(chat.table()).groups) >= 0.9

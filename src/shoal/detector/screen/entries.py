@@ -88,6 +88,7 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST | _FIXED)
     kept = np.flatnonzero(habit | clear | _has(mark, _COPY) | (phrase > Phrase.NONE) | scripted | (burst & company))
     prominence = _prominence(index, message[kept], clear[kept])
+    prominence[_has(mark[kept], _FIXED) & is_address(word[kept])] = 1  # padding does not dilute a link
     kept, prominence = kept[prominence > FAINT], prominence[prominence > FAINT]
     word, message, timed = word[kept], message[kept], (burst | scripted)[kept]
     timed[timed] = ~_swept(index, word[timed], message[timed])
