@@ -23,7 +23,7 @@ ROOM_SIGMAS = 2.5
 _ROLE_BITS = 2
 _SIZE_BITS = 5
 _ROOM_SHIFT = BIN_BITS + _ROLE_BITS
-_ROOM_BITS = MESSAGE_BITS - _ROOM_SHIFT
+_HASH_BITS = MESSAGE_BITS - _ROOM_SHIFT - _SIZE_BITS
 
 
 class Role(IntEnum):
@@ -51,9 +51,9 @@ class Mark(IntFlag):
 
 
 def room_codes(room: Array, room_size: Array, messages: int) -> Array:
-    """Part of the room's hash, and its share of all messages as a power of two, rounded up. Never 0."""
+    """The room's share of all messages as a power of two, rounded up, above part of its hash. Never 0."""
     halvings = np.frexp(messages / room_size)[1].clip(1, (1 << _SIZE_BITS) - 1).astype(np.uint32)
-    return np.asarray((room >> np.uint64(64 - _ROOM_BITS + _SIZE_BITS)).astype(np.uint32) << _SIZE_BITS | halvings)
+    return np.asarray(halvings << _HASH_BITS | (room >> np.uint64(64 - _HASH_BITS)).astype(np.uint32))
 
 
 def places(room_code: Array, bin_: Array) -> Array:
@@ -73,7 +73,7 @@ def marks(keys: Array, counts: Array, bin_shares: Array, second_use: float) -> A
     devoted = np.add.reduceat(counts * (role == Role.DEVOTED), starts)
     rooms_of_word = runs(keys[starts] >> np.uint64(MESSAGE_BITS))[1]
     word = np.repeat(np.arange(len(rooms_of_word)), rooms_of_word)
-    stray = ~_room_talk(word, low[starts] >> _ROOM_SHIFT & (1 << _SIZE_BITS) - 1, users, devoted)
+    stray = ~_room_talk(word, low[starts] >> _ROOM_SHIFT + _HASH_BITS & (1 << _SIZE_BITS) - 1, users, devoted)
 
     cell = np.repeat(word * len(bin_shares), lengths) + bin_
     is_stray = np.repeat(stray, lengths)
