@@ -7,6 +7,13 @@
 #include <stdbool.h>
 #include <stdint.h>
 
+/* Where the loader can choose, a loop is also built for processors with AVX2 and its shifts and bit counts. */
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define HOT __attribute__((target_clones("arch=x86-64-v3", "default"), flatten))
+#else
+#define HOT
+#endif
+
 #define ITEMS(buffer, type) ((size_t)(buffer).len / sizeof(type))
 
 /* Releases the buffers and passes `result` on. If that is NULL, the error is `complaint` unless one is set. */

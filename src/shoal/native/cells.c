@@ -113,7 +113,7 @@ static void make_items(const Seat *seat, size_t word, size_t end, uint32_t uses,
     }
 }
 
-static bool is_sound(const Seat *seat) {
+HOT static bool is_sound(const Seat *seat) {
     uint32_t last_message = 0, last_user = 0;
     for (size_t at = 0; at < seat->token_count; at++) {
         uint32_t message = seat->tokens[at] & MESSAGE_MASK;
@@ -126,7 +126,7 @@ static bool is_sound(const Seat *seat) {
 
 enum { UNSOUND = -1, NO_MEMORY = -2 };
 
-static Py_ssize_t count_cells(const Seat *seat, const Py_buffer *b, uint32_t fewest_uses) {
+HOT static Py_ssize_t count_cells(const Seat *seat, const Py_buffer *b, uint32_t fewest_uses) {
     const uint32_t *uses = b[USES].buf, *least_rooms = b[LEAST_ROOMS].buf;
     uint64_t *keys = b[KEYS].buf, *items = NULL;
     int32_t *counts = b[COUNTS].buf, *places = b[PLACES].buf;

@@ -32,11 +32,12 @@ static size_t merge_runs(const uint64_t *keys, Run *runs, size_t count, Entry *t
         key = next_key(keys, runs[run]);
         for (size_t node = (count + run) / 2; node; node /= 2) {
             Entry rival = tree[node];
-            uint64_t swaps = -(uint64_t)(rival.key < key);
-            uint64_t key_change = (rival.key ^ key) & swaps, run_change = (rival.run ^ run) & swaps;
-            tree[node] = (Entry){rival.key ^ key_change, rival.run ^ run_change};
-            key ^= key_change;
-            run ^= run_change;
+            bool swaps = rival.key < key;
+            uint64_t change = (rival.run ^ run) & -(uint64_t)swaps;
+            tree[node].key = rival.key > key ? rival.key : key;
+            key = rival.key < key ? rival.key : key;
+            tree[node].run = rival.run ^ change;
+            run ^= change;
         }
     }
     bool any_left = false; /* the largest key of all looks like a run's end */

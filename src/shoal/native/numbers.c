@@ -55,7 +55,7 @@ static inline __attribute__((always_inline)) PyObject *split_items(size_t width,
     return parts;
 }
 
-static PyObject *split(PyObject *module, PyObject *args) {
+HOT static PyObject *split(PyObject *module, PyObject *args) {
     Py_buffer items;
     Py_ssize_t width;
     if (!PyArg_ParseTuple(args, "y*n", &items, &width)) return NULL;
@@ -94,7 +94,7 @@ static inline __attribute__((always_inline)) bool join_items(size_t width, const
     return low == low_count && (bit + 7) / 8 == size;
 }
 
-static PyObject *join(PyObject *module, PyObject *args) {
+HOT static PyObject *join(PyObject *module, PyObject *args) {
     Py_buffer b[BUFFERS];
     int shift, ascending;
     Py_ssize_t width;
