@@ -90,3 +90,11 @@ def test_the_screen_keeps_the_same_in_any_slices_and_blocks(monkeypatch):
     monkeypatch.setattr(indexing, "TOKENS_AT_ONCE", 8000)
     assert screened(table, 1) == whole
     assert screened(table, 18) == whole
+
+
+def test_very_many_keys_skip_the_corners():
+    def work(team):
+        sums = team.ask(Ask.of(hashes(500), np.ones(500, bool), totals), in_all=1e9)[0]
+        return set(sums.tolist()), team.hops
+
+    assert run_team(24, work) == [({24}, 2)] * 24

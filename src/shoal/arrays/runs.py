@@ -28,18 +28,13 @@ def runs(column: Array) -> tuple[Array, Array]:
     return edges[:-1], edges[1:] - edges[:-1]
 
 
-def block_starts(keys: Array, stand_for: int, low_bits: int) -> Array:
-    """Values that cut `stand_for` keys, spread like these sorted ones, into blocks that fit the cache.
+def blocks(keys: Array, low_bits: int) -> list[slice]:
+    """Sorted keys in blocks that fit the cache. There is at least one, and some may be empty.
 
     Keys that differ only in `low_bits` stay together.
     """
-    parts = stand_for // IN_CACHE + 1
-    return distinct(keys[np.arange(1, parts) * len(keys) // parts] >> np.uint64(low_bits) << np.uint64(low_bits))
-
-
-def blocks(keys: Array, low_bits: int) -> list[slice]:
-    """The blocks of sorted keys. There is at least one, and some may be empty."""
-    cuts = np.searchsorted(keys, block_starts(keys, len(keys), low_bits))
+    parts, low = len(keys) // IN_CACHE + 1, np.uint64(low_bits)
+    cuts = np.searchsorted(keys, distinct(keys[np.arange(1, parts) * len(keys) // parts] >> low << low))
     return [slice(*ends) for ends in pairwise([0, *cuts.tolist(), len(keys)])]
 
 

@@ -55,17 +55,6 @@ class Ask:
 
         return cls.of(_multiply(keys, _GOLDEN, route_shift), values, unscrambled, route_shift)
 
-    @classmethod
-    def joined(cls, asks: Sequence["Ask"]) -> "Ask":
-        """Asks with one answer, over ascending ranges of keys. Their results lie end to end."""
-        finishes, ends = [ask.finish for ask in asks], np.cumsum([len(ask.keys) for ask in asks[:-1]], dtype=int)
-        return replace(
-            asks[0],
-            keys=np.concatenate([ask.keys for ask in asks]),
-            totals=np.concatenate([ask.totals for ask in asks]),
-            finish=lambda rows: np.concatenate([f(own) for f, own in zip(finishes, np.split(rows, ends), strict=True)]),
-        )
-
     def merged(self, parts: Sequence[Sequence[Array]]) -> "Ask":
         """The same sum for several seats' keys and totals, in place of ours. The result is their rows end to end."""
         keys, totals = zip(*parts, strict=True)

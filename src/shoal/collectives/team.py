@@ -23,6 +23,9 @@ __all__ = ["Kind", "LaneError", "Post", "Team", "add"]
 T = TypeVar("T")
 R = TypeVar("R")
 
+DIRECT_FROM_KEYS = 10_000
+"""With this many keys from each seat to each other, merging them at a corner costs more than the payloads it saves."""
+
 
 class LaneError(RuntimeError):
     """A sum did not hold each lane exactly once."""
@@ -144,8 +147,13 @@ class Team:
         """
         return self.ask(Ask.scrambled(keys, values, answer, route_shift))[0]
 
-    def ask(self, *asks: Ask) -> list[Array]:
-        """The results of several keyed sums, for the hops and payloads of one."""
+    def ask(self, *asks: Ask, in_all: float = 0) -> list[Array]:
+        """The results of several keyed sums, for the hops and payloads of one.
+
+        `in_all` is about how many keys the seats hold between them, and must be the same on each.
+        """
+        if in_all >= DIRECT_FROM_KEYS * self.size**2:
+            return AllToAll(self._wire, Grid(self.size, self.size)).keyed(asks)
         return self._hops.keyed(asks)
 
     def exchange(self, items: Mapping[int, list[T]]) -> list[T]:

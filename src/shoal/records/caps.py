@@ -41,7 +41,9 @@ def beyond_share(user: Array, ts: Array, order: Sequence[Array], lengths: Array,
     """
     loud = (np.bincount(user) > MESSAGES_A_QUARTER) | (np.bincount(user, lengths) > KEYWORDS_A_QUARTER)
     rows = np.flatnonzero(loud[user] & read)
-    rows = rows[np.lexsort((*(column[rows] for column in reversed(order)), ts[rows] // QUARTER_S, user[rows]))]
+    rows = rows[np.argsort(order[0][rows])]
+    ties = () if firsts(order[0][rows]).all() else reversed(order)
+    rows = rows[np.lexsort((*(column[rows] for column in ties), ts[rows] // QUARTER_S, user[rows]))]
     starts = firsts(user[rows]) | firsts(ts[rows] // QUARTER_S)
     messages, words = _spent(np.ones(len(rows), np.int64), starts), _spent(lengths[rows], starts)
     return np.asarray(rows[(messages >= MESSAGES_A_QUARTER) | (words >= KEYWORDS_A_QUARTER)])

@@ -43,7 +43,10 @@ class Bins:
         return question.start, length_s, numbers[starts] >> doublings, np.add.reduceat(messages, starts)
 
     def of(self, ts: Array) -> Array:
-        return np.searchsorted(self.numbers, _ticks(ts, self.start, self.length_s)).astype(np.uint8)
+        ticks = _ticks(ts, self.start, self.length_s)
+        if len(self) and self.numbers[-1] - self.numbers[0] == len(self) - 1:
+            return np.asarray(ticks - self.numbers[0]).astype(np.uint8)
+        return np.searchsorted(self.numbers, ticks).astype(np.uint8)
 
     @property
     def shares(self) -> Array:

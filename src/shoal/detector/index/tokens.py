@@ -10,7 +10,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.runs import blocks, distinct, firsts, merge_rows, ranges, runs
-from shoal.collectives.keyed_sum import Ask
+from shoal.collectives.keyed_sum import Ask, narrowed
 from shoal.collectives.team import Team, add
 from shoal.detector.index.bins import BIN_BITS, Bins, Ticks
 from shoal.detector.index.loud import within_caps
@@ -73,12 +73,15 @@ class LeftOut:
 
     @classmethod
     def of(cls, table: Table) -> "LeftOut":
-        return cls(table, _tokens(table, np.arange(len(table))))
+        return cls(table, _tokens(table, np.arange(len(table)))[0])
 
     def said(self, words: Array, members: list[str]) -> Array:
         """2 x (words + 1): the members' messages and everyone's, with each word and then in all."""
         is_member = np.fromiter(map(set(members).__contains__, self.table.names), bool)
-        at, lengths = _find(self.tokens, words)
+        lowest = words << np.uint64(MESSAGE_BITS)
+        starts = np.searchsorted(self.tokens, lowest)
+        lengths = np.searchsorted(self.tokens, lowest | _MESSAGE_MASK, "right") - starts
+        at = ranges(starts, lengths)
         theirs = is_member[self.table.user[message_of(self.tokens[at])]]
         by_members = np.bincount(np.repeat(np.arange(len(words)), lengths)[theirs], minlength=len(words))
         in_all = np.count_nonzero(is_member[self.table.user]) if is_member.any() else 0
@@ -92,7 +95,7 @@ class Index:
     `room_size` is the team's messages in the message's room, and `in_room` its user's. A message is `copied` if
     its text is long, and enough users sent the same letters to make a group. `activity` is a user's messages, and
     `volume` their words in messages of mean length. `draw`, in [0, 1), depends only on their name.
-    `uses` is the team's messages with each of this seat's sorted `words`.
+    `uses` is the team's messages with each of this seat's sorted `words`, whose tokens lie between `starts`.
     """
 
     table: Table
@@ -112,6 +115,7 @@ class Index:
     draw: Array
     tokens: Array
     words: Array
+    starts: Array
     uses: Array
 
     @classmethod
@@ -126,9 +130,10 @@ class Index:
         bins, totals = _agree(table, _words_by_activity(activity, user_words), question, team)
         row, bin_, in_room = _ordered(table, bins)
         user, room, length = table.user.take(row), table.room.take(row), lengths.take(row)
-        tokens = _tokens(table, row)
-        said = _uses(tokens)
-        room_size, uses, copied = team.ask(_room_sizes(room), said, _copies(table.text.take(row), user, length))
+        tokens, starts = _tokens(table, row)
+        said = Ask(key_of(tokens.take(starts[:-1])), narrowed(np.diff(starts)), _as_count)
+        asks = _room_sizes(room), said, _copies(table.text.take(row), user, length)
+        room_size, uses, copied = team.ask(*asks, in_all=totals.messages)
         return cls(
             table=table,
             left_out=left_out,
@@ -147,6 +152,7 @@ class Index:
             draw=(stable_hashes(table.names) >> np.uint64(40)) / (1 << 24),
             tokens=tokens,
             words=word_of(said.keys),
+            starts=starts,
             uses=uses,
         )
 
@@ -162,11 +168,18 @@ class Index:
 
     def find(self, words: Array) -> tuple[Array, Array]:
         """Where each word's tokens are, end to end, and how many there are for each."""
-        return _find(self.tokens, words)
+        starts, lengths = self._spans(words)
+        return ranges(starts, lengths), lengths
 
     def count(self, words: Array) -> Array:
         """This seat's tokens of each word."""
-        return _spans(self.tokens, words)[1]
+        return self._spans(words)[1]
+
+    def _spans(self, words: Array) -> tuple[Array, Array]:
+        place = np.searchsorted(self.words, words)
+        is_said = self.words.take(place, mode="clip") == words if len(self.words) else False
+        starts = self.starts.take(place)
+        return starts, self.starts.take(place + is_said) - starts
 
     def tokens_in(self, messages: Array) -> Array:
         """Sorted, and numbered by their message's place in `messages`."""
@@ -179,17 +192,6 @@ def sliced(tokens: Array, slices: int) -> list[Array]:
     """Cut at the same words on every seat."""
     cuts = np.array([((at << WORD_BITS) // slices) << MESSAGE_BITS for at in range(1, slices)], np.uint64)
     return np.split(tokens, np.searchsorted(tokens, cuts))
-
-
-def _spans(tokens: Array, words: Array) -> tuple[Array, Array]:
-    lowest = words << np.uint64(MESSAGE_BITS)
-    starts = np.searchsorted(tokens, lowest)
-    return starts, np.searchsorted(tokens, lowest | _MESSAGE_MASK, "right") - starts
-
-
-def _find(tokens: Array, words: Array) -> tuple[Array, Array]:
-    starts, lengths = _spans(tokens, words)
-    return ranges(starts, lengths), lengths
 
 
 def _words_by_activity(activity: Array, words: Array) -> Array:
@@ -218,7 +220,8 @@ def _ordered(table: Table, bins: Bins) -> tuple[Array, Array, Array]:
     return row.astype(np.int32), bin_.take(row), runs(key.take(row))[1].astype(np.int32)
 
 
-def _tokens(table: Table, row: Array) -> Array:
+def _tokens(table: Table, row: Array) -> tuple[Array, Array]:
+    """The sorted tokens; and where each word's start, and the last one's end."""
     number = np.empty(len(row), np.uint64)
     number[row] = np.arange(len(row), dtype=np.uint64)
     tokens = np.empty_like(table.words)
@@ -227,12 +230,14 @@ def _tokens(table: Table, row: Array) -> Array:
         at, numbers = slice(starts[0], starts[-1]), number[first : first + _MESSAGES_AT_ONCE]
         np.bitwise_or(key_of(table.words[at]), np.repeat(numbers, np.diff(starts)), out=tokens[at])
     tokens.sort()
-    count = 0
-    for at in blocks(tokens, 0):
+    count, starts_of_words = 0, []
+    for at in blocks(tokens, MESSAGE_BITS):
         once = np.compress(firsts(tokens[at]), tokens[at])
         tokens[count : count + len(once)] = once
+        once >>= np.uint64(MESSAGE_BITS)
+        starts_of_words.append(count + np.flatnonzero(firsts(once)))
         count += len(once)
-    return tokens[:count]
+    return tokens[:count], np.concatenate([*starts_of_words, [count]])
 
 
 def _as_count(_: Array, totals: Array) -> Array:
@@ -242,15 +247,6 @@ def _as_count(_: Array, totals: Array) -> Array:
 def _room_sizes(room: Array) -> Ask:
     starts, lengths = runs(room)
     return Ask.of(room[starts], lengths, _as_count).then(lambda sizes: np.repeat(sizes, lengths))
-
-
-def _uses(tokens: Array) -> Ask:
-    def of_block(block: Array) -> Ask:
-        keys = key_of(block)
-        starts, lengths = runs(keys)
-        return Ask(keys.take(starts), lengths.astype(np.int32), _as_count)
-
-    return Ask.joined([of_block(tokens[at]) for at in blocks(tokens, MESSAGE_BITS)])
 
 
 def _copies(text: Array, user: Array, length: Array) -> Ask:

@@ -11,7 +11,6 @@ from shoal.collectives.keyed_sum import Ask, narrowed
 from shoal.collectives.team import Team
 from shoal.detector.index.bins import BIN_BITS
 from shoal.detector.index.tokens import (
-    FEWEST_COPIERS,
     MESSAGE_BITS,
     WORD_BITS,
     Index,
@@ -25,7 +24,7 @@ from shoal.detector.screen.lines import in_fixed_lines
 from shoal.detector.screen.marks import FEWEST_USERS, Mark, marks
 from shoal.detector.screen.phrases import Phrase, in_shared_phrases
 from shoal.detector.screen.strongest import within_bounds
-from shoal.detector.screen.visitors import PASSING_THROUGH, Visitors
+from shoal.detector.screen.visitors import Visitors
 
 TALKATIVE = 4.0
 """Whoever says a given word tends to be talkative: about this many times the mean user, in real chat."""
@@ -38,6 +37,7 @@ SWEPT_ROOMS = 3
 
 _ROOM_BITS = MESSAGE_BITS - BIN_BITS - 1
 _MARK_BITS = 8
+_TOKENS_A_CELL = 2
 _HABIT, _REPEAT, _COPY, _FIXED = (int(flag) << _MARK_BITS for flag in (Own.HABIT, Own.REPEAT, Own.COPY, 2 * max(Own)))
 
 
@@ -151,13 +151,16 @@ def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
     """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk."""
     counter = CellCounter(index)
     visitors = Visitors(index)
+    links, totals = sliced(visitors.links, index.totals.slices), index.totals
+    cells = totals.messages * totals.length / _TOKENS_A_CELL / totals.slices
     at, mark, talk, before, along = [], [], [], 0, [in_fixed_lines(index), *visitors.asks]
     for part, tokens in enumerate(sliced(index.tokens, index.totals.slices)):
-        marked, *lines = team.ask(_marked(index, counter.count(tokens), part), *along)
+        marked, *lines = team.ask(_marked(index, counter.count(tokens), part), *along, in_all=cells)
         if lines:
             along, in_lines = [], sliced(np.union1d(lines[0], visitors.tokens(*lines[1:])), index.totals.slices)
         marked[np.searchsorted(tokens, in_lines[part])] |= _FIXED
-        marked[_dropped_links(index, tokens, marked)] |= _FIXED
+        dropped = np.searchsorted(tokens, links[part])
+        marked[dropped[~_has(marked[dropped], Mark.TALK)]] |= _FIXED  # in a room that is not talking of the link
         wanted = np.flatnonzero(
             _is_own_repeat(marked) | _has(marked, int(Mark.BURST | Mark.ANY_BURST) | _COPY | _FIXED)
         )
@@ -166,13 +169,6 @@ def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
         talk.append(_has(marked, Mark.TALK))
         before += len(tokens)
     return np.concatenate(at), np.concatenate(mark), np.concatenate(talk)
-
-
-def _dropped_links(index: Index, tokens: Array, mark: Array) -> Array:
-    """The tokens of links that several people post, where someone drops one in a room that is not talking of it."""
-    at = np.flatnonzero(is_address(word_of(tokens)))
-    at = at[(index.uses_of(word_of(tokens[at])) >= FEWEST_COPIERS) & ~_has(mark[at], Mark.TALK)]
-    return at[index.in_room[message_of(tokens[at])] <= PASSING_THROUGH]
 
 
 def _marked(index: Index, cells: Cells, part: int) -> Ask:

@@ -6,7 +6,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import distinct, firsts, runs
 from shoal.collectives.keyed_sum import Ask
 from shoal.detector.chance import sigmas
-from shoal.detector.index.tokens import FEWEST_COPIERS, Index, key_of, message_of, word_of
+from shoal.detector.index.tokens import FEWEST_COPIERS, Index, is_address, key_of, message_of, word_of
 
 PASSING_THROUGH = 3
 """Whoever has at most this many messages in a room is not in a conversation there."""
@@ -16,14 +16,16 @@ MOST_USES = 2000
 
 
 class Visitors:
-    """Its `asks` travel with others, and `tokens` reads their results."""
+    """Its `asks` travel with others, and `tokens` reads their results. `links` are their tokens of shared links."""
 
     def __init__(self, index: Index) -> None:
-        self._index = index
         passing = index.in_room <= PASSING_THROUGH
-        tokens = index.tokens[passing[message_of(index.tokens)]]
+        messages = np.flatnonzero(passing)
+        tokens = index.tokens_in(messages)
+        tokens = key_of(tokens) | messages.view(np.uint64).take(message_of(tokens))
         starts, lengths = runs(key_of(tokens))
         uses = np.repeat(index.uses_of(word_of(tokens[starts])), lengths)
+        self.links = tokens[is_address(word_of(tokens)) & (uses >= FEWEST_COPIERS)]
         wanted = (uses >= FEWEST_COPIERS) & (uses <= MOST_USES)
         self._tokens, self._uses = tokens[wanted], uses[wanted]
         new_user = firsts(key_of(self._tokens)) | firsts(index.user[message_of(self._tokens)])
