@@ -1,5 +1,7 @@
 # Merging once, or in rounds
 
+Both are in commit 31b22f7, and have since given way to [one exact summary](summary.md).
+
 ## The problem
 
 Each node holds the rows of its own users, and only summaries may travel. The result must still match a central Tucker3.
