@@ -27,12 +27,12 @@ The other exact form is the Gram matrix between cells, added up. We built only i
 | Gram matrices | 5.7 | 2.12 | 35 | 56 to 60 |
 
 A row of k cells makes k(k+1)/2 pairs, and seats share too few cells for the sums to win that back. For the same reason
-the SVD at a merge gains little: over a whole network it removes 3% to 33% of the values. The screen and the filter
+the SVD at a merge gains little: over a whole network it removes 3% to 22% of the values. The screen and the filter
 below do the shrinking. Most of the 21 MB is the components on their way down.
 
 ## Blocks
 
-We expected the tensor to fall apart into connected components. It does not: over 95% of the keywords were in one, on
+We expected the tensor to fall apart into connected components. It does not: 95% or more of the keywords were in one, on
 every network with ordinary chat. So keywords are joined by the cosine of their users, and only where a link is near the best of both its
 ends. Each block gets a truncated higher-order SVD, with every component above a floor. Blocks share no keyword, so their
 fits add up exactly. A burst-weighted second pass and further passes on what was left became needless.
@@ -46,7 +46,7 @@ With no limit, 2,000,000 users gave 7.5 million values and 13 s of solving. Near
 | Filter | Values | Outcome |
 |---|---|---|
 | Strength above 0.2, the measure that ranked the 2,048 | 7.0 million | Groups of six have 0.19 to 0.3, and the habits about 0.22 |
-| Strength above 0.3 | 170,000 | Loses those groups |
+| Strength above 0.3 | 170,000 | Would lose those groups |
 | At most 32 users of each cell | 1.3 million | Not enough alone |
 | Users alike in their other words, or a strong word alone; cells sampled to 256 entries | 62,000 | Lost some groups with one word |
 | **The same, and whatever is said in a burst** | 94,000 | Kept |
@@ -57,7 +57,7 @@ Likeness is 32 signs of a SimHash for each keyword, added up in the same trip as
 
 | Floor | Outcome |
 |---|---|
-| Energy 0.05 | Lost 20 of a room's 120 regulars, and 4 of the 63 faint groups that rounds found |
+| Energy 0.05 | Lost 20 of a room's 120 regulars, and 3 of the 64 faint groups that rounds found |
 | 0.02, the one kept | As many faint groups as rounds, but six seeds for each group: the differences between its members |
 | And 0.3 of the energy of the others on the same cells | Two seeds for each group. With 0.5, more pairs with the same words began as one seed. |
 | 0.02 in room queries | Lost subjects in a busy room that rounds had found |
@@ -66,7 +66,7 @@ Likeness is 32 signs of a SimHash for each keyword, added up in the same trip as
 
 ## One answer on every split
 
-Float32 summaries would move numbers by 1e-7, and a refresh compares about a million with thresholds. So turned rows
+Float32 summaries would move numbers by 1e-7, and a refresh compares very many with thresholds. So turned rows
 travel as float64, ranks come from thresholds and never from counts, and varimax starts from pivoted QR with ties broken
 by the cells' hashes. On 11 networks split over 3, 12 and 40 seats, every seed had the central run's messages, and the
 fit differed by at most 3e-16.
