@@ -6,7 +6,8 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from shoal.ledger.etcd.gateway import MOST_CALLS_A_MEMBER, Gateway
+from shoal.ledger.etcd import gateway as module
+from shoal.ledger.etcd.gateway import FAR_S, MOST_CALLS_A_MEMBER, Gateway
 from shoal.ledger.guard import Guard
 from shoal.runtime.errors import LedgerUnavailable
 from tests.support.etcd import closing
@@ -36,3 +37,22 @@ async def test_reads_of_a_slow_member_share_a_few_connections_and_keep_them():
         answers = await asyncio.gather(*(gateway.read({"key": b"k"}) for _ in range(READS)))
     assert [answer.header.revision for answer in answers] == [7] * READS
     assert len(connections) <= MOST_CALLS_A_MEMBER < READS
+
+
+async def test_a_node_moves_from_a_far_member_to_a_near_one(monkeypatch):
+    def member(delay_s):
+        async def answer(_request):
+            await asyncio.sleep(delay_s)
+            return web.json_response({"header": {"revision": "7"}})
+
+        return RawTestServer(answer)
+
+    monkeypatch.setattr(module, "LOOK_AROUND_EVERY_S", 0.1)
+    async with member(2 * FAR_S) as one, member(0) as other:
+        far, near = (str(server.make_url("")).rstrip("/") for server in (one, other))
+        async with closing(Gateway([far, near], None, Guard())) as gateway, asyncio.timeout(60):
+            gateway.member = far
+            while gateway.member == far:
+                await gateway.read({"key": b"k"})
+                await asyncio.sleep(0.2)
+            assert gateway.member == near

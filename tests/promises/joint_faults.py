@@ -2,6 +2,7 @@
 
 import asyncio
 
+from benchmarks.regions import zone_of
 from tests.promises import network
 from tests.promises.history import missing_windows
 
@@ -44,6 +45,21 @@ async def one_link_cut(stage):
     await stage.carries_on()
     network.heal(stage.nodes)
     stage.note("healed")
+
+
+async def region_lost(stage):
+    """The next lead's region falls silent in the grace. Each crew has only one node there, so no window is missing."""
+    calm = await stage.result()
+    end = await stage.at(stage.every_s, stage.grace_s / 2)
+    zone = (zone_of(calm["cost"]["lead"]) + int(end - calm["to"]) // stage.every_s) % len(stage.etcd)
+    region = [stage.etcd[zone], *(node for node in stage.nodes if zone_of(node.name) == zone)]
+    for machine in region:
+        machine.pause()
+    stage.note(f"paused {[machine.name for machine in region]}")
+    await stage.carries_on()
+    for machine in region:
+        machine.resume()
+    stage.note("resumed them")
 
 
 async def two_of_a_crew_down(stage):

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.regions import far_apart
 from tests.promises.readback import SHOAL
 
 NODES = 5
@@ -145,6 +146,14 @@ def local_site(folder, etcd, nodes=NODES):
             machine.kill()
         up.terminate()
         up.wait()
+
+
+@contextlib.contextmanager
+def three_regions(folder, etcd, nodes):
+    """A local site whose zones are far apart. The settings are those of `SETTINGS`."""
+    times = {"window_s": 2, "every_s": 6, "horizon_s": 6, "grace_s": 0.5}
+    with far_apart(folder / "cluster", nodes, etcd, **times), local_site(folder, etcd, nodes) as site:
+        yield site
 
 
 def _listed(directory, entry, supervises):

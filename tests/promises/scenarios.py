@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from tests.promises import hub_faults, joint_faults, single_faults
-from tests.promises.machines import NODES, local_site, small_disks
+from tests.promises.machines import NODES, local_site, small_disks, three_regions
 from tests.promises.network import networked_site
 
 ETCD = ("etcd",)
@@ -23,7 +23,7 @@ class Scenario:
 
     @property
     def needs_root(self):
-        return self.site is not local_site
+        return self.site not in (local_site, three_regions)
 
 
 SCENARIOS = {
@@ -36,6 +36,7 @@ SCENARIOS = {
     "lead-killed-1": Scenario(partial(single_faults.lead_killed, third=0)),
     "lead-killed-2": Scenario(partial(single_faults.lead_killed, third=1)),
     "lead-killed-3": Scenario(partial(single_faults.lead_killed, third=2)),
+    "region-lost": Scenario(joint_faults.region_lost, site=three_regions, ledgers=ETCD, nodes=6),
     "netsplit": Scenario(joint_faults.netsplit, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-link-cut": Scenario(joint_faults.one_link_cut, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-way-cuts": Scenario(single_faults.one_way_cuts, site=networked_site, ledgers=ETCD),

@@ -1,4 +1,4 @@
-"""Calls to etcd's JSON gateway, with fail-over between its members."""
+"""Calls to etcd's JSON gateway, through a near member, with fail-over to the others."""
 
 import asyncio
 import itertools
@@ -22,12 +22,16 @@ ABANDON_AFTER_S = 15.0
 HEDGE_S = 0.5
 RETRY_S = 0.1
 FRESH_S = 0.25
+FAR_S = 0.02  # a round trip to another region
+LOOK_AROUND_EVERY_S = 20.0
+PINGS = 3  # the first may have to connect
 KEEP_ALIVE_S = 600.0
 SILENT_S = 60.0  # a firewall may drop an idle connection without a word
 # Without this header, a member that has lost its quorum holds calls and watches in silence.
 HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
 
 Json = dict[str, Any]
+PROOF: Json = {"key": b"/", "count_only": True}  # the cheapest read that needs a quorum
 
 
 class Pair(msgspec.Struct):
@@ -64,6 +68,7 @@ class Gateway:
         self._sent: set[asyncio.Task[Answer]] = set()
         self._room = {member: asyncio.Semaphore(MOST_CALLS_A_MEMBER) for member in self._members}
         self._answered_at = -math.inf
+        self._looked_at, self._looking = time.monotonic(), set[asyncio.Task[None]]()
         self._session = _session(ssl_context)
         self._streams = _session(ssl_context)  # a stream would take the warm connection from the next call
         self.member = self._members[0]
@@ -113,7 +118,7 @@ class Gateway:
         """Makes sure that `member` has answered lately. Callers that come together share one read."""
         async with self._confirming:
             if self.quiet_s > within_s:
-                await self.read({"key": b"/", "count_only": True})
+                await self.read(PROOF)
 
     async def stream(self, path: str, request: Json) -> AsyncGenerator[bytes, None]:
         """The lines of a streamed answer, until it ends, breaks or falls silent. aiohttp's reader refuses long ones."""
@@ -128,10 +133,11 @@ class Gateway:
 
     async def close(self) -> None:
         await asyncio.gather(self._session.close(), self._streams.close())
-        for task in self._sent:
+        tasks: set[asyncio.Task[Any]] = {*self._sent, *self._looking}
+        for task in tasks:
             task.cancel()
-        if self._sent:
-            await asyncio.wait(self._sent)
+        if tasks:
+            await asyncio.wait(tasks)
 
     async def _call(self, member: str, path: str, request: Json) -> Answer:
         """A call that has been sent runs on when its caller gives up, and keeps its place until it ends.
@@ -149,7 +155,30 @@ class Gateway:
 
     def _answered(self, member: str, answer: Answer) -> Answer:
         self.member, self._answered_at = member, time.monotonic()
+        if self._answered_at > self._looked_at + LOOK_AROUND_EVERY_S and not self._looking and self._members[1:]:
+            self._looked_at = self._answered_at
+            self._looking.add(task := asyncio.create_task(self._move_nearer()))
+            task.add_done_callback(self._looking.discard)
+            task.add_done_callback(_ignore_error)
         return answer
+
+    async def _move_nearer(self) -> None:
+        """Only from a far member to a near one, so that on one site the nodes stay spread over all of them."""
+        if not await self._is_near(far := self.member):
+            for member in self._members:
+                if member != far and await self._is_near(member):
+                    self._answered(member, await self._call(member, "kv/range", PROOF))
+                    return
+
+    async def _is_near(self, member: str) -> bool:
+        with suppress(aiohttp.ClientError, OSError):
+            for _ in range(0 if self._session.closed else PINGS):
+                sent_at = time.monotonic()
+                async with self._session.get(f"{member}/version") as response:
+                    await response.read()
+                if time.monotonic() - sent_at < FAR_S:
+                    return True
+        return False
 
     async def _post(self, member: str, path: str, request: Json) -> Answer:
         floor = self._guard.floor()
@@ -169,7 +198,7 @@ class Gateway:
         return answer
 
 
-def _ignore_error(task: asyncio.Task[Answer]) -> None:
+def _ignore_error(task: asyncio.Task[Any]) -> None:
     """Nobody may be waiting for it any more."""
     if not task.cancelled():
         task.exception()
