@@ -1,9 +1,11 @@
 """Each known bad variant has a race that the real code survives, and that the checker catches once it is put in."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
+from shoal.runtime.network import Unavailable
 from tests.simulation import promises
 from tests.simulation.stage import WINDOW, WINDOW_S, perform
 from tests.simulation.variants import VARIANTS
@@ -78,6 +80,22 @@ async def a_query_follows_a_late_record(stage):
     await stage.close(2)
 
 
+async def a_draft_with_one_more_record_loses_to_a_rival(stage):
+    async def fail_slowly(_):
+        await asyncio.sleep(1)
+        raise Unavailable("the write was lost")
+
+    crew = stage.a, stage.b, stage.c
+    owner, *mates = (crew[(WINDOW.slot + turn) % 3] for turn in range(3))
+    assert await stage.save(stage.record())
+    with stage.lost(mates[0], "Append"), stage.lost(mates[1], "Append"):
+        assert not await stage.save(stage.record())
+    with patch.object(owner.node.keeper.seals, "propose", fail_slowly), stage.delayed(owner, "Fence", 0.5):
+        await stage.close()
+        await asyncio.sleep(20)
+    assert stage.history.seals[WINDOW].records == stage.history.results[1].messages == 1
+
+
 RACES = [
     ("catch-up-without-epoch", a_batch_reaches_a_mate_just_after_the_catch_up, promises.NOT_IN_SEAL),
     ("vouch-once-closed", a_disk_is_lost_between_the_close_and_the_seal, promises.NOT_IN_SEAL),
@@ -86,6 +104,7 @@ RACES = [
     ("acknowledge-before-sync", the_power_fails_while_disks_are_syncing, promises.NOT_SYNCED),
     ("reissue-only-the-published", a_backlog_arrives_for_a_period_that_was_empty, promises.UNCOUNTED),
     ("expire-on-time", a_backlog_is_as_old_as_the_cluster_retains, promises.UNCOUNTED),
+    ("publish-the-draft", a_draft_with_one_more_record_loses_to_a_rival, promises.UNSEALED),
     ("query-only-the-closed", a_query_follows_a_late_record, promises.MISCOUNTED),
 ]
 

@@ -8,6 +8,7 @@ from shoal.refresh.lead import retention, review
 from shoal.windows.calendar import Page
 from shoal.windows.save.crew import CrewMember, decode_batch
 from shoal.windows.seal.contents import unpack
+from shoal.windows.seal.sealer import Sealer
 from shoal.windows.store.objects import Objects
 
 _append, _put = CrewMember.append, Objects._put
@@ -54,6 +55,10 @@ async def _confirm_before_sync(self, call):
     return page.epoch
 
 
+async def _trust_the_draft(self, draft):
+    pass
+
+
 VARIANTS = {
     "catch-up-without-epoch": partial(patch.object, CrewMember, "append", _confirm_in_no_epoch),
     "vouch-once-closed": partial(patch.object, CrewMember, "was_present_for", _vouch_once_closed),
@@ -64,5 +69,6 @@ VARIANTS = {
     "expire-on-time": partial(
         patch.object, retention, "floor", lambda head, page, _: page.settings.floor_at(head.done)
     ),
+    "publish-the-draft": partial(patch.object, Sealer, "confirm", _trust_the_draft),
     "query-only-the-closed": partial(patch.object, Page, "open_to_late_records", lambda _: ()),
 }
