@@ -2,7 +2,7 @@
 
 import asyncio
 
-from benchmarks.regions import zone_of
+from benchmarks.regions import ZONES, zone_of
 from tests.promises import network
 from tests.promises.history import missing_windows
 
@@ -51,8 +51,8 @@ async def region_lost(stage):
     """The next lead's region falls silent in the grace. Each crew has only one node there, so no window is missing."""
     calm = await stage.result()
     end = await stage.at(stage.every_s, stage.grace_s / 2)
-    zone = (zone_of(calm["cost"]["lead"]) + int(end - calm["to"]) // stage.every_s) % len(stage.etcd)
-    region = [stage.etcd[zone], *(node for node in stage.nodes if zone_of(node.name) == zone)]
+    zone = (zone_of(calm["cost"]["lead"]) + int(end - calm["to"]) // stage.every_s) % ZONES
+    region = [*stage.etcd[zone : zone + 1], *(node for node in stage.nodes if zone_of(node.name) == zone)]
     for machine in region:
         machine.pause()
     stage.note(f"paused {[machine.name for machine in region]}")

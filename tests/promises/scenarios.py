@@ -36,7 +36,10 @@ SCENARIOS = {
     "lead-killed-1": Scenario(partial(single_faults.lead_killed, third=0)),
     "lead-killed-2": Scenario(partial(single_faults.lead_killed, third=1)),
     "lead-killed-3": Scenario(partial(single_faults.lead_killed, third=2)),
-    "region-lost": Scenario(joint_faults.region_lost, site=three_regions, ledgers=ETCD, nodes=6),
+    "region-lost": Scenario(joint_faults.region_lost, site=three_regions, ledgers=("sqlite",), nodes=6),
+    "region-and-etcd-member-lost": Scenario(
+        joint_faults.region_lost, site=three_regions, ledgers=ETCD, nodes=6, soak_only=True
+    ),
     "netsplit": Scenario(joint_faults.netsplit, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-link-cut": Scenario(joint_faults.one_link_cut, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-way-cuts": Scenario(single_faults.one_way_cuts, site=networked_site, ledgers=ETCD),
