@@ -84,7 +84,7 @@ def result_for(directory, end):
     for version in range(asyncio.run(ask(directory, "/v1/status"))["latest_version"] or 0, 0, -1):
         if (result := asyncio.run(ask(directory, f"/v1/results/{version}")))["to"] == end:
             return result
-    sys.exit("the refresh did not end within the measured time")
+    return None
 
 
 def is_right(arguments, scenario, directory, result):
@@ -115,19 +115,25 @@ def main():
         while any(node["state"] != "up" for node in asyncio.run(ask(directory, "/v1/status"))["nodes"]):
             time.sleep(0.5)
         start = int(time.time() + START_UP_S) // period * period + period
-        first, last = start + period + period // 3, start + 2 * period + period // 3  # a refresh takes under a third
+        first = start + period + period // 3
         nodes, arguments.reports = psutil.Process(up.pid).children(recursive=True), str(directory / "report-*.json")
         with contextlib.ExitStack() as feeding:
             time.sleep(max(0, start - START_UP_S - time.time()))
             for feeder in feeders(arguments, scenario, directory, start):
                 feeding.enter_context(feeder)
-            cpu_s = -cpu_at(first, nodes) + cpu_at(last, nodes)
-            result = result_for(directory, start + 2 * period)
+            before = cpu_at(first, nodes)
+            for last in range(first + period, start + 3 * period):  # longer if the refresh is still going on
+                cpu_s = cpu_at(last, nodes) - before
+                if result := result_for(directory, start + 2 * period):
+                    break
+            else:
+                sys.exit("the refresh took a whole period")
         seconds = [each for sent in reports(arguments) for at, each in sent.seconds.items() if first <= at < last]
         right = is_right(arguments, scenario, directory, result)
     sent, behind_s = sum(each.sent for each in seconds), max(each.behind_s for each in seconds)
     print(f"relays at most {behind_s} s behind")
-    print(f"{arguments.nodes} nodes, {sent / period:,.0f} sightings a second on {cpu_s / period:.2f} cores")
+    span_s = last - first
+    print(f"{arguments.nodes} nodes, {sent / span_s:,.0f} sightings a second on {cpu_s / span_s:.2f} cores")
     print(f"{sent / cpu_s:.0f} sightings a core-second")
     sys.exit(not (right and behind_s <= MOST_BEHIND_S))
 

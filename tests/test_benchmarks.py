@@ -13,6 +13,7 @@ from tests.support.scripted import chatter
 ROOT = Path(__file__).parents[1]
 TINY = {
     "accuracy": "floor --seeds 1 --users 100 --workers 1",
+    "capacity": "--nodes 3 --users 2000 --period 12 --other-scripts",
     "collectives": "keyed --seats 2 --cores 1",
     "commands": "--users 300",
     "console": "--users 10000 --nodes 3 --repeats 1",
@@ -20,6 +21,7 @@ TINY = {
     "growth": "--seats 2 --cores 1 --repeats 1",
     "ingest": "--nodes 3 --rate 200 --seconds 2 --warm-up 1 --feeders 1 --relays 20",
     "ledger": "sqlite --nodes 4 --repeats 1",
+    "other_scripts": "generate --out chat --users 200 --seconds 30",
     "period_cost": "--nodes 3 --users 2000",
     "reading": "chat.jsonl",
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",

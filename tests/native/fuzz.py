@@ -14,6 +14,7 @@ import numpy as np
 
 from shoal.native import blobs
 from shoal.native.copies import RecordSet, distinct
+from shoal.native.lines import count_line_feeds
 from shoal.records.parse import parse
 from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
 from tests.native import reference
@@ -50,6 +51,12 @@ def some_text(rng):
 def some_value(rng, field):
     if rng.random() < 0.05:
         return rng.choice([*ODD_VALUES, "9" * 1024, "9" * 1025])
+    if field == "ts" and rng.random() < 0.3:
+        day, fraction = rng.choice(("2026-01-31", "2026-02-30", "1970-01-01", "5138-11-16")), str(rng.getrandbits(64))
+        fraction = rng.choice(("", ".", f".{fraction[: rng.randrange(1, 17)]}"))
+        zone = rng.choice(("", "Z", "Z", "z", "+01:00", "-0530", "+00", "+1", "Z1", "+24:00", "+000001", " UTC"))
+        clock = rng.choice(("T00:00:0", "T09:46:4", " 09:46:4", "T09:46:6")) + rng.choice("012")
+        return f'"{day}{clock}{fraction}{zone}"'
     if field == "ts":
         return f"{rng.uniform(1.7e9, 1.7e9 + 500):.{rng.randrange(11)}f}"
     return json.dumps(rng.choice(("r1", "r2", some_text(rng))), ensure_ascii=rng.random() < 0.5)
@@ -77,6 +84,7 @@ def check_parsing(body):
     parsed, (accepted, rejected) = parse(body), reference.parse(body)
     assert parsed.rejected == rejected, (body, set(parsed.rejected) ^ set(rejected))
     assert parsed.records == [encode(record) for _, record, _ in accepted], body
+    assert count_line_feeds(body, 3, len(body) - 9) == body.count(b"\n", 3, len(body) - 9)
     assert parsed.blob == b"".join(parsed.records)
     assert list(zip(parsed.lines, parsed.relays, strict=True)) == [(line, relay) for line, _, relay in accepted]
     for row, (_, record, _) in zip(parsed.rows, accepted, strict=True):

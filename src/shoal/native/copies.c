@@ -6,6 +6,8 @@
 #include "record.h"
 
 #define FEWEST_PLACES 64
+#define GROUP 32
+#define CACHE_LINE 64
 
 /* Differs in each process, so that nobody can write messages that crowd into one place. No order depends on it. */
 static uint64_t secret[2];
@@ -56,24 +58,41 @@ static bool grow(Set *set) {
     return true;
 }
 
-/* Adds the blob's records, but for those in `known`. */
+static inline bool add_one(Set *set, Span record, uint32_t hash) {
+    if (2 * set->count >= set->size && !grow(set)) return false;
+    Place *place = find(set, record, hash);
+    if (place->filled) return true;
+    if (!append(&set->blob, record.at, record.size)) return false;
+    *place = (Place){hash, set->blob.size - record.size + 1};
+    set->count++;
+    return true;
+}
+
+/* Adds the blob's records, but for those in `known`. A large set's places and records are fetched a group ahead. */
 static bool add_all(Set *set, PyObject *blob, const Set *known) {
     char *bytes;
     Py_ssize_t size;
     if (PyBytes_AsStringAndSize(blob, &bytes, &size) < 0) return false;
     if (set->blob.size + size >= UINT32_MAX) return PyErr_Format(PyExc_OverflowError, "a set holds less than 4 GiB");
-    for (const uint8_t *at = (uint8_t *)bytes, *end = at + size, *next; at < end; at = next) {
-        double ts;
-        if (!(next = read_record(at, end, &ts))) return PyErr_Format(PyExc_ValueError, NOT_A_BLOB);
-        Span record = {at, next - at};
-        uint32_t hash = hash_of(record);
-        if (known && known->count && find(known, record, hash)->filled) continue;
-        if (2 * set->count >= set->size && !grow(set)) return false;
-        Place *place = find(set, record, hash);
-        if (place->filled) continue;
-        if (!append(&set->blob, record.at, record.size)) return false;
-        *place = (Place){hash, set->blob.size - record.size + 1};
-        set->count++;
+    const Set *large = known ? known : set;
+    for (const uint8_t *at = (uint8_t *)bytes, *end = at + size, *next; at < end;) {
+        Span records[GROUP];
+        uint32_t hashes[GROUP];
+        size_t count = 0;
+        for (double ts; count < GROUP && at < end; count++, at = next) {
+            if (!(next = read_record(at, end, &ts))) return PyErr_Format(PyExc_ValueError, NOT_A_BLOB);
+            hashes[count] = hash_of(records[count] = (Span){at, next - at});
+            if (large->size) __builtin_prefetch(&large->places[hashes[count] & (large->size - 1)]);
+        }
+        for (size_t i = 0; large->size && i < count; i++) {
+            Place place = large->places[hashes[i] & (large->size - 1)];
+            for (size_t ahead = 0; place.filled && place.hash == hashes[i] && ahead < 3 * CACHE_LINE; ahead += CACHE_LINE)
+                __builtin_prefetch(large->blob.at + Py_MIN(place.filled + ahead, large->blob.size));
+        }
+        for (size_t i = 0; i < count; i++) {
+            if (known && known->count && find(known, records[i], hashes[i])->filled) continue;
+            if (!add_one(set, records[i], hashes[i])) return false;
+        }
     }
     return true;
 }

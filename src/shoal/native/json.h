@@ -119,7 +119,8 @@ static inline bool is_utf8(Span text) {
     for (const uint8_t *at = text.at, *end = at + text.size; at < end;) {
         uint8_t first = *at;
         if (first < 0x80) {
-            at += end - at >= 8 && !(load64(at) & EACH_BYTE(0x80)) ? 8 : 1;
+            uint64_t high = end - at >= 8 ? load64(at) & EACH_BYTE(0x80) : 0x8000;
+            at += high ? __builtin_ctzll(high) / 8 : 8;
         } else if (first < 0xE0) {
             if (first < 0xC2 || end - at < 2 || (at[1] & 0xC0) != 0x80) return false;
             at += 2;

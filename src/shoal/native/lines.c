@@ -23,6 +23,13 @@ typedef struct {
     char digits[24];
 } Value;
 
+/* A whole second as it was written, and in the digits of epoch seconds. */
+typedef struct {
+    uint8_t text[40];
+    char digits[16];
+    size_t size;
+} Second;
+
 typedef struct {
     Py_ssize_t longest_line, longest_name, longest_text;
     double latest_s;
@@ -34,6 +41,7 @@ typedef struct {
     Buffer blob, rows, user, same_as;
     PyObject *relays, *relay_places, *rejected;
     uint32_t recent_relays[1 << RELAY_BITS];
+    Second seconds[10]; /* by their last digit */
 
     Value values[FIELDS];
     const char *problem; /* NULL while the line is sound, and after an exception */
@@ -148,10 +156,8 @@ static inline bool make_name(Parser *parser, int field, Buffer *out) {
     return make_string(parser, field, false) && fold_name(&parser->folding, out, &parser->values[field].text);
 }
 
-/* Any time but plain seconds is for `epoch_seconds`. If that refuses it, its ValueError is left set. */
-static inline bool make_time(Parser *parser, double *ts) {
-    Value *value = &parser->values[TS];
-    if (value->kind == REAL && value->number > 0 && value->number <= parser->latest_s) return *ts = value->number, true;
+/* Asks `epoch_seconds`. If that refuses the time, its ValueError is left set. */
+static bool ask_time(Parser *parser, const Value *value, double *ts) {
     PyObject *given = value->kind == REAL ? PyFloat_FromDouble(value->number)
                                           : PyUnicode_FromStringAndSize((const char *)value->text.at, value->text.size);
     PyObject *seconds = given ? PyObject_CallOneArg(parser->epoch_seconds, given) : NULL;
@@ -159,6 +165,50 @@ static inline bool make_time(Parser *parser, double *ts) {
     Py_XDECREF(given);
     Py_XDECREF(seconds);
     return !PyErr_Occurred() || (PyErr_ExceptionMatches(PyExc_ValueError) && fails(parser, "time", TS));
+}
+
+/* A time such as 2026-01-31T09:00:00.25+01:00 is its fraction past the same text without one, and the lines of a request
+ * share a few of those. False if the time has another shape, or is wrong. */
+static bool recall_time(Parser *parser, Span text, double *ts) {
+    static const char SHAPE[] = "0000-00-00T00:00:00";
+    const size_t front = sizeof SHAPE - 1;
+    if (text.size < front || text.size > sizeof parser->seconds[0].text) return false;
+    for (size_t i = 0; i < front; i++)
+        if (SHAPE[i] == '0' ? !is_digit(text.at[i]) : text.at[i] != SHAPE[i] && (SHAPE[i] != 'T' || text.at[i] != ' ')) return false;
+
+    Second key = {0};
+    size_t zone = front;
+    if (zone + 1 < text.size && text.at[zone] == '.' && is_digit(text.at[zone + 1]))
+        for (zone++; zone < text.size && is_digit(text.at[zone]);) zone++;
+    for (size_t i = zone; i < text.size; i++)
+        if (!memchr(i == zone ? "Z+-" : "0123456789:", text.at[i], i == zone ? 3 : 11)) return false;
+    if (text.size - zone > sizeof "+00:00" - 1) return false;
+    memcpy(key.text, text.at, front);
+    memcpy(key.text + front, text.at + zone, text.size - zone);
+
+    Second *known = &parser->seconds[text.at[front - 1] - '0'];
+    if (memcmp(known->text, key.text, sizeof key.text)) {
+        double whole;
+        if (!ask_time(parser, &(Value){STRING, {key.text, front + text.size - zone}}, &whole)) {
+            if (parser->problem) PyErr_Clear();
+            parser->problem = NULL;
+            return false;
+        }
+        key.size = sprintf(key.digits, "%.0f", whole);
+        *known = key;
+    }
+    char number[sizeof key.digits + sizeof key.text] = {0};
+    memcpy(number, known->digits, sizeof known->digits);
+    memcpy(number + known->size, text.at + front, zone - front);
+    *ts = number_in((Span){(uint8_t *)number, known->size + zone - front});
+    return *ts > 0 && *ts <= parser->latest_s;
+}
+
+static inline bool make_time(Parser *parser, double *ts) {
+    Value *value = &parser->values[TS];
+    if (value->kind == REAL && value->number > 0 && value->number <= parser->latest_s) return *ts = value->number, true;
+    if (value->kind == STRING && recall_time(parser, value->text, ts)) return true;
+    return !PyErr_Occurred() && ask_time(parser, value, ts);
 }
 
 static inline uint8_t *put_string(uint8_t *out, Span string) {
@@ -309,7 +359,21 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     return parsed;
 }
 
-static PyMethodDef functions[] = {{"parse", parse, METH_VARARGS, NULL}, {NULL}};
+static PyObject *count_line_feeds(PyObject *module, PyObject *args) {
+    PyObject *body;
+    Py_ssize_t start, stop, count = 0;
+    if (!PyArg_ParseTuple(args, "Snn", &body, &start, &stop)) return NULL;
+    PySlice_AdjustIndices(PyBytes_GET_SIZE(body), &start, &stop, 1);
+    const char *at = PyBytes_AS_STRING(body) + start, *end = PyBytes_AS_STRING(body) + stop;
+    for (; at < end && (at = memchr(at, '\n', end - at)); at++) count++;
+    return PyLong_FromSsize_t(count);
+}
+
+static PyMethodDef functions[] = {
+    {"parse", parse, METH_VARARGS, NULL},
+    {"count_line_feeds", count_line_feeds, METH_VARARGS, NULL},
+    {NULL},
+};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.lines", .m_methods = functions};
 
 PyMODINIT_FUNC PyInit_lines(void) { return PyModuleDef_Init(&definition); }

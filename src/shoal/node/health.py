@@ -8,9 +8,9 @@ from shoal.node.status import FailedRange, NodeStatus, Trouble
 from shoal.refresh.overload import OVERDUE_AFTER_S
 from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page
-from shoal.windows.save.waves import MOST_RECORDS
 
 MOST_NAMED = 5
+LONG_BACKLOG = 500_000  # records; a wave refuses more at about twice as many
 CLOSING_PATIENCE_S = 15
 """By then every stand-in has had its turn to close a slot."""
 SILENCE_S = 120
@@ -59,7 +59,7 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
     unable = {*down, *full}
     if stuck := sum(len(unable.intersection(crew)) > 1 for crew in crews):
         yield Trouble("lanes_stuck", f"{_count(stuck, 'lane', 'lanes')} short of the two nodes that saving needs")
-    if behind := [node.name for node in nodes if node.backlog > MOST_RECORDS // 2]:
+    if behind := [node.name for node in nodes if node.backlog > LONG_BACKLOG]:
         yield Trouble("saving_behind", f"{_some(behind)} {_is(len(behind))} falling behind on saving")
     if signs.unclosed_since is not None:
         yield Trouble("windows_not_closing", f"the windows that ended at {moment(signs.unclosed_since)} are not closed")

@@ -13,6 +13,7 @@ from shoal.windows.leaving import Leaving
 from shoal.windows.liveness import Liveness
 from shoal.windows.save.crew import CrewMember
 from shoal.windows.save.intake import Intake
+from shoal.windows.save.live import LiveRelays
 from shoal.windows.save.owner import Owner
 from shoal.windows.save.routing import Router
 from shoal.windows.seal.open_windows import OpenWindows
@@ -46,8 +47,9 @@ class Keeper:
         self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
         self.liveness = Liveness(me.name, calendar, network, wall)
+        self.live_relays = LiveRelays(self.liveness.now)
         self.owner = Owner(calendar, network, self._own_gap_s)
-        self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall)
+        self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, self._passing_gap_s, wall)
         self.intake = Intake(calendar, self.router, self.liveness.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals)
@@ -79,7 +81,10 @@ class Keeper:
 
     def _own_gap_s(self) -> float:
         """For the waves that need not keep step with other nodes', as the hubs' must."""
-        return SHEDDING_GAP_S if self.is_shedding else self._gap_s()
+        return SHEDDING_GAP_S if self.is_shedding else self._passing_gap_s()
+
+    def _passing_gap_s(self) -> float:
+        return LONGEST_GAP_S if self.live_relays.are_many else self._gap_s()
 
     @property
     def is_listed(self) -> bool:

@@ -13,6 +13,7 @@ import numpy as np
 from aiohttp import web
 from msgspec.structs import asdict
 
+from shoal.native.lines import count_line_feeds
 from shoal.node.gauges import Gauges
 from shoal.node.http.web import Refusal, allow, json, read_body, read_json
 from shoal.node.parts import Parts, parts_of
@@ -94,7 +95,7 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
                 saving.append(spawn(_save(parts, parsed)))
-            receipts = await asyncio.gather(*saving)
+            receipts = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
     except TimeoutError:
         raise Unavailable("saving took too long; send the records again") from None
     finally:
@@ -109,6 +110,7 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
 
 
 async def _save(parts: Parts, parsed: Parsed) -> Receipt:
+    parts.keeper.live_relays.note(parsed)
     receipt = await parts.keeper.intake.take(parsed)
     parts.casework.sightings.note(parsed, receipt.rejected)
     if receipt.untimely:
@@ -122,9 +124,9 @@ def _slices(body: bytes) -> Iterator[tuple[int, int, bytes]]:
     start, line = 0, 1
     while start < len(body):
         stop = body.find(b"\n", start + SLICE_BYTES) + 1 or len(body)
-        if (count := body.count(b"\n", start, stop)) > SLICE_LINES:  # lines too short to be records
+        if (count := count_line_feeds(body, start, stop)) > SLICE_LINES:  # lines too short to be records
             stop = body.find(b"\n", start + SLICE_LINES) + 1 or len(body)
-            count = body.count(b"\n", start, stop)
+            count = count_line_feeds(body, start, stop)
         yield line, count, body[start:stop]
         start, line = stop, line + count
 

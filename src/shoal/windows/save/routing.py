@@ -23,7 +23,7 @@ from shoal.windows.settings import Window
 
 MOST_ROUTES = 50_000
 MOST_POOLED_BYTES = 500_000
-FULL_POOL = 100_000
+FULL_POOL_BYTES = 10 << 20
 TURN_GAPS = 2
 LEAST_TURN_LEFT = 0.1
 LINGER_GAPS = 0.4
@@ -99,6 +99,7 @@ class Router:
         network: Network,
         gap_s: Callable[[], float],
         entering_gap_s: Callable[[], float],
+        passing_gap_s: Callable[[], float],
         wall: Callable[[], float],
     ) -> None:
         self._name, self._calendar, self._network, self._gap_s, self._wall = name, calendar, network, gap_s, wall
@@ -106,10 +107,10 @@ class Router:
         self._to_corners = _Leg(calendar, network, Forward, self._corners)
         self._to_owners = _Leg(calendar, network, Save, calendar.owners)
         self.entering = Waves(self._enter, entering_gap_s)
-        passing = Waves(self._to_owners.send, lambda: gap_s() if self._has_rows() else 0)
+        passing = Waves(self._to_owners.send, lambda: passing_gap_s() if self._has_rows() else 0)
         to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
-        pooling = Waves(to_hubs.send, self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL)
-        spreading = Waves(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL)
+        pooling = Waves(to_hubs.send, self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL_BYTES)
+        spreading = Waves(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL_BYTES)
         self._waves = self.entering, passing, pooling, spreading
         self.handlers: Handlers = {
             Forward: lambda call: passing.submit(call.parcels),

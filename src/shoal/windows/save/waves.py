@@ -13,8 +13,8 @@ from shoal.windows.settings import Window
 Parcels = dict[Window, bytes]  # a blob of records for each
 Unsaved = dict[Window, Literal["closed", "unknown"]]
 
-MOST_RECORDS = 1_000_000
-FULL_WAVE = 10_000
+MOST_HELD_BYTES = 100 << 20  # about a million records
+FULL_WAVE_BYTES = 2 << 20
 LONE_WAVES = 2
 
 
@@ -29,25 +29,32 @@ class Waves:
         send: Callable[[Parcels], Awaitable[Unsaved]],
         gap_s: Callable[[], float],
         linger_s: Callable[[], float] | None = None,
-        full: int = FULL_WAVE,
+        full_bytes: int = FULL_WAVE_BYTES,
     ) -> None:
-        self.backlog = 0
-        self._send, self._gap_s, self._linger_s, self._full = send, gap_s, linger_s, full
+        self._held_bytes = 0
+        self._under_way: dict[int, Parcels] = {}  # by id
+        self._send, self._gap_s, self._linger_s, self._full = send, gap_s, linger_s, full_bytes
         self._lone_waves = LONE_WAVES
         self._gathered = defaultdict[Window, list[bytes]](list)
         self._waiters: list[asyncio.Future[Unsaved]] = []
         self._size = 0
         self._timer: asyncio.TimerHandle | None = None
 
+    @property
+    def backlog(self) -> int:
+        """The records that are gathered or under way."""
+        waves = *self._gathered.values(), *(parcels.values() for parcels in self._under_way.values())
+        return sum(map(blobs.count, waves))
+
     async def submit(self, parcels: Parcels) -> Unsaved:
         """The windows whose records are not known to be saved."""
-        if self.backlog > MOST_RECORDS:
+        if self._held_bytes > MOST_HELD_BYTES:
             raise Unavailable("the node's queue is full")
-        gathered, size = self._gathered, blobs.count(parcels.values())
+        gathered, size = self._gathered, sum(map(len, parcels.values()))
         for window, blob in parcels.items():
             gathered[window].append(blob)
         self._size += size
-        self.backlog += size
+        self._held_bytes += size
         waiter: asyncio.Future[Unsaved] = asyncio.get_running_loop().create_future()
         self._waiters.append(waiter)
         if self._timer is None and self._linger_s and self._lone_waves < LONE_WAVES:
@@ -69,11 +76,13 @@ class Waves:
 
     async def _run(self, parcels: Parcels, waiters: list[asyncio.Future[Unsaved]], size: int) -> None:
         unsaved: Unsaved | None = None
+        self._under_way[id(parcels)] = parcels
         try:
             unsaved = await self._send(parcels)
         finally:
-            self.backlog -= size
-            if len(waiters) == 1 and not self.backlog:
+            del self._under_way[id(parcels)]
+            self._held_bytes -= size
+            if len(waiters) == 1 and not self._held_bytes:
                 self._start()  # ends the gap: a lone sender that waits for each answer has nobody to be batched with
             for waiter in waiters:
                 if not waiter.done():
