@@ -11,8 +11,8 @@ from shoal.records.question import Question
 from shoal.records.table import Table
 
 
-def detect(table: Table, question: Question, team: Team) -> Findings | None:
-    """A collective operation. None except on the root."""
+def detect(table: Table, question: Question, team: Team, members: set[str] | None = None) -> Findings | None:
+    """A collective operation. None except on the root. Each seat adds its own people in any group to `members`."""
     with team.phase("index", "counts"):
         index = Index.of(table, question, team)
     if not len(index.bins):
@@ -22,6 +22,8 @@ def detect(table: Table, question: Question, team: Team) -> Findings | None:
     if question.rooms is not None:
         subgroups, fit = conversations(index, team)
         found += subgroups
+    if members is not None:
+        members.update(index.table.names[user] for one in found for user in set(index.user[one.acts].tolist()))
     with team.phase("describe", "evidence"):
         described = describe(index, found, rejected, team)
     return None if described is None else Findings(described[0], fit, described[1])

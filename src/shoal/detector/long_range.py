@@ -23,9 +23,9 @@ MOST_PARTS = 200
 """Each part takes a refresh's round trips. Two days fit; beyond that, parts grow."""
 
 
-def detect_in_range(table: Table, question: Question, team: Team) -> Findings | None:
+def detect_in_range(table: Table, question: Question, team: Team, members: set[str] | None = None) -> Findings | None:
     """As `detect`. The fit is that of the whole range."""
-    whole = detect(table, question, team)
+    whole = detect(table, question, team, members)
     if question.end - question.start <= LONGEST_WHOLE_S:
         return whole
     with team.phase("index", "counts"):
@@ -36,7 +36,12 @@ def detect_in_range(table: Table, question: Question, team: Team) -> Findings | 
     order = np.argsort(table.ts)
     cuts = np.searchsorted(table.ts[order], [*(start for start, _ in spans), question.end])
     parts = [
-        detect(table.take(order[first:last]), msgspec.structs.replace(question, start=start, end=end, rooms=None), team)
+        detect(
+            table.take(order[first:last]),
+            msgspec.structs.replace(question, start=start, end=end, rooms=None),
+            team,
+            members,
+        )
         for (start, end), (first, last) in zip(spans, pairwise(cuts), strict=True)
     ]
     if whole is None or not parts:

@@ -51,18 +51,20 @@ def examine(
             census = own.collected(team)
             if team.broadcast(census and census.signature(census.coverage(starts, nearby)) == unless):
                 return None
-    findings = detect_in_range(people.table, question, team)
+    members = set[str]()
+    findings = detect_in_range(people.table, question, team, members)
     with team.phase("names", "evidence"):
-        members = team.broadcast([name for group in findings.groups for name in group.members] if findings else None)
-        other_names = _other_names(people, set(members))
-    with team.phase("coverage", "counts"):
-        census = own.collected(team)  # climbs the tree side by side with the endings, so it adds no hop
+        other_names = _other_names(people, members)
+    with team.phase("coverage", "counts"):  # these climb the tree right behind the groups, so they add no hop
+        census = own.collected(team)
         endings = team.collect([(other_names, team.received)], lambda parts: list(chain.from_iterable(parts)))
     if findings is None or census is None or endings is None:
         return None
     for group in findings.groups:
         group.id = "g-" + xxhash.xxh3_64_hexdigest(msgspec.json.encode([group.members, group.keywords]))[:10]
-    named, coverage = sorted(each for some, _ in endings for each in some), census.coverage(starts, nearby)
+    reported = {name for group in findings.groups for name in group.members}
+    named = sorted(each for some, _ in endings for each in some if each[0] in reported)
+    coverage = census.coverage(starts, nearby)
     return Result(
         version=None,
         release=__version__,
