@@ -13,22 +13,21 @@ from shoal.windows.settings import Settings, Window
 
 
 async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
-    async def loaded(_, seal):
+    async def loaded(seal):
         return seal.slot
 
     def seal(slot):
         return Seal(lane=0, slot=slot, owner="n0", holders=("n0",), records=400, digest="0")
 
     monkeypatch.setattr(tables, "MOST_QUERY_RECORDS", 1000)
-    monkeypatch.setattr(tables.Tables, "load", loaded)
-    load = tables.Tables(keeper=None).load_within_memory()
+    load = tables.within_memory(loaded)
     assert [await load(seal(slot)) for slot in (1, 2, 2)] == [1, 2, 2]  # a second try is not more data
     with pytest.raises(tables.TooLarge, match="shorter range"):
         await load(seal(3))
 
 
 @pytest.mark.parametrize(("closed", "slots"), [(11, []), (12, range(6, 12)), (16, range(6, 12))])
-async def test_stubs_are_made_between_refreshes_for_own_lanes_and_those_of_the_node_before(closed, slots):
+async def test_stubs_are_made_between_refreshes_for_own_lanes(closed, slots, monkeypatch):
     settings, fetched = Settings(lanes=3), []
     page = Page(settings=settings, first=0, closed=-1, floor=0, clock=None).opening(range(18))
     seals = {
@@ -41,10 +40,8 @@ async def test_stubs_are_made_between_refreshes_for_own_lanes_and_those_of_the_n
         fetched.append(digest)
         return pack(Window(lane, 0), [encode(Message("ann", digest, 1.0, "", ""))], settings).main
 
-    layout = SimpleNamespace(crews=["abc", "bca", "cab"])
-    calendar = SimpleNamespace(
-        page=msgspec.structs.replace(page, closed=closed), settings=settings, placement=lambda: layout
-    )
+    monkeypatch.setattr(tables, "lanes_to_keep_ready", lambda keeper: [0, 2])
+    calendar = SimpleNamespace(page=msgspec.structs.replace(page, closed=closed), settings=settings)
     objects, known = SimpleNamespace(fetch=fetch), SimpleNamespace(known=seals)
     made = tables.Tables(SimpleNamespace(name="a", calendar=calendar, seals=known, objects=objects))
     made._prepare_stubs()

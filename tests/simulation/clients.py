@@ -83,10 +83,11 @@ class Clients:
         """The protocol lets any node act as owner, though routing seldom picks one from outside the crew."""
         if nodes := self._world.ready():
             node, settings, parsed = self._random.choice(nodes), self._world.settings, parse(self.line(self.now()))
-            window = Window(int(parsed.name_hash[0]) % settings.lanes, settings.slot(parsed.ts[0]))
+            slot = settings.slot(parsed.ts[0])
 
             async def save():
-                await node.calendar.open([window.slot])
+                await node.calendar.open([slot])
+                window = Window(node.calendar.settings.lanes_in(slot).of(parsed.name_hash).item(), slot)
                 await node.answer(Save({window: parsed.blob}))
 
             await self._world.ask(node, save)

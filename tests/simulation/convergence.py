@@ -4,7 +4,6 @@ import asyncio
 import math
 
 from shoal.windows.placement import Placement
-from shoal.windows.settings import Window
 from tests.simulation.history import counted_in
 from tests.simulation.promises import UNCOUNTED
 
@@ -55,10 +54,9 @@ def _weaknesses(world):
 
 
 def _unsealed(history, stop):
-    for slot in history.page.opened_in(history.page.alias_floor, stop):
-        for window in (Window(lane, slot) for lane in range(history.settings.lanes)):
-            if window not in history.seals:
-                yield f"{window} is not sealed"
+    for window in history.page.settings.windows_in(history.page.opened_in(history.page.alias_floor, stop)):
+        if window not in history.seals:
+            yield f"{window} is not sealed"
 
 
 def _complaints(world):

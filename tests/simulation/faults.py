@@ -5,7 +5,9 @@ Any number of nodes may fail at once, but only the victim's disk goes bad: two b
 
 import asyncio
 import contextlib
+import functools
 
+from shoal.windows.placement import Roster
 from shoal.windows.settings import CREW_SIZE
 from tests.simulation.disk import Platter
 from tests.simulation.weather import Storm
@@ -38,7 +40,7 @@ class Faults:
         self._calls = CALLS + (*HOPS, "CanRead", "CanFetch") * is_large
         kinds = [self.crash, self.pause, self.partition, self.storm, self.starve, self.cut_ledger, self.lag_watch]
         kinds += [self.skew, self.fill_disk, self.slow_disk, self.spoil_disk, self.rot, self.replace]
-        kinds += [self.add, self.drain] + (
+        kinds += [self.add, self.grow, self.drain] + (
             [self.abandon] if alone else [self.blackout, self.ledger_outage, self.starve]
         )
         self._kinds = self._random.sample(kinds, self._random.randint(2, 8))
@@ -55,14 +57,14 @@ class Faults:
         spoils = kind in (self.spoil_disk, self.rot, self.replace)
         if victims := [each for each in self._world.listed() if each.name == self._victim]:
             self._backups.append(victims[0].platter.snapshot())
-        if spoils or (self._alone and kind not in (self.add, self.drain)):
+        if spoils or (self._alone and kind not in (self.add, self.grow, self.drain)):
             if not victims:
                 return
             machine = victims[0]
         if self._random.random() < 0.5:
             moments = ["calendar", "calendar", "seal", "head", *((call, machine) for call in self._key_calls)]
             await self._world.moment(self._random.choice(moments), 5.0)
-        if kind not in (self.add, self.drain, self.ledger_outage):
+        if kind not in (self.add, self.grow, self.drain, self.ledger_outage):
             self._promises.faulty.add(machine.name)
         if spoils:
             self._promises.spoiled.add(machine.name)
@@ -222,6 +224,18 @@ class Faults:
         await self._change_roster(
             lambda roster: (
                 roster if machine.name in _names(roster) - {*roster.draining} else roster.joined_by(machine.member)
+            )
+        )
+
+    async def grow(self, _):
+        """Several new nodes join in one change, and the lanes are cut anew."""
+        world, newcomers = self._world, []
+        for _ in range(min(self._random.randint(2, 4), self._most_machines - len(world.machines))):
+            world.start(machine := world.new_machine(f"n{len(world.machines)}"))
+            newcomers.append(machine.member)
+        await self._change_roster(
+            lambda roster: functools.reduce(
+                Roster.joined_by, (each for each in newcomers if each.name not in _names(roster)), roster
             )
         )
 

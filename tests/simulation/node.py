@@ -63,7 +63,7 @@ class Node(Process):
         overload, lead = Overload(keeper, self.archive), Lead(keeper, self.archive, self._count)
         self.queries = Queries(keeper, self.archive, overload, self._count)
         self.lead = lead
-        keeper.repair.catalogs.append(ResultCatalog(self.archive, calendar.settings.lanes))
+        keeper.repair.catalogs.append(ResultCatalog(self.archive, calendar.settings.founding_lanes))
         self.handlers = keeper.handlers | lead.handlers
         self.calls = tuple(self.handlers)
         world.joined(self)
@@ -85,7 +85,9 @@ class Node(Process):
         scope, load = job.looking_back(self.calendar.page).scope, self._load
         await self.calendar.until_closed(job.read_through)
         drafts = not job.is_query and job.unless is None
-        lanes = await together(self._reader.lane(lane, scope, load, load, drafts) for lane in range(settings.lanes))
+        await self.calendar.until_closed(job.read_through)
+        numbers = range(self.calendar.settings.lanes)
+        lanes = await together(self._reader.lane(lane, scope, load, load, drafts) for lane in numbers)
         messages = [decode(record) for lane in lanes for part in lane.parts for record in part]
         messages += [decode(record) for lane in lanes for late in lane.late for record in late.messages]
         aliases = [alias for lane in lanes for alias in lane.aliases]

@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.native.blobs import split
-from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode
+from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode, stable_hashes
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.lead.retention import LONGEST_WAIT_S
 from shoal.refresh.work.reading import listed_in_full
@@ -17,6 +17,7 @@ from shoal.windows.settings import Window
 from tests.simulation.history import History, counted_in
 
 NOT_IN_SEAL = "an acknowledged record is not in its seal"
+ASTRAY = "a record was acknowledged in another lane than its name's"
 NOT_SYNCED = "a record was acknowledged before two nodes had synced it"
 TOO_FEW_COPIES = "a sealed object would not survive one failure"
 SEAL_CHANGED = "a seal changed"
@@ -66,7 +67,9 @@ class Promises:
     def _acknowledged(self, window, records):
         self.history.acknowledged[window].update(records)
         self._check_seal_is_whole(window)
+        lanes = self.history.page.settings.lanes_in(window.slot)
         for record in records:
+            self._check(lanes.of(stable_hashes([decode(record).user])) == window.lane, ASTRAY, window, decode(record))
             self._check(len(self.history.synced[window, record]) >= 2, NOT_SYNCED, window, decode(record))
 
     def receipted(self, records):
@@ -142,6 +145,8 @@ class Promises:
         for slot in before.opened_in(page.alias_floor, 1 << 62):
             was, now = before.span(slot), page.span(slot)
             self._check(now and (now.roster, now.away) == (was.roster, was.away), WENT_BACK, "crews changed", slot)
+        for slot in (*range(before.first - 1, before.closed + 1), *before.opened_in(before.closed, 1 << 62)):
+            self._check(page.settings.lanes_in(slot) == before.settings.lanes_in(slot), WENT_BACK, "lanes of", slot)
         if page.floor > before.floor and not self.may_fail:
             uncounted = history.uncounted(page.floor)
             self._check(not uncounted or self._has_waited(), UNCOUNTED, uncounted, "and has expired")
@@ -228,9 +233,11 @@ class Promises:
         slots, name = settings.slots(result.start, result.read_through), (result.version, result.start, result.end)
         listed = [Window(each.lane, settings.slot(each.start)) for each in result.coverage.windows]
         in_full = listed_in_full(result.start, result.end, result.read_through, settings)
-        expected = {Window(lane, slot) for lane in range(settings.lanes) for slot in in_full}
+        expected = set(history.page.settings.windows_in(in_full))
         self._check(
-            sorted(listed) == sorted(expected.union(listed)) and result.read_through >= result.end,
+            sorted(listed) == sorted(expected.union(listed))
+            and all(window.lane in history.page.settings.lanes_in(window.slot).all for window in listed)
+            and result.read_through >= result.end,
             MISCOUNTED,
             name,
             listed,

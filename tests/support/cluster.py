@@ -144,17 +144,18 @@ class Rig:
     def resume(self, name):
         self.local.processes[name].send_signal(signal.SIGCONT)
 
-    def join(self, name):
-        """Starts a node on a new port with an empty folder: a new one, or the replacement of a dead one."""
-        (port,) = self.local.ports.take_free(1)
-        folder = str(self.directory / f"{name}-{port}")
-        config = msgspec.structs.replace(
-            self.local.configs["n0"], name=name, port=port, url=f"http://127.0.0.1:{port}", dir=folder
-        )
-        write_private(self.local.layout.config_file(name), config)
-        self.request("POST", "/v1/nodes", json={"name": name, "url": url_of(config)})
-        self.local.configs[name] = config
-        self.local.start(name)
+    def join(self, *names):
+        """Starts nodes on new ports with empty folders: new ones, or the replacements of dead ones."""
+        configs = {}
+        for name, port in zip(names, self.local.ports.take_free(len(names)), strict=True):
+            folder = str(self.directory / f"{name}-{port}")
+            configs[name] = msgspec.structs.replace(
+                self.local.configs["n0"], name=name, port=port, url=f"http://127.0.0.1:{port}", dir=folder
+            )
+            write_private(self.local.layout.config_file(name), configs[name])
+        self.request("POST", "/v1/nodes", json=[{"name": name, "url": url_of(configs[name])} for name in names])
+        self.local.configs |= configs
+        self.local.start(*names)
 
 
 @contextlib.contextmanager

@@ -53,3 +53,11 @@ def test_a_name_that_moves_away_and_back_is_told_from_one_that_stayed():
 def test_the_last_three_nodes_cannot_be_drained():
     with pytest.raises(ValueError, match="add one first"):
         roster_of(4).drained_of("n0").drained_of("n1")
+
+
+def test_nodes_beyond_the_number_of_lanes_each_bring_one_and_crew_an_even_share():
+    roster = roster_of(8)
+    for number in range(8, 50):
+        roster = roster.joined_by(Member(f"n{number}", f"url{number}"))
+    assert sorted(roster.homes) == sorted(member.name for member in roster.members)
+    assert set(Counter(name for crew in Placement(roster, ()).crews for name in crew).values()) == {3}

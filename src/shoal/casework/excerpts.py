@@ -14,7 +14,7 @@ from shoal.identity.names import founding_name
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, decode_message, stable_hash, stable_hashes
+from shoal.records.record import Alias, decode_message, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
@@ -91,10 +91,11 @@ class Excerpts:
     async def _ask(
         self, names: Iterable[str], result: Result, rooms: tuple[str, ...] | None, *, with_messages: bool
     ) -> list[Excerpt]:
-        settings = self._keeper.calendar.settings
-        by_lane, unread = defaultdict[int, list[str]](list), defaultdict[int, list[int]](list)
-        for name in names:
-            by_lane[stable_hash(name) % settings.lanes].append(name)
+        calendar = self._keeper.calendar
+        last = calendar.settings.slot(result.read_through - 1)
+        await calendar.require(lambda page: page.closed >= last, "the range is not closed")
+        settings, unread = calendar.settings, defaultdict[int, list[int]](list)
+        by_lane = settings.names_by_lane(names, settings.slot(result.since - settings.alias_life_s))
         for window in result.coverage.unread_windows(settings):
             unread[window.lane].append(window.slot)
 
@@ -134,7 +135,8 @@ class Excerpts:
         settings = keeper.calendar.settings
         span = settings.slots(scope.since - settings.alias_life_s, scope.read_through)
         await keeper.calendar.require(lambda page: page.closed >= span[-1], "the range is not closed")
-        slots = sorted(set(keeper.calendar.page.opened_in(span.start, span.stop)).difference(call.unread))
+        opened = keeper.calendar.settings.slots_with(call.lane, keeper.calendar.page.opened_in(span.start, span.stop))
+        slots = sorted(set(opened).difference(call.unread))
         await keeper.seals.catch_up(call.lane, slots)
         return [await keeper.sealer.settled(Window(call.lane, slot)) for slot in slots]
 

@@ -13,10 +13,11 @@ from shoal.casework.excerpts import Excerpts
 from shoal.casework.sightings import Sightings
 from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
-from shoal.records.record import stable_hash, stable_hashes
+from shoal.records.record import stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result
 from shoal.runtime.tasks import Once
+from shoal.windows.calendar import Calendar
 
 MOST_AT_ONCE = 2
 MOST_CACHED = 4
@@ -25,8 +26,8 @@ _IN_ORDER = attrgetter("ts", "user", "id")
 
 
 class Inquiry:
-    def __init__(self, excerpts: Excerpts, sightings: Sightings, lanes: int) -> None:
-        self._excerpts, self._sightings, self._lanes = excerpts, sightings, lanes
+    def __init__(self, excerpts: Excerpts, sightings: Sightings, calendar: Calendar) -> None:
+        self._excerpts, self._sightings, self._calendar = excerpts, sightings, calendar
         self._cache = OrderedDict[Hashable, Table]()
         self._fetching = Once[Hashable, Table]()
         self._room = asyncio.Semaphore(MOST_AT_ONCE)
@@ -101,15 +102,15 @@ class Inquiry:
         return sorted(samples, key=_IN_ORDER), {relay for sent in relays for relay in sent}
 
     def _missing(self, result: Result, group: Group) -> list[MissingWindow]:
-        missing = result.coverage.unread
+        settings = self._calendar.settings
+        missing = [(lane, start, settings.lanes_in(settings.slot(start))) for lane, start in result.coverage.unread]
         members = Counter(
-            lane
-            for person in (group.members if missing else ())
-            for lane in {
-                stable_hash(name) % self._lanes for name in (founding_name(person), *result.other_names.get(person, ()))
-            }
+            (lanes, lane)
+            for lanes in {lanes for *_, lanes in missing}
+            for person in group.members
+            for lane in set(lanes.of(stable_hashes([founding_name(person), *result.other_names.get(person, ())])))
         )
-        return [MissingWindow(lane, start, members[lane]) for lane, start in missing]
+        return [MissingWindow(lane, start, members[lanes, lane]) for lane, start, lanes in missing]
 
 
 def _silent(result: Result, carriers: set[str]) -> list[SilentRelay]:

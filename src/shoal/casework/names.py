@@ -6,7 +6,7 @@ from collections.abc import Set
 from shoal.casework.excerpts import Excerpts, ReadNames
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases
-from shoal.records.record import Alias, stable_hash
+from shoal.records.record import Alias
 from shoal.refresh.work.reading import Scope
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
@@ -35,8 +35,6 @@ class Names:
         return {name: sorted(some) for name, some in people.items()}
 
     async def _aliases_of(self, names: set[str], scope: Scope) -> list[Alias]:
-        by_lane = defaultdict[int, list[str]](list)
-        for name in names:
-            by_lane[stable_hash(name) % self._calendar.settings.lanes].append(name)
+        by_lane = self._calendar.settings.names_by_lane(names, self._calendar.page.alias_floor)
         calls = (ReadNames(lane, scope, [], some, with_messages=False) for lane, some in by_lane.items())
         return [alias for excerpt in await together(map(self._excerpts.ask_crew, calls)) for alias in excerpt.aliases]

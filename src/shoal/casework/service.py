@@ -34,7 +34,7 @@ class Casework:
         excerpts = Excerpts(keeper, refresher.reader, refresher.tables)
         self._search = Search(keeper.name, keeper.calendar, keeper.network, keeper.disk, refresher.archive)
         self.sightings = Sightings(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
-        self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar.settings.lanes)
+        self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar)
         self._names = Names(keeper.calendar, excerpts)
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)

@@ -76,7 +76,7 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
     slots = listed_in_full(result.start, result.end, result.read_through, settings)
     earliest = max(0, settings.slot(result.since - settings.alias_life_s) * settings.window_s)
     seals = await cluster.get("/v1/seals", list[_Seal], {"from": earliest, "to": result.read_through})
-    owed = {(slot * settings.window_s, lane) for slot in slots for lane in range(settings.lanes)}
+    owed = {(slot * settings.window_s, lane) for lane, slot in settings.windows_in(slots)}
     own = range(slots.start * settings.window_s, result.end)
     owed.update((seal.start, seal.lane) for seal in seals if any(start in own for start in seal.late))
     if listed != sorted(owed.union(listed)):
@@ -134,7 +134,7 @@ def _counted(lanes: list[list[Path]], result: Result, settings: Settings, worker
             bar.update()
     workers.stop()
     with progress("counting"):
-        wrong_clocks = clocks.joined(clocks.outvoted(each.stamps, result.since, until) for each in stubs)
+        wrong_clocks = clocks.outvoted((stamp for each in stubs for stamp in each.stamps), result.since, until)
         question, nearby = Question(result.start, result.end), Nearby(result.since, until, stubs, wrong_clocks)
         return counted(tables, aliases, question, settings.alias_life_s, Team.solo(), nearby)
 

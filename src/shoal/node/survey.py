@@ -104,7 +104,7 @@ async def cluster_status(parts: Parts) -> Status:
     nodes = [heard.get(member.name) or NodeStatus(name=member.name, url=member.url, state="down") for member in members]
 
     def described(slot: int) -> Slot:
-        lanes = range(settings.lanes if slot <= page.closed and page.span(slot) else 0)
+        lanes = settings.lanes_in(slot).all if slot <= page.closed and page.span(slot) else ()
         return Slot(slot * settings.window_s, slot > page.closed, [n for n in lanes if (n, slot) not in sealed])
 
     missing = await missing_windows(parts)

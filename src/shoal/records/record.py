@@ -47,11 +47,15 @@ class Heard(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=2):
 
 
 class Stamp(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False, tag=3):
-    """`relay` gave the time `ts` to the message with this hash. Only a sample of sightings leave one."""
+    """`relay` gave the time `ts` to the message with this hash. Only a sample of sightings leave one.
+
+    It goes wherever the messages of `name_hash` do, so that all the stamps of one message meet.
+    """
 
     message: int
     relay: str
     ts: float
+    name_hash: int = 0
 
 
 Record = Message | Alias | Heard | Stamp
@@ -69,7 +73,7 @@ STAMP_PREFIX = encode(Stamp(0, "", 0.0))[:2]
 
 
 def stable_hash(text: str) -> int:
-    """64 bits that are the same on every machine. A name's lane is its hash modulo the number of lanes."""
+    """64 bits that are the same on every machine. A name's hash decides its lane."""
     return xxhash.xxh3_64_intdigest(text.encode())
 
 

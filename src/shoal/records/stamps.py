@@ -35,9 +35,9 @@ class Sampler:
             slot: max(FULLY_SAMPLED / (self._seen[slot] + self._already), LEAST_SHARE) * 2.0**64 for slot in counts
         }
         for row in np.flatnonzero(draws < max(limits.values())).tolist():
-            _, _, _, _, start, size, place = parsed.rows.item(row)
+            name_hash, _, _, _, start, size, place = parsed.rows.item(row)
             if draws.item(row) >= limits[slots.item(row)] or not (relay := parsed.relay_names[place]):
                 continue
             if isinstance(each := decode(parsed.blob[start : start + size]), Message):
                 key = "\0".join((each.user, each.id, each.room, each.text[:KEYED_CHARACTERS]))
-                yield row, Stamp(stable_hash(key), relay, each.ts)
+                yield row, Stamp(stable_hash(key), relay, each.ts, name_hash)

@@ -1,7 +1,7 @@
 """Lists each counted message of a range once, a lane at a time."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
@@ -20,6 +20,7 @@ from shoal.runtime.tasks import together
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.shares import shares_of
 
 
 async def survey(keeper: Keeper, reader: Reader, scope: Scope) -> list[Reading[Seal, Seal]]:
@@ -29,6 +30,8 @@ async def survey(keeper: Keeper, reader: Reader, scope: Scope) -> list[Reading[S
         await keeper.objects.locate(seal.digest, seal.holders, seal.lane)
         return seal
 
+    last = keeper.calendar.settings.slot(scope.read_through - 1)
+    await keeper.calendar.require(lambda page: page.closed >= last, "the range is not closed")
     lanes = range(keeper.calendar.settings.lanes)
     return await together(reader.lane(lane, scope, readable, readable) for lane in lanes)
 
@@ -39,6 +42,7 @@ async def lines(
     """The scope's messages with `start <= ts < end`, as JSON Lines.
 
     Only a name in an alias can have a copy in another lane, so only those wait until every lane has been read.
+    Where the lanes have grown, it goes by the fewest, so that no window is fetched for more than two.
     """
     settings = keeper.calendar.settings
     aliases = [alias for lane in lanes for alias in lane.aliases]
@@ -46,14 +50,25 @@ async def lines(
     question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
     waiting: list[Message] = []
 
-    async def read(lane: Reading[Seal, Seal]) -> list[Contents]:
-        blobs = [await keeper.objects.fetch(seal.digest, seal.holders, seal.lane) for seal in lane.nearby + lane.parts]
-        return await asyncio.to_thread(lambda: [*map(unpack, blobs), *lane.late])
+    seals = [seal for lane in lanes for seal in lane.nearby + lane.parts]
+    cut = settings.lanes_in(min((seal.slot for seal in seals), default=settings.slot(scope.start)))
+    seals_of, late_of = defaultdict[int, list[Seal]](list), defaultdict[int, list[Contents]](list)
+    for seal in seals:
+        for number in settings.lanes_in(seal.slot).overlapping(seal.lane, cut):
+            seals_of[number].append(seal)
+    for late in (late for lane in lanes for late in lane.late):
+        for number, share in shares_of(late, cut.of).items():
+            late_of[number].append(share)
 
-    async def outvoted(lane: Reading[Seal, Seal]) -> clocks.ClockErrors:
+    async def read(lane: int) -> list[Contents]:
+        blobs = [await keeper.objects.fetch(seal.digest, seal.holders, seal.lane) for seal in seals_of[lane]]
+        windows = (shares_of(unpack(blob), cut.of) for blob in blobs)
+        return await asyncio.to_thread(lambda: [*(each[lane] for each in windows if lane in each), *late_of[lane]])
+
+    async def outvoted(lane: int) -> clocks.ClockErrors:
         return clocks.outvoted((stamp for each in await read(lane) for stamp in each.stamps), scope.since, until)
 
-    wrong_clocks = clocks.joined([await outvoted(lane) for lane in lanes])
+    wrong_clocks = clocks.joined([await outvoted(lane) for lane in cut.all])
 
     def count(messages: list[Message], known: list[Alias]) -> list[Message]:
         inside = Table.of([encode(each) for each in messages if scope.start <= each.ts < scope.end])
@@ -72,7 +87,7 @@ async def lines(
         alone, rivals = _by_rivalry([each for each in messages if each.user not in aliased])
         return written(alone + count(rivals, []))
 
-    for lane in lanes:
+    for lane in cut.all:
         yield await asyncio.to_thread(of_lane, await read(lane))
     yield await asyncio.to_thread(lambda: written(count(waiting, aliases)))
 

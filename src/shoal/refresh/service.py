@@ -23,7 +23,7 @@ class Refresher:
         self.queries = Queries(keeper, self.archive, self.overload, attempts.run)
         self.lead = Lead(keeper, self.archive, attempts.run)
         self.handlers: Handlers = self.lead.handlers | Worker(keeper, self.reader, self.tables).handlers
-        keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.lanes))
+        keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.founding_lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [

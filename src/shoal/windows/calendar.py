@@ -169,6 +169,11 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
             outages[:2] = [Outage(outages[0].start, outages[1].end)]
         return (*outages, Outage(start, int(now)))
 
+    def with_lanes(self, lanes: int) -> "Page":
+        """More lanes begin after every slot that has been opened or closed, so no window's users ever change."""
+        last = max(self.closed, self.opened[-1].last) if self.opened else self.closed
+        return replace(self, settings=self.settings.grown(lanes, last + 1))
+
     def forgetting_below(self, floor: int) -> "Page":
         page = replace(self, floor=max(self.floor, floor))
         listed_from = page.floor * self.settings.window_s - RESULTS_OUTLIVE_MESSAGES * self.settings.retain_s
@@ -235,6 +240,8 @@ class Calendar:
             roster = _encode_roster(Roster.founded(founders, settings.lanes))
             await self._ledger.swap(KEY, 0, encode_page(page), {_roster_key(0): roster})
         await self.refresh()
+        if self.roster.arrivals and self.roster.with_a_lane_each() != self.roster:
+            await self.update_roster(Roster.with_a_lane_each)  # release 0.1.0 added nodes, but no lanes
 
     @property
     def settings(self) -> Settings:
@@ -258,7 +265,8 @@ class Calendar:
 
     def crewed_by(self, name: str, start: int, stop: int = sys.maxsize) -> list[Window]:
         slots = self.page.opened_in(start, stop)
-        return [Window(lane, slot) for slot in slots for lane in self.placement(slot).lanes_of(name)]
+        windows = (Window(lane, slot) for slot in slots for lane in self.placement(slot).lanes_of(name))
+        return [window for window in windows if window.lane in self.settings.lanes_in(window.slot).all]
 
     async def follow(self) -> None:
         while True:
@@ -340,7 +348,7 @@ class Calendar:
             away, slow = (tuple(name for name in some if name in names) for some in (page.away, page.slow))
             changed = replace(page, roster=page.roster + 1, away=away, slow=slow)
             value = _encode_roster(roster, self._rosters[page.roster])
-            if await self._swap(changed, {_roster_key(changed.roster): value}):
+            if await self._swap(changed.with_lanes(len(roster.homes)), {_roster_key(changed.roster): value}):
                 return
 
     async def _swap(self, page: Page, also: dict[str, bytes]) -> bool:

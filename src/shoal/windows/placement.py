@@ -25,16 +25,11 @@ class Roster(msgspec.Struct, frozen=True):
 
     @classmethod
     def founded(cls, founders: Sequence[Member], lanes: int) -> "Roster":
-        """Zones take turns along the ring, so that neighbours are in different ones."""
-        sizes, seen, place = Counter(member.zone for member in founders), Counter[str](), {}
-        for member in founders:
-            place[member.name] = (seen[member.zone] + 0.5) / sizes[member.zone], member.zone
-            seen[member.zone] += 1
-        ring = tuple(sorted(founders, key=lambda member: place[member.name]))
+        ring = tuple(zones_in_turn(founders))
         return cls(ring, tuple(ring[lane % len(ring)].name for lane in range(lanes)))
 
     def joined_by(self, member: Member) -> "Roster":
-        """A known name moves to its new address. A new one takes its share of lanes from the busiest homes."""
+        """A known name moves to its new address. A new one takes a share of the lanes, or gets a lane of its own."""
         members = {known.name: known for known in self.members} | {member.name: member}
         homes = list(self.homes)
         while (busiest := Counter(homes).most_common(1)[0])[1] > homes.count(member.name) + 1:
@@ -42,7 +37,12 @@ class Roster(msgspec.Struct, frozen=True):
         draining = tuple(name for name in self.draining if name != member.name)
         stays = any((known.name, known.url) == (member.name, member.url) for known in self.members)
         arrivals = self.arrivals if stays else (*self.arrivals, member.name)
-        return Roster(tuple(members.values()), tuple(homes), draining, arrivals)
+        return Roster(tuple(members.values()), tuple(homes), draining, arrivals).with_a_lane_each()
+
+    def with_a_lane_each(self) -> "Roster":
+        """Adds a lane for each staying member that is home to none. No lane is ever taken away."""
+        settled = {*self.homes, *self.draining}
+        return replace(self, homes=(*self.homes, *(each.name for each in self.members if each.name not in settled)))
 
     def drained_of(self, name: str) -> "Roster":
         draining = tuple(sorted({*self.draining, name}))
@@ -57,6 +57,15 @@ class Roster(msgspec.Struct, frozen=True):
     def left_by(self, name: str) -> "Roster":
         members = tuple(member for member in self.members if member.name != name)
         return replace(self, members=members, draining=tuple(other for other in self.draining if other != name))
+
+
+def zones_in_turn(members: Sequence[Member]) -> list[Member]:
+    """An order for the ring in which neighbours are in different zones."""
+    sizes, seen, place = Counter(member.zone for member in members), Counter[str](), {}
+    for member in members:
+        place[member.name] = (seen[member.zone] + 0.5) / sizes[member.zone], member.zone
+        seen[member.zone] += 1
+    return sorted(members, key=lambda member: place[member.name])
 
 
 class Placement:

@@ -1,8 +1,15 @@
-"""What is fixed when a cluster is made, and the arithmetic of slots."""
+"""A cluster's settings, and the arithmetic of slots. Only the number of lanes ever changes."""
 
+import bisect
+import math
+from collections import defaultdict
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
+
+from shoal.records.record import stable_hashes
+from shoal.windows.lanes import Lanes
 
 CREW_SIZE = 3
 QUORUM = 2
@@ -18,10 +25,18 @@ class Window(NamedTuple):
     slot: int
 
 
+class FewerLanes(msgspec.Struct, frozen=True):
+    """How many lanes the slots had that start before this time."""
+
+    before: int
+    lanes: int
+
+
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """`clock` is where a replay clock starts, or None for the wall clock. `alias_s` defaults to `retain_s`.
 
     `oldest_s` tells clients how old a record may be. It is always `retain_s`, whatever was stored or given.
+    `lanes` is for the slots that `earlier_lanes`, which ascends, does not speak of.
     """
 
     lanes: int
@@ -33,6 +48,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     alias_s: int | None = None
     oldest_s: int = 0
     clock: float | None = None
+    earlier_lanes: tuple[FewerLanes, ...] = ()
 
     def __post_init__(self) -> None:
         if min(self.lanes, self.window_s, self.every_s, self.horizon_s) < 1 or self.grace_s < 0:
@@ -52,6 +68,48 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     def slots(self, start: float, end: float) -> range:
         """The slots that overlap `start <= ts < end`."""
         return range(self.slot(start), -self.slot(-end))
+
+    @property
+    def founding_lanes(self) -> int:
+        return self.earlier_lanes[0].lanes if self.earlier_lanes else self.lanes
+
+    def lanes_in(self, slot: int) -> Lanes:
+        """It is final once the slot, or a later one, has been opened or closed."""
+        earlier = self.earlier_lanes
+        place = bisect.bisect_right(earlier, slot * self.window_s, key=lambda each: each.before)
+        return Lanes(earlier[place].lanes if place < len(earlier) else self.lanes, self.founding_lanes)
+
+    def lanes_between(self, first: int, last: int | None = None) -> list[Lanes]:
+        """Each different `lanes_in` of these slots, fewest first. Without `last`, of every slot from the first."""
+        changes = (self.slot(each.before) for each in self.earlier_lanes)
+        later = (slot for slot in changes if first < slot and (last is None or slot <= last))
+        return [self.lanes_in(slot) for slot in (first, *later)]
+
+    def names_by_lane(self, names: Iterable[str], first: int) -> dict[int, list[str]]:
+        """Each name under every lane that it has had from that slot on."""
+        names, by_lane = list(names), defaultdict[int, list[str]](list)
+        lanes = [cut.of(stable_hashes(names)).tolist() for cut in self.lanes_between(first)]
+        for name, *its_lanes in zip(names, *lanes, strict=True):
+            for lane in set(its_lanes):
+                by_lane[lane].append(name)
+        return by_lane
+
+    def windows_in(self, slots: Iterable[int]) -> list[Window]:
+        return [Window(lane, slot) for slot in slots for lane in self.lanes_in(slot).all]
+
+    def slots_with(self, lane: int, slots: Iterable[int]) -> list[int]:
+        """Those of the slots that have this lane."""
+        start = max((each.before for each in self.earlier_lanes if each.lanes <= lane), default=-math.inf)
+        return [slot for slot in slots if slot * self.window_s >= start and lane < self.lanes]
+
+    def grown(self, lanes: int, slot: int) -> "Settings":
+        """With this many lanes from this slot on, which must not be before that of an earlier growth."""
+        if lanes <= self.lanes:
+            return self
+        earlier, start = self.earlier_lanes, slot * self.window_s
+        if not earlier or earlier[-1].before < start:
+            earlier = (*earlier, FewerLanes(start, self.lanes))
+        return msgspec.structs.replace(self, lanes=lanes, earlier_lanes=earlier)
 
     def floor_at(self, now: float) -> int:
         """The first slot to keep, so that a record `retain_s` old has a whole range, and that range its look-back."""

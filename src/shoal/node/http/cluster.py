@@ -15,7 +15,7 @@ from shoal.node.rpc import link
 from shoal.node.survey import cluster_status
 from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
-from shoal.windows.placement import Roster
+from shoal.windows.placement import Roster, zones_in_turn
 from shoal.windows.settings import Member
 
 LINKS_RETURN_S = 1.5 * link.RECONNECT_PAUSE_S
@@ -59,7 +59,7 @@ async def add_node(request: web.Request) -> web.Response:
 
     def add(roster: Roster) -> Roster:
         name_at = {urlsplit(other.url).netloc: other.name for other in roster.members}
-        for member in members:
+        for member in zones_in_turn(members):
             if (there := name_at.setdefault(urlsplit(member.url).netloc, member.name)) != member.name:
                 raise ValueError(f"{there} already has that address")
             roster = roster.joined_by(member)

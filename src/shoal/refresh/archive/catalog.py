@@ -8,7 +8,7 @@ from shoal.windows.store.interface import Copy
 
 
 class ResultCatalog:
-    """Implements `Catalog`. Version v belongs to lane v modulo the number of lanes."""
+    """Implements `Catalog`. Version v belongs to lane v modulo the number of founding lanes."""
 
     kinds: Sequence[str] = ("result",)
 

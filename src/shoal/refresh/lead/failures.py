@@ -37,8 +37,7 @@ def uncounted(end: int, settings: Settings) -> Result:
     start = end - settings.horizon_s
     windows = [
         CoveredWindow(lane, slot * settings.window_s, "missing", None, [], 0, None)
-        for slot in settings.slots(start, end)
-        for lane in range(settings.lanes)
+        for lane, slot in settings.windows_in(settings.slots(start, end))
     ]
     coverage = Coverage(windows, [])
     return Result(

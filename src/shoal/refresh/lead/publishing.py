@@ -33,7 +33,7 @@ class Publisher:
         blob = zstandard.compress(msgspec.json.encode(published), 1)
         missing = result.coverage.unread_windows(settings)
         pointer = Pointer(
-            lane=version % settings.lanes,
+            lane=version % settings.founding_lanes,
             holders=(),
             version=version,
             start=result.start,

@@ -31,7 +31,7 @@ class Review:
         slots = list(page.opened_in(max(settings.slot(head.reviewed), page.floor), settings.slot(head.done)))
         if head.unsealed_slots:
             slots += page.opened_in(max(head.unsealed_slots[0], page.floor), head.unsealed_slots[1] + 1)
-        windows = {Window(lane, slot) for slot in slots for lane in range(settings.lanes)}
+        windows = set(settings.windows_in(slots))
         windows.update(window for window in head.unsealed if window.slot >= page.floor)
         seals = await self._seals_of(windows)
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))

@@ -1,16 +1,20 @@
 """Who does what in one attempt at a result."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Set
 
 import msgspec
 from msgspec.structs import replace
 
 from shoal.records.question import Question
 from shoal.refresh.work.reading import Scope, look_back_retained
+from shoal.runtime.grid import Grid
 from shoal.windows.calendar import Page
 from shoal.windows.placement import Placement
 from shoal.windows.seal.open_windows import OpenSlots
+
+MOST_SHARES = 16  # each is then 6% of a lane; more would only add payloads
+WHOLE_LANE, DEALING_COST = 1000, 200  # the work of analysing a lane, and of reading and dealing one
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -39,6 +43,7 @@ class Plan(msgspec.Struct, frozen=True):
     """Each member has a seat on the grid. `hosts` names the node that fills each seat, and `lanes` each lane's seat.
 
     An absent member's seat is filled by a crew mate, so every other seat keeps its place and its open links.
+    That seat still reads its lanes, but `split` names the seats that share each one's users.
     """
 
     attempt: str
@@ -46,6 +51,7 @@ class Plan(msgspec.Struct, frozen=True):
     hosts: list[str]
     lanes: list[int]
     root: int
+    split: dict[int, list[int]] = {}
 
     @classmethod
     def made(cls, attempt: str, job: Job, layout: Placement, lead: str, absent: Collection[str]) -> "Plan":
@@ -57,4 +63,20 @@ class Plan(msgspec.Struct, frozen=True):
                 host = min((host, *present), key=seats_filled.__getitem__)
             hosts.append(name if name == lead or name not in absent else host)
             seats_filled[hosts[-1]] += hosts[-1] != name
-        return cls(attempt, job, hosts, [layout.seats[home] for home in layout.roster.homes], layout.seats[lead])
+        homes = layout.roster.homes
+        plan = cls(attempt, job, hosts, [layout.seats[home] for home in homes], layout.seats[lead])
+        return plan.splitting({lane for lane, home in enumerate(homes) if hosts[plan.lanes[lane]] != home})
+
+    def splitting(self, lanes: Set[int]) -> "Plan":
+        """Shares these lanes' users among the least loaded seats that their readers have links to anyway."""
+        grid, split, load = Grid.of(len(self.hosts)), dict[int, list[int]](), Counter[str]()
+        for lane, seat in enumerate(self.lanes):
+            load[self.hosts[seat]] += DEALING_COST if lane in lanes else WHOLE_LANE
+        for lane in sorted(lanes):
+            near = {self.hosts[seat]: seat for seat in (*grid.row(self.lanes[lane]), *grid.column(self.lanes[lane]))}
+            hosts = sorted(near, key=load.__getitem__)[:MOST_SHARES]
+            while load[hosts[-1]] * len(hosts) >= sum(load[host] for host in hosts) + WHOLE_LANE:
+                hosts.pop()  # it is above the level to which the lane would fill the others
+            load.update(dict.fromkeys(hosts, WHOLE_LANE // len(hosts)))
+            split[lane] = [near[host] for host in hosts]
+        return replace(self, split=split)

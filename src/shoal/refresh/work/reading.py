@@ -119,9 +119,15 @@ class Reader:
         before = range(settings.slot(scope.since), own.start)
         around = settings.slots(scope.since, look_ahead(scope.end, scope.read_through, settings))
         await calendar.require(lambda page: page.closed >= closed[-1], "the range is not closed")
-        earlier = list(calendar.page.opened_in(settings.slot(scope.since - settings.alias_life_s), own.start))
-        later = list(calendar.page.opened_in(listed.stop, closed.stop))
-        await self._keeper.seals.catch_up(lane, [*earlier, *calendar.page.opened_in(closed.start, closed.stop - 1)])
+        await calendar.require(lambda page: page.roster >= scope.open.roster, "the roster is not known")
+
+        def with_lane(slots: Iterable[int]) -> list[int]:
+            return calendar.settings.slots_with(lane, slots)
+
+        opened_in = calendar.page.opened_in
+        earlier = with_lane(opened_in(settings.slot(scope.since - settings.alias_life_s), own.start))
+        later = with_lane(opened_in(listed.stop, closed.stop))
+        await self._keeper.seals.catch_up(lane, [*earlier, *with_lane(opened_in(closed.start, closed.stop - 1))])
         reading, room = Reading[T, E](), asyncio.Semaphore(MOST_AT_ONCE)
 
         async def read(slot: int) -> Seal:
@@ -168,9 +174,9 @@ class Reader:
 
         await together(
             [
-                *map(read_listed, (*listed, *filter(may_hold_late, later))),
+                *map(read_listed, (*with_lane(listed), *filter(may_hold_late, later))),
                 *map(read_earlier, filter(matters, earlier)),
-                *map(read_open, scope.open.slots),
+                *map(read_open, with_lane(scope.open.slots)),
             ]
         )
         return reading

@@ -56,7 +56,7 @@ def _hosts(layout: Placement, names: list[str]) -> list[str]:
 def lanes_to_keep_ready(keeper: Keeper) -> list[int]:
     """Those that this node reads in a job over the whole cluster, or over its region."""
     layout = keeper.calendar.placement()
-    lanes = {lane for lane, crew in enumerate(layout.crews) if crew[0] == keeper.name}
+    lanes = {lane for lane, home in enumerate(layout.roster.homes) if home == keeper.name}
     if near := _near(keeper):
         lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == keeper.name)
     return sorted(lanes)
@@ -73,7 +73,9 @@ def plan_in_region(attempt: str, job: Job, keeper: Keeper, absent: Collection[st
     if added_lanes * _records_a_lane(job, keeper) * SEAT_S_A_RECORD > ROUND_TRIPS * max(_zone_trips_s(keeper).values()):
         return None
     seats = {name: seat for seat, name in enumerate(names)}
-    return Plan(attempt, job, names, [seats[host] for host in _hosts(layout, names)], seats[keeper.name])
+    hosts, usual_hosts = _hosts(layout, names), _hosts(layout, _near(keeper))
+    plan = Plan(attempt, job, names, [seats[host] for host in hosts], seats[keeper.name])
+    return plan.splitting({lane for lane, host in enumerate(usual_hosts) if host not in seats})
 
 
 def _records_a_lane(job: Job, keeper: Keeper) -> float:

@@ -4,7 +4,7 @@ import asyncio
 import os
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from shoal.records.record import MESSAGE_PREFIXES, Heard, Stamp
 from shoal.records.stubs import Stubs
@@ -14,9 +14,11 @@ from shoal.refresh.work.region import lanes_to_keep_ready
 from shoal.runtime.tasks import Once, or_none
 from shoal.windows.keeper import Keeper
 from shoal.windows.save.crew import decode_batch
-from shoal.windows.seal.contents import unpack
+from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
+
+T = TypeVar("T")
 
 HEAD_START_S = 4.0
 QUERY_BYTES_A_RECORD = 2048  # about four times what the analysis needs, since a node has other work
@@ -31,6 +33,10 @@ class Loaded(NamedTuple):
     table: Table
     heard: list[Heard]
     stamps: list[Stamp]
+
+    @classmethod
+    def of(cls, contents: Contents) -> "Loaded":
+        return cls(Table.of(contents.messages), contents.heard, contents.stamps)
 
 
 class _Key(NamedTuple):
@@ -63,12 +69,25 @@ def _loaded(blob: bytes, head_start: _HeadStart | None) -> Loaded:
         rest = [message for message in contents.messages if message not in head_start.messages]
         if len(rest) + len(head_start.messages) == len(contents.messages):
             return Loaded(Table.concat([head_start.table, Table.of(rest)]), contents.heard, contents.stamps)
-    return Loaded(Table.of(contents.messages), contents.heard, contents.stamps)
+    return Loaded.of(contents)
 
 
 def _stubs(blob: bytes) -> Stubs:
     contents = unpack(blob)
     return Stubs.of(contents.messages, contents.stamps)
+
+
+def within_memory(load: Callable[[Seal], Awaitable[T]]) -> Callable[[Seal], Awaitable[T]]:
+    """A `load` for one query, whose range is the asker's choice."""
+    records: dict[Window, int] = {}
+
+    async def bounded(seal: Seal) -> T:
+        records[seal.window] = seal.records
+        if sum(records.values()) > MOST_QUERY_RECORDS:
+            raise TooLarge(f"has memory for {MOST_QUERY_RECORDS:,} messages of one query; ask for a shorter range")
+        return await load(seal)
+
+    return bounded
 
 
 class Tables:
@@ -100,18 +119,6 @@ class Tables:
         if seal.slot >= self._oldest_stubs():
             self._stubs[_Key.of(seal)] = stubs
         return stubs
-
-    def load_within_memory(self) -> Callable[[Seal], Awaitable[Loaded]]:
-        """A `load` for one query, whose range is the asker's choice."""
-        records: dict[Window, int] = {}
-
-        async def load(seal: Seal) -> Loaded:
-            records[seal.window] = seal.records
-            if sum(records.values()) > MOST_QUERY_RECORDS:
-                raise TooLarge(f"has memory for {MOST_QUERY_RECORDS:,} messages of one query; ask for a shorter range")
-            return await self.load(seal)
-
-        return load
 
     async def _make(self, seal: Seal) -> Loaded:
         blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
@@ -164,14 +171,13 @@ class Tables:
             await keeper.sealer.sealed.after(seen)
 
     def _prepare_stubs(self) -> None:
-        """Between refreshes, makes what the next will look back at, also for the lanes that this node would take on."""
+        """Between refreshes, makes what the next will look back at."""
         keeper, page, settings = self._keeper, self._keeper.calendar.page, self._keeper.calendar.settings
         closed_through = (page.closed + 1) * settings.window_s
         if not (wait_s := -closed_through % settings.every_s):
             return
         start = closed_through + wait_s - settings.horizon_s
         slots = list(page.opened_in(settings.slot(look_back_retained(start, page)), settings.slot(start)))
-        lanes = [lane for lane, crew in enumerate(keeper.calendar.placement().crews) if keeper.name in crew[:2]]
-        for window in (Window(lane, slot) for lane in lanes for slot in slots):
+        for window in (Window(lane, slot) for lane in self._own_lanes() for slot in slots):
             if (seal := keeper.seals.known.get(window)) and seal.records and _Key.of(seal) not in self._stubs:
                 self._stubbing.start(_Key.of(seal), partial(self._make_stubs, seal))

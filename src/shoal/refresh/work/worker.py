@@ -13,21 +13,21 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from shoal.collectives.team import Team
 from shoal.identity.nearby import Nearby
-from shoal.records.table import Table
 from shoal.refresh.everyone import Route, ask_the_rest, branches
 from shoal.refresh.result import Result
 from shoal.refresh.work.examine import Holdings, examine
+from shoal.refresh.work.handover import Handover
 from shoal.refresh.work.mail import Mail, SeatPost
 from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.reading import Reader, look_ahead
 from shoal.refresh.work.right_of_way import RightOfWay
-from shoal.refresh.work.tables import Loaded, Tables, TooLarge
+from shoal.refresh.work.tables import Tables, TooLarge, within_memory
 from shoal.runtime.errors import described
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import PASSING, or_none, together
 from shoal.windows.keeper import Keeper
+from shoal.windows.seal.seals import Seal
 
 log = logging.getLogger(__name__)
 
@@ -109,33 +109,30 @@ class Worker:
         return Outcome(result)
 
     async def _run_seat(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
-        await self._keeper.calendar.until_closed(plan.job.read_through)
-        job, started = plan.job, time.perf_counter()
+        job, calendar = plan.job, self._keeper.calendar
+        await calendar.until_closed(job.read_through)
+        await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
+        started, settings = time.perf_counter(), calendar.settings
+        team = Handover(post, seat, plan, settings)
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
         is_awaited = not job.is_query and job.unless is None
-        load = self._tables.load_within_memory() if job.is_query else self._tables.load
-        readings = await together(
-            self._reader.lane(lane, job.scope, load, self._tables.stubs, is_awaited) for lane in lanes
-        )
-        until = look_ahead(job.scope.end, job.read_through, self._keeper.calendar.settings)
-        parts = [part for reading in readings for part in reading.parts]
-        for late in (late for reading in readings for late in reading.late):
-            parts.append(Loaded(await asyncio.to_thread(Table.of, late.messages), late.heard, late.stamps))
-        holdings = Holdings(
-            tables=[part.table for part in parts],
-            aliases=[alias for reading in readings for alias in reading.aliases],
-            heard=[heard for part in parts for heard in part.heard],
-            stamps=[stamp for part in parts for stamp in part.stamps],
-            nearby=Nearby(job.scope.since, until, [stubs for reading in readings for stubs in reading.nearby]),
-            windows=[window for reading in readings for window in reading.windows],
-            alias_gaps=[gap for reading in readings for gap in reading.alias_gaps],
-        )
-        team = Team(post, seat, plan.lanes, len(plan.hosts), plan.root)
+        load, load_nearby = team.dealing(self._tables.load, self._fetch), team.dealing(self._tables.stubs, self._fetch)
+        load = within_memory(load) if job.is_query else load
+        readings = await together(self._reader.lane(lane, job.scope, load, load_nearby, is_awaited) for lane in lanes)
         team.seconds["seal and read"] = time.perf_counter() - started
         thread = ThreadPoolExecutor(1, "seat")  # its own, because seats block on each other
         try:
             on_thread = partial(asyncio.get_running_loop().run_in_executor, thread)
-            settings = self._keeper.calendar.settings
+            own = await on_thread(team.hand_over, readings)
+            holdings = Holdings(
+                tables=[part.table for part in own.parts],
+                aliases=own.aliases,
+                heard=[heard for part in own.parts for heard in part.heard],
+                stamps=[stamp for part in own.parts for stamp in part.stamps],
+                nearby=Nearby(job.scope.since, look_ahead(job.scope.end, job.read_through, settings), own.nearby),
+                windows=own.windows,
+                alias_gaps=own.alias_gaps,
+            )
             result = await on_thread(examine, holdings, job.question, settings, team, job.unless)
             if is_awaited:  # this word follows each seat's last payload up the tree, so the root hardly waits for it
                 await self._reader.confirm(readings)
@@ -143,3 +140,6 @@ class Worker:
             return result
         finally:
             thread.shutdown(wait=False)
+
+    async def _fetch(self, seal: Seal) -> bytes:
+        return await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)

@@ -1,6 +1,7 @@
 """Where records enter: each is given a window, and followed until it is saved there or in a later one."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -15,6 +16,7 @@ from shoal.records.stamps import Sampler
 from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.heard import HeardRelays
+from shoal.windows.save.pieces import LanesGrew, Pieces
 from shoal.windows.save.routing import Router
 from shoal.windows.save.waves import Parcels
 from shoal.windows.settings import MOST_SKIPPED, Window
@@ -42,13 +44,20 @@ class Intake:
 
     async def take(self, parsed: Parsed) -> Receipt:
         """Returns only when every record is saved or rejected; otherwise raises, and all may be sent again."""
-        settings = self._calendar.settings
         untimely = self._untimely(parsed)
         refused = [Rejected(parsed.rows["line"].item(row), reason) for row, reason in untimely.items()]
         if untimely:
             parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), list(untimely)))
-        slots = parsed.spans(settings.window_s)
-        lanes = (parsed.name_hash % np.uint64(settings.lanes)).view(np.int64)
+        rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
+        while True:
+            with contextlib.suppress(LanesGrew):
+                return Receipt(len(parsed.rows), await self._deal_and_save(parsed), rejected, len(untimely))
+
+    async def _deal_and_save(self, parsed: Parsed) -> int:
+        """Returns how many records were late."""
+        settings = self._calendar.settings
+        pieces = Pieces(parsed.name_hash, settings, self._calendar.page.closed + 1)
+        lanes, slots = pieces.of_rows, parsed.spans(settings.window_s)
         hands, sighted = parsed.deal(lanes, slots)
 
         def count_lines() -> dict[str | None, int]:
@@ -62,11 +71,9 @@ class Intake:
                 notes[lanes.item(row), slots.item(row)].append(encode(stamp))
 
         parcels = {Window._make(at): b"".join((blob, *notes[at])) if at in notes else blob for at, blob in hands}
-        late = await self._save(parcels)
+        late = await self._save(parcels, pieces)
         self._heard.note_saved(key for key in heard if key[:2] not in late)
-        late_records = blobs.count(blob for at, blob in hands if at in late) if late else 0
-        rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
-        return Receipt(len(parsed.rows), late_records, rejected, len(untimely))
+        return blobs.count(blob for at, blob in hands if at in late) if late else 0
 
     def _untimely(self, parsed: Parsed) -> dict[int, str]:
         settings, now = self._calendar.settings, self._now()
@@ -80,8 +87,8 @@ class Intake:
                 untimely[row] = f"ts is {-age[row]:.0f} s ahead of the clock, and the limit is {settings.window_s} s"
         return untimely
 
-    async def _save(self, pending: Parcels) -> dict[Window, Window]:
-        """Saves each parcel, and says where those that could not go to their own window went.
+    async def _save(self, pending: Parcels, pieces: Pieces) -> dict[Window, Window]:
+        """Saves each parcel, keyed by piece and slot, and says where those that could not go to their own slot went.
 
         A save that takes longer than a window would always find the first open one closed. So from its second miss on,
         it aims at the slot in which a save as slow as the last would end.
@@ -97,12 +104,13 @@ class Intake:
             if stale := [own for own in pending if own.slot <= closed and moved.get(own, own).slot <= closed]:
                 moved |= {own: self._later(own, max(closed + 1, settings.slot(aim_at))) for own in stale}
                 continue
-            unsaved = await self._router.entering.submit(_regrouped(pending, moved))
-            pending = {own: some for own, some in pending.items() if moved.get(own, own) in unsaved} if unsaved else {}
+            sent = pieces.windows(pending, moved, self._calendar.settings)
+            unsaved = await self._router.entering.submit(_regrouped(pending, sent))
+            pending = {own: some for own, some in pending.items() if sent.get(own, own) in unsaved} if unsaved else {}
             if is_retry and settings.clock is None and "closed" in unsaved.values():
                 aim_at = self._now() + loop.time() - began
             for own in pending:
-                target = moved.get(own, own)
+                target = sent.get(own, own)
                 if unsaved[target] == "closed":
                     moved[own] = self._later(own, max(target.slot + 1, settings.slot(aim_at)))
                 elif give_up_at and (slot := self._slot_with_new_crew(own, target)):
@@ -121,7 +129,9 @@ class Intake:
         calendar = self._calendar
 
         def is_lost(slot: int) -> bool:
-            return sum(name in calendar.page.away for name in calendar.placement(slot).crews[window.lane]) > 1
+            lanes = calendar.settings.lanes_in(window.slot).overlapping(window.lane, calendar.settings.lanes_in(slot))
+            crews = calendar.placement(slot).crews
+            return any(sum(name in calendar.page.away for name in crews[lane]) > 1 for lane in lanes)
 
         if not is_lost(window.slot):
             return None
