@@ -1,112 +1,113 @@
-"""Seconds from closing a full period to its result, with a node killed, paused or slowed.
+"""Refresh lag, acknowledgements and CPU on hosts with TLS and etcd, of which one is bad but not dead.
 
-    python -m benchmarks.stragglers --nodes 25 --trials none,kill@0,pause@0,kill@2,slow@0
+    python -m benchmarks.stragglers --nodes 12 --fault link
+    python -m benchmarks.stragglers --nodes 36 --users 2000 --fault none
 
-A trial is a fault and the seconds after the close at which it strikes. The clock is a replay clock, so there is no
-grace and no ingest during a refresh. Each node has one core. Equal seeds and trial numbers must print equal answers.
+The second gives the cost of a node that has almost no traffic. Each host has a network namespace, which needs root.
 """
 
 import argparse
 import asyncio
 import contextlib
 import os
-import signal
+import subprocess
+import sys
+import tempfile
+import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
-from functools import cache
+from pathlib import Path
 
-import msgspec
-import xxhash
-
-from benchmarks.refresh import USERS_A_NODE, first_result
-from shoal.client.cluster import Cluster
-from shoal.deploy.local import cluster as local
-from shoal.node.status import Status
+from benchmarks.refresh import USERS_A_NODE, relays_feeding, reports, watch
+from benchmarks.refresh_figures import print_acknowledgements, print_answers, print_costs
 from shoal.traffic.network import Network
-from shoal.traffic.scenario import DEFAULT_START, Scenario
+from shoal.traffic.scenario import Scenario
+from tests.promises import network
+from tests.promises.machines import wait_for
+from tests.promises.trial import ISOLATED
 
-PERIOD_S, WINDOW_S, STEP_S = 900, 150, 30
-RUNS_S, STOPPED_S = 0.02, 0.08
-SETTLE_S = 3
-
-network_of = cache(Network)
-
-
-def send(directory, scenario, start):
-    async def save(parcels):
-        async with Cluster.open(directory) as cluster:
-            await asyncio.gather(*(cluster.save(parcel.body, start + parcel.relay) for parcel in parcels))
-
-    asyncio.run(save(network_of(scenario).parcels(start, start + STEP_S, range(scenario.relays), 10**7)))
+RUNS_S, STOPPED_S = 0.025, 0.075
+RIVALS = 3
 
 
-def pin(running):
-    cores = sorted(os.sched_getaffinity(0))
-    for number, process in enumerate(running.processes.values()):
-        for thread in os.listdir(f"/proc/{process.pid}/task"):
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread), {cores[number % len(cores)]})
+@contextlib.contextmanager
+def stalling(host):
+    def stall():
+        while not over.wait(RUNS_S):
+            for process in family:
+                process.suspend()
+            time.sleep(STOPPED_S)
+            for process in family:
+                process.resume()
+
+    family, over = [host.process, *host.process.children(recursive=True)], threading.Event()
+    (thread := threading.Thread(target=stall)).start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
 
 
-async def strike(fault, after_s, process):
-    await asyncio.sleep(after_s)
-    while fault == "slow":
-        process.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(STOPPED_S)
-        process.send_signal(signal.SIGCONT)
-        await asyncio.sleep(RUNS_S)
-    if fault != "none":
-        process.send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+@contextlib.contextmanager
+def crowded(host):
+    """The host shares one core with programs that never rest. They end with the namespace."""
+    rivals = [subprocess.Popen([sys.executable, "-c", "while True: pass"]).pid for _ in range(RIVALS)]
+    threads = [thread.id for process in (host.process, *host.process.children()) for thread in process.threads()]
+    for thread in (*rivals, *threads):
+        os.sched_setaffinity(thread, {max(os.sched_getaffinity(0))})
+    yield
 
 
-async def run_trial(running, trial, end):
-    (fault, _, after_s), names = trial.partition("@"), list(running.configs)
-    lead = end // PERIOD_S % len(names)
-    victim = names[(lead + len(names) // 2) % len(names)]
-    process = running.processes[victim]
-    async with Cluster.open(running.directory) as cluster:
-        await cluster.request("POST", "/v1/clock", json={"now": end - WINDOW_S + 2})
-        await asyncio.sleep(SETTLE_S)
-        before = await cluster.get("/v1/status", Status)
-        striking, closed = asyncio.create_task(strike(fault, float(after_s or 0), process)), time.time()
-        await cluster.request("POST", "/v1/clock", json={"now": end + 2}, prefer=lead)
-        result, _ = await first_result(cluster, end, before.latest_version or 0, lead)
-        lag_s = time.time() - closed
-        striking.cancel()
-        process.send_signal(signal.SIGCONT)
-        if fault == "kill":
-            process.kill()
-            process.wait()
-            running.start(victim)
-        after = await cluster.get("/v1/status", Status)
-    answer = xxhash.xxh32_hexdigest(msgspec.json.encode([result.signature, [g.members for g in result.groups]]))
-    print(
-        f"{trial}: {lag_s:.2f} s, attempt {result.cost.attempts}, read {result.cost.seconds['seal and read']:.2f} s, "
-        f"{result.messages} messages, answer {answer}, {max(node.memory_bytes for node in after.nodes) >> 20} MiB"
-    )
+FAULTS = {
+    "none": contextlib.nullcontext,
+    "link": lambda host: network.bad_link(host, delay_s=0.2, loss=0.02),
+    "delay": lambda host: network.bad_link(host, delay_s=0.1, loss=0),
+    "loss": lambda host: network.bad_link(host, delay_s=0, loss=0.05),
+    "stalls": stalling,
+    "quarter": crowded,
+}
+
+
+def read_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument("--users", type=int, help=f"default: {USERS_A_NODE} a node")
+    parser.add_argument("--fault", choices=FAULTS, default="link", help="of the last host, from after the backfill")
+    parser.add_argument("--window", type=int, default=20, help="also the time between refreshes")
+    parser.add_argument("--refreshes", type=int, default=3)
+    parser.add_argument("--notice", type=float, default=15, help="seconds from the fault to the first count")
+    parser.add_argument("--feeders", type=int, default=2)
+    parser.set_defaults(relays=400, seed=0, backfill=True, faults=[])
+    arguments = parser.parse_args()
+    arguments.users, arguments.horizon = arguments.users or USERS_A_NODE * arguments.nodes, 3 * arguments.window
+    return arguments
 
 
 def main():
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--nodes", type=int, default=25)
-    parser.add_argument("--users", type=int, default=USERS_A_NODE, help="for each node")
-    parser.add_argument("--trials", type=lambda text: text.split(","), default=["none"])
-    parser.add_argument("--feeders", type=int, default=10)
-    arguments = parser.parse_args()
-    scenario = Scenario(users=arguments.users * arguments.nodes)
+    sys.stdout.reconfigure(line_buffering=True)
+    arguments = read_arguments()
+    if os.getpid() != 1:
+        os.execvp(ISOLATED[0], [*ISOLATED, sys.executable, "-m", __spec__.name, *sys.argv[1:]])
+    subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
+    settings = [f"--window={arguments.window}", f"--every={arguments.window}", f"--horizon={arguments.horizon}"]
     with (
-        ProcessPoolExecutor(arguments.feeders) as pool,
-        local.temporary(arguments.nodes, clock=DEFAULT_START) as running,
+        tempfile.TemporaryDirectory(prefix="shoal-") as folder,
+        network.networked_site(Path(folder), True, arguments.nodes, settings) as site,
     ):
-        for number, trial in enumerate(arguments.trials):
-            start = DEFAULT_START + number * PERIOD_S
-            pin(running)
-            steps = range(start, start + PERIOD_S, STEP_S)
-            for job in [pool.submit(send, running.directory, scenario, step) for step in steps]:
-                job.result()
-            asyncio.run(run_trial(running, trial, start + PERIOD_S))
-        pool.shutdown()
+        wait_for(lambda: all(host.has_said("is ready at") for host in site.nodes), "the hosts")
+        with relays_feeding(arguments, site.directory), FAULTS[arguments.fault](site.nodes[-1]):
+            print(f"{time.strftime('%X')} {arguments.fault} on {site.nodes[-1].name}")
+            time.sleep(arguments.notice)
+            refreshes, counts = asyncio.run(watch(arguments, site.directory, None))
+        print(counts[-1][1].summary)
+        for host in site.nodes:
+            print(*(line for line in host.log.read_text().splitlines(True) if "aside" in line), sep="", end="")
+        print_costs(counts)
+        print_acknowledgements(reports(arguments), counts[0][0], counts[1][0], refreshes)
+    right = print_answers(refreshes, Network(Scenario(users=arguments.users, relays=arguments.relays, seed=0)))
+    print(f"counts right: {right}; worst lag {max(refresh.lag_s for refresh in refreshes):.2f} s")
+    sys.exit(not right)
 
 
 if __name__ == "__main__":

@@ -27,7 +27,7 @@ TINY = {
     "reading": "chat.jsonl",
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
-    "stragglers": "--nodes 3 --users 700 --feeders 1",
+    "stragglers": "--help",  # it needs root; its hosts and its bad link are those of the fault scenarios
     # These need a peer that CI does not install, so they get only as far as their imports and flags.
     "central_peer": "--help",
     "tucker_peer": "--help",

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import sys
 from types import SimpleNamespace
 
 import pytest
@@ -151,6 +152,15 @@ async def test_messages_of_every_size_interleave_and_arrive_whole(connect):
     sizes = [0, 1, 5 * PIECE_BYTES, 3 * PIECE_BYTES + 1, *range(PIECE_BYTES - 16, PIECE_BYTES + 2), *[10] * 20_000]
     payloads = [chance.randbytes(size) for size in sizes]
     assert await asyncio.gather(*(network.call("b", Echo(payload)) for payload in payloads)) == payloads
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux counts a socket's segments")
+async def test_a_link_counts_each_of_its_segments_once(connect):
+    network = connect()
+    for _ in range(20):
+        await network.call("b", Echo(b""))
+    resent, sent = network.new_segments()["b"]
+    assert 20 <= sent - resent < 30 and network.new_segments()["b"].sent < 5
 
 
 async def test_a_small_call_passes_a_large_one(connect):

@@ -6,6 +6,7 @@ Clients sit on the bridge, and reach every host whatever is cut.
 
 import contextlib
 import subprocess
+import sys
 
 from tests.promises.machines import SETTINGS, Machine, Site
 from tests.promises.readback import SHOAL
@@ -20,13 +21,13 @@ def _run(command, **options):
 
 
 @contextlib.contextmanager
-def networked_site(folder, etcd, nodes):
+def networked_site(folder, etcd, nodes, settings=SETTINGS):
     """The first three hosts also run the etcd members."""
     assert etcd, "hosts share no SQLite file"
     names = [f"n{number}" for number in range(nodes)]
     _wire(names)
     directory = folder / "cluster"
-    init = [*SHOAL, "init", *map(_address, names), "--dir", str(directory), *SETTINGS]
+    init = [*SHOAL, "init", *map(_address, names), "--dir", str(directory), *settings]
     subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
     (directory / "logs").mkdir()
     hosts = []
@@ -72,6 +73,24 @@ def isolate(host, others):
         for hook, end in (("input", "saddr"), ("output", "daddr"))
     )
     _run(f"ip netns exec {host.name} nft -f -", input=f"table ip cut {{ {' '.join(chains)} }}\n")
+
+
+@contextlib.contextmanager
+def bad_link(host, delay_s, loss):
+    """Delays every packet that the host sends, to clients too, and drops a share of them."""
+    near, far, bridge = (f"{part}-{host.name}" for part in ("near", "far", "via"))
+    argv = [sys.executable, "-m", "tests.promises.bad_link", near, far, str(delay_s), str(loss)]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE) as carrier:
+        try:
+            assert carrier.stdout.readline(), "the taps could not be made"
+            _run(f"ip link add name {bridge} up type bridge")
+            for device, master in ((near, bridge), (far, "hub"), (f"to-{host.name}", bridge)):
+                _run(f"ip link set dev {device} master {master} up")
+            yield
+            _run(f"ip link set dev to-{host.name} master hub up")
+            _run(f"ip link delete dev {bridge}")
+        finally:
+            carrier.kill()
 
 
 def heal(hosts):

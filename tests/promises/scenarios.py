@@ -43,6 +43,7 @@ SCENARIOS = {
     "netsplit": Scenario(joint_faults.netsplit, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-link-cut": Scenario(joint_faults.one_link_cut, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-way-cuts": Scenario(single_faults.one_way_cuts, site=networked_site, ledgers=ETCD),
+    "slow-lossy-link": Scenario(single_faults.slow_lossy_link, site=networked_site, ledgers=ETCD),
     "two-of-a-crew-down": Scenario(joint_faults.two_of_a_crew_down, one_at_a_time=False),
     "only-copy-away": Scenario(joint_faults.only_copy_away, one_at_a_time=False),
     "every-disk-full": Scenario(joint_faults.every_disk_full, one_at_a_time=False, site=small_disks),

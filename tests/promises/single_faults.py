@@ -203,6 +203,17 @@ async def one_way_cuts(stage):
         await stage.healthy()
 
 
+async def slow_lossy_link(stage):
+    host = stage.any_node()
+    with network.bad_link(host, delay_s=0.2, loss=0.02):
+        stage.note(f"delayed what {host.name} sends by 200 ms, and dropped 2% of it")
+        await stage.set_aside(host)
+        for _ in range(2):
+            result = await stage.carries_on()
+        assert result["cost"]["lead"] != host.name, "a slow node led a refresh"
+    stage.note("healed")
+
+
 async def at_random(stage):
     faults = [owner_killed_mid_window, owner_killed_during_a_seal, owner_killed_at_the_periods_end]
     for fault in stage.random.choices([*faults, lead_paused, empty_disk, old_disk, stutter, crash_loop], k=8):

@@ -64,6 +64,15 @@ class Stage:
                     await asyncio.sleep(0.3)
         self.note("healthy")
 
+    async def set_aside(self, node):
+        """Waits until the status names this node as slow."""
+        async with _patiently(f"{node.name} to be set aside"):
+            while True:
+                call = await self.client.status(self.others(node)[0].name)
+                if call["status"] == 200 and f"{node.name} is set aside" in call["answer"]["summary"]:
+                    return
+                await asyncio.sleep(0.3)
+
     async def unhealthy(self, reason):
         async with _patiently(f"the status to say that {reason}"):
             while True:

@@ -15,13 +15,15 @@ from collections.abc import Coroutine
 from functools import partial
 from typing import Any
 
-from shoal.node.vitals import LEAST_CORE, Ailment, Trip, Trips, Vitals, core_share, is_starved
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.node.rpc.links import Links
+from shoal.node.vitals import FEWEST_PEERS, LEAST_CORE, Ailment, Chart, Trip, Vitals, core_share, is_starved
+from shoal.runtime.network import Call, Handlers, Unavailable
 from shoal.runtime.tasks import PASSING, Once, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
 
 TRIP_EVERY_S = 1.0
+COUNT_EVERY_TRIPS = 5
 MOST_PANEL = 8
 CORE_EVERY_S = 60.0
 CORE_AGAIN_S = 10.0  # for a node that is set aside, or whose timers run late
@@ -53,12 +55,12 @@ class AskCoreShare(Call[float]):
 class Checkups:
     """`reason` says why this node was last found slow."""
 
-    def __init__(self, name: str, calendar: Calendar, network: Network, liveness: Liveness) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Links, liveness: Liveness) -> None:
         self.reason = "slowness before a restart"
         self.handlers: Handlers = {AskVitals: self._tell_vitals, AskCoreShare: lambda _: self._core_share()}
         self._name, self._calendar, self._network, self._liveness = name, calendar, network, liveness
         self._loop = asyncio.get_running_loop()
-        self._trips, self._core_test = Trips(), Once[None, float]()
+        self._chart, self._core_test = Chart(), Once[None, float]()
         self._overslept_s = deque([0.0], maxlen=5)
         self._is_starved = False
         self._ill_at = self._loop.time() if self.is_set_aside else -math.inf
@@ -72,7 +74,7 @@ class Checkups:
         return [self._watch_link(), self._watch_core()]
 
     async def _tell_vitals(self, _: AskVitals) -> Vitals | None:
-        return self._trips.vitals
+        return self._chart.vitals
 
     async def _core_share(self) -> float:
         return await self._core_test.run(None, partial(asyncio.to_thread, core_share))
@@ -101,8 +103,10 @@ class Checkups:
             self._overslept_s.append(self._loop.time() - due)
             if panel := self._panel():
                 await self._time_trip(panel[turn % len(panel)])
+            if not turn % COUNT_EVERY_TRIPS:
+                self._chart.count(self._network.new_segments())
             strictness = STRICTNESS_WHEN_SLOW if self.is_set_aside else 1.0
-            ailment = self._trips.ailment(self._has_neighbours(panel), strictness)
+            ailment = self._chart.ailment(self._has_neighbours(panel), strictness)
             await self._report("cpu" if self._is_starved else ailment)
 
     async def _time_trip(self, peer: str) -> None:
@@ -111,7 +115,7 @@ class Checkups:
             vitals = await self._network.call(peer, AskVitals())
         except Unavailable:
             return
-        self._trips.add(Trip(peer, self._loop.time() - sent_at, vitals, self._overslept_s[-1]))
+        self._chart.add(Trip(peer, self._loop.time() - sent_at, vitals, self._overslept_s[-1]))
 
     async def _watch_core(self) -> None:
         before_end_s, every_s = random.uniform(*CORE_BEFORE_END_S), self._calendar.settings.every_s
@@ -128,11 +132,14 @@ class Checkups:
                 self._is_starved = await self._test_core()
 
     def _doubts_core(self) -> bool:
-        return self.is_set_aside or statistics.median(self._overslept_s) > MOST_OVERSLEEP_S
+        """Late timers are a sign, unless the last test has explained them."""
+        is_late = self._chart.core >= LEAST_CORE and statistics.median(self._overslept_s) > MOST_OVERSLEEP_S
+        return self.is_set_aside or is_late
 
     async def _test_core(self) -> bool:
         """Peers take the same test at the same moment, since a refresh or a shared machine makes all of them busy."""
-        if await self._core_share() >= LEAST_CORE:
+        self._chart.core, usual = await self._core_share(), self._chart.usual
+        if not is_starved(self._chart.core, [usual.core if usual else 1.0] * FEWEST_PEERS):
             return False
         for _ in range(CORE_TESTS_IN_A_ROW):
             await asyncio.sleep(TRIP_EVERY_S)

@@ -6,11 +6,14 @@ Every rule compares it with its peers, so that nothing that they share, such as 
 import hashlib
 import statistics
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import astuple
+
+from shoal.node.rpc.segments import Segments
 
 Ailment = Literal["link", "loss", "cpu"]
 
@@ -21,17 +24,25 @@ FAR_BY_S = 0.05  # a refresh waits for some 40 round trips, so less than this is
 MOST_DISTANCE_S = 0.14  # with the above, just over the 180 ms that are usual between regions
 LATE_BY_S = 0.15  # TCP waits 200 ms before it sends a lost packet again
 MOST_LATE = 0.1
+KEPT_COUNTS = 12
+MOST_RESENT = 0.01  # a seat sends about a hundred packets in a few steps, so this costs a refresh seconds
+TIMES_USUAL = 3
 LEAST_CORE = 0.4  # a node that shares its core with one busy program gets half
 SPIN_S = 0.08  # long enough to use up a container's quota of a quarter of each 100 ms, twice
 _SPUN = bytes(1 << 17)
 
 
 class Vitals(msgspec.Struct, array_like=True):
-    """The round trips to a node's nearest peer and to a far one, and the share of its round trips that are late."""
+    """The round trips to a node's nearest peer and to a far one, and three shares.
+
+    They are of its round trips that are late, of its packets that are sent again, and of a core that it last got.
+    """
 
     near_s: float
     far_s: float
     late: float
+    resent: float
+    core: float
 
 
 class Trip(NamedTuple):
@@ -43,11 +54,27 @@ class Trip(NamedTuple):
     overslept_s: float = 0.0
 
 
-class Trips:
+class Chart:
+    """A node's measurements of about the last minute."""
+
     def __init__(self) -> None:
         self._kept = deque[Trip](maxlen=KEPT_TRIPS)
         self._late = deque[str | None](maxlen=KEPT_TRIPS)  # for each trip, the peer if its answer was late
+        self._counts = deque[dict[str, Segments]](maxlen=KEPT_COUNTS)
+        self._resent, self._loss_lasts = 0.0, False
+        self.core = 1.0
         self.vitals: Vitals | None = None
+
+    def count(self, segments: dict[str, Segments]) -> None:
+        """Loss counts only if it lasts, and without the worst link, since the fault may be that peer's."""
+        self._counts.append(segments)
+        by_peer = Counter[str]()
+        for count in self._counts:
+            by_peer.update({peer: each.resent for peer, each in count.items() if each.resent})
+        worst = max(by_peer, key=by_peer.__getitem__, default=None)
+        resent = [sum(each.resent for peer, each in count.items() if peer != worst) for count in self._counts]
+        sent = sum(each.sent for count in self._counts for each in count.values())
+        self._resent, self._loss_lasts = sum(resent) / max(sent, 1), sum(map(bool, resent)) >= KEPT_COUNTS // 2
 
     def add(self, trip: Trip) -> None:
         self._kept.append(trip)
@@ -59,7 +86,8 @@ class Trips:
         if len(self._kept) >= RECENT_TRIPS:
             distances_s = sorted(quickest_s.values())
             near_s = min(each.took_s for each in self._recent())
-            self.vitals = Vitals(near_s, distances_s[(len(distances_s) - 1) * 3 // 4], self._late_share())
+            far_s = distances_s[(len(distances_s) - 1) * 3 // 4]
+            self.vitals = Vitals(near_s, far_s, self._late_share(), self._resent, self.core)
 
     def _recent(self) -> list[Trip]:
         return list(self._kept)[-RECENT_TRIPS:]
@@ -70,19 +98,25 @@ class Trips:
         stalls = sum(trip.overslept_s > LATE_BY_S for trip in self._kept)
         return (stalls + len(late) - max(map(late.count, late), default=0)) / KEPT_TRIPS
 
+    @property
+    def usual(self) -> Vitals | None:
+        """The medians of what peers have lately said of themselves."""
+        theirs = {trip.peer: astuple(trip.vitals) for trip in self._recent() if trip.vitals}.values()
+        return Vitals(*map(statistics.median, zip(*theirs, strict=True))) if len(theirs) >= FEWEST_PEERS else None
+
     def ailment(self, has_neighbours: bool, strictness: float = 1.0) -> Ailment | None:
         """A node in a region is near to somebody, and one with a slow link to nobody.
 
         `has_neighbours` is false if the zones say that the node is by itself, and so may be far from all.
         """
-        theirs = list({trip.peer: trip.vitals for trip in self._recent() if trip.vitals}.values())
-        if self.vitals is None or len(theirs) < FEWEST_PEERS:
+        if self.vitals is None or (usual := self.usual) is None:
             return None
-        usual = Vitals(*map(statistics.median, zip(*map(msgspec.structs.astuple, theirs), strict=True)))
         distance_s = min(usual.far_s, MOST_DISTANCE_S) if has_neighbours else max(usual.far_s, MOST_DISTANCE_S)
         if self.vitals.near_s > usual.near_s + distance_s + FAR_BY_S / strictness:
             return "link"
-        return "loss" if self.vitals.late > 3 * usual.late + MOST_LATE / strictness else None
+        is_late = self.vitals.late > TIMES_USUAL * usual.late + MOST_LATE / strictness
+        is_lossy = self._loss_lasts and self.vitals.resent > TIMES_USUAL * usual.resent + MOST_RESENT / strictness
+        return "loss" if is_late or is_lossy else None
 
 
 def core_share() -> float:

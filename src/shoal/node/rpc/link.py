@@ -8,6 +8,7 @@ link is at fault: its notes are sent again through one of them, and its patient 
 import asyncio
 import itertools
 import logging
+import socket
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple, cast
 
@@ -15,6 +16,7 @@ import aiohttp
 
 from shoal.node.rpc.channel import Channel, Kind
 from shoal.node.rpc.dialler import PATH, Dialler
+from shoal.node.rpc.segments import Segments, segments_of
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import or_none, spawn
 
@@ -50,6 +52,8 @@ class Link:
         self._pinged: int | None = None  # how many of them the answer to the ping will vouch for
         self._sounded = self._connected = self._stalled = False
         self._channel = Channel(self._receive)
+        self._connection: socket.socket | None = None
+        self._counted = Segments()
         self._task = spawn(self._connect())
 
     async def call(self, payload: bytes, is_patient: bool) -> bytes:
@@ -98,6 +102,13 @@ class Link:
             self._judge_silence()
         if self._quiet_ticks and not self._quiet_ticks % ASK_OTHERS_EVERY_TICKS and (self._notes or self._patient):
             spawn(self._ask_others(self._quiet_ticks, self._channel, self._frames))
+
+    def new_segments(self) -> Segments:
+        """Since this was last asked. A link that is down has none."""
+        if self.down or not self._connected:
+            return Segments()
+        before, self._counted = self._counted, segments_of(self._connection)
+        return Segments(max(self._counted.resent - before.resent, 0), max(self._counted.sent - before.sent, 0))
 
     def close(self) -> None:
         self._task.cancel()
@@ -173,10 +184,11 @@ class Link:
         while True:
             self._connected = False
             try:
-                async with self._dialler.dial(self.name, self.url) as socket:
+                async with self._dialler.dial(self.name, self.url) as websocket:
                     self._connected, self.down, self._stalled = True, None, False
                     self._quiet_ticks = self._heard_of_at = 0
-                    await self._channel.run(socket)
+                    self._connection, self._counted = websocket.get_extra_info("socket"), Segments()
+                    await self._channel.run(websocket)
                 self._fail("closed the link")
             except (aiohttp.ClientError, OSError) as error:
                 is_stranger = isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 404

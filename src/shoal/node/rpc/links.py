@@ -12,6 +12,7 @@ from shoal.node.rpc.detours import Detours
 from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.link import Link
+from shoal.node.rpc.segments import Segments
 from shoal.runtime.network import Call, Reply, Unavailable
 
 TICK_S = 0.25
@@ -67,6 +68,9 @@ class Links:
 
     def is_down(self, node: str) -> bool:
         return node in self._links and self._links[node].down is not None
+
+    def new_segments(self) -> dict[str, Segments]:
+        return {name: link.new_segments() for name, link in self._links.items()}
 
     async def watch(self) -> None:
         try:

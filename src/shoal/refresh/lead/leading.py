@@ -106,6 +106,8 @@ class Lead:
         names, avoided = self._calendar.placement().names, self._calendar.page.avoided
         candidates = [name for name in names if name not in avoided] or names
         until = loop.time() + TURN_S * schedule.turn(keeper.name, candidates, duty // self._calendar.settings.every_s)
+        if keeper.name in self._calendar.page.slow:
+            until += TURN_S * len(candidates)
         if self._archive.head.claimed_for == duty and self._archive.head.term <= self._term_at_start:
             until += WITNESSES_FIRST_S  # only a node that saw the last lead begin can tell that it died at its work
         while loop.time() < until and self._duty(self._archive.head) == duty:
