@@ -261,7 +261,10 @@ class Calendar:
 
     def owners(self, window: Window) -> list[str]:
         """Who is asked to act as the window's owner, in order."""
-        return self.page.best_first(self.placement(window.slot).owners(window))
+        layout = self.placement(window.slot)
+        if window.lane >= len(layout.crews):  # the sender has seen the lanes grow; any node can act as owner
+            window = Window(window.lane % len(layout.crews), window.slot)
+        return self.page.best_first(layout.owners(window))
 
     def crewed_by(self, name: str, start: int, stop: int = sys.maxsize) -> list[Window]:
         slots = self.page.opened_in(start, stop)

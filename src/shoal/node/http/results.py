@@ -90,7 +90,7 @@ async def list_messages(request: web.Request) -> web.StreamResponse:
 @allow("admin")
 async def list_seals(request: web.Request) -> web.Response:
     keeper, asked = parts_of(request).keeper, read_parameters(request, Range)
-    settings = keeper.calendar.settings
+    settings = (await keeper.calendar.refresh()).settings
     lanes = await together(keeper.seals.scan(lane, settings.slots(*asked.seconds)) for lane in range(settings.lanes))
     return json(
         [

@@ -39,7 +39,7 @@ class SealCatalog:
             del known[window]
         slots = list(page.opened_in(page.alias_floor, page.closed + 1))
         for lane in lanes:
-            await self._seals.catch_up(lane, slots, afresh)
+            await self._seals.catch_up(lane, page.settings.slots_with(lane, slots), afresh)
             if self._deleted_below.get(lane, page.first) < page.alias_floor:
                 await self._seals.delete_below(lane, page.alias_floor)
                 self._deleted_below[lane] = page.alias_floor

@@ -91,5 +91,6 @@ class Objects:
         return await first_answer((partial(ask, name) for name in self._sources(holders, lane)), FETCH_PATIENCE_S)
 
     def _sources(self, holders: Sequence[str], lane: int | None) -> list[str]:
-        crew = () if lane is None else self._calendar.placement().crews[lane]
+        crews = self._calendar.placement().crews
+        crew = crews[lane] if lane is not None and lane < len(crews) else ()  # it may be newer than this node's page
         return list(dict.fromkeys((self._name, *self._calendar.page.best_first(holders), *crew)))
