@@ -73,7 +73,7 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
     add("grace_s", seconds, "S", "how long a window stays open after its end (default: 2)")
     add("retain_s", positive, "S", "how long messages are kept and aliases last (default: 86400)")
     add("clock", epoch, "EPOCH", "start a replay clock here; it moves only when told (default: the wall clock)")
-    add("lanes", positive, "N", f"how many lanes users are cut into (default: one a node, at least {LEAST_LANES})")
+    add("lanes", positive, "N", f"how many lanes there are at first (default: one a node, at least {LEAST_LANES})")
     add_merge(parser)
 
 
