@@ -49,7 +49,9 @@ class Keeper:
         self.liveness = Liveness(me.name, calendar, network, wall)
         self.live_relays = LiveRelays(self.liveness.now)
         self.owner = Owner(calendar, network, self._own_gap_s)
-        self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, self._passing_gap_s, wall)
+        self.router = Router(
+            me.name, calendar, network, self._gap_s, self._own_gap_s, self._passing_gap_s, wall, self.liveness.travel_s
+        )
         self.intake = Intake(calendar, self.router, self.liveness.now)
         self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals)

@@ -70,6 +70,10 @@ class Liveness:
         """How long this node has had company without a break."""
         return self._loop.time() - self._alone_at if self.has_company else 0.0
 
+    def travel_s(self) -> float:
+        """How long a call takes to reach the farthest mate. Ring neighbours are in different zones."""
+        return max((self.round_trips_s[name] for name in self._offsets), default=0.0) / 2
+
     def _mates(self) -> list[str]:
         """The two present nodes on either side in the ring, and one more in case all of those are silent."""
         layout, away = self._calendar.placement(), self._calendar.page.away

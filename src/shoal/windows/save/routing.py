@@ -101,9 +101,10 @@ class Router:
         entering_gap_s: Callable[[], float],
         passing_gap_s: Callable[[], float],
         wall: Callable[[], float],
+        travel_s: Callable[[], float],
     ) -> None:
         self._name, self._calendar, self._network, self._gap_s, self._wall = name, calendar, network, gap_s, wall
-        self._busy_until = 0.0
+        self._travel_s, self._busy_until = travel_s, 0.0
         self._to_corners = _Leg(calendar, network, Forward, self._corners)
         self._to_owners = _Leg(calendar, network, Save, calendar.owners)
         self.entering = Waves(self._enter, entering_gap_s)
@@ -136,7 +137,8 @@ class Router:
         """A large wave repays its own calls, and would only swamp a hub."""
         if self._has_rows() and sum(map(len, parcels.values())) <= MOST_POOLED_BYTES:
             self._note_use()
-            hub = self._calendar.placement().names[self._hub_seat()]
+            # A wave that reached a distant hub after its turn would wait there for a whole turn more.
+            hub = self._calendar.placement().names[self._hub_seat(min(self._travel_s(), self._gap_s()))]
             if hub not in self._calendar.page.avoided:
                 with contextlib.suppress(Unavailable):
                     return await self._network.call(hub, Pool(parcels))

@@ -19,6 +19,8 @@ from shoal.windows.store.objects import Holds, Objects
 
 EVERY_S = 2.0
 AUDIT_EVERY_S, SHEDDING_AUDIT_EVERY_S = 30.0, 300.0
+REFRESH_S = 6.0
+MOST_LEFT_TO_REFRESH = 0.05  # of a period
 HOLDS_AT_ONCE = 8
 SCRUB_BYTES_A_PASS = 4 << 20
 LEAST_SCRUB_BYTES = 64 << 10
@@ -62,6 +64,14 @@ class Repair:
             await asyncio.sleep(EVERY_S)
             if self._calendar.page.closed != closed:
                 await asyncio.sleep(EVERY_S)
+            if self._calendar.page.closed != page.closed:
+                await asyncio.sleep(self._refresh_s())
+
+    def _refresh_s(self) -> float:
+        """How much longer to leave the core and the ledger to a refresh, if a period has just ended."""
+        page, settings = self._calendar.page, self._calendar.settings
+        has_ended = settings.clock is None and (page.closed + 1) * settings.window_s % settings.every_s == 0
+        return min(REFRESH_S, settings.every_s * MOST_LEFT_TO_REFRESH) if has_ended else 0
 
     async def _change_from(self, page: Page) -> None:
         """A slot's opening does not count. It comes just before a close, when the ledger is at its busiest."""
