@@ -14,7 +14,7 @@ from shoal.windows.placement import Placement
 from shoal.windows.settings import CREW_SIZE, Window
 
 FAR_S = 0.01  # racks, and a cloud's zones in one region, are a few milliseconds apart at most
-ROUND_TRIPS = 40  # in an analysis, one after another
+ROUND_TRIPS = 30  # in an analysis, one after another
 SEAT_S_A_RECORD = 8e-6  # on a slow core
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
 
