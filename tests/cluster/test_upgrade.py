@@ -10,6 +10,7 @@ import pytest
 
 from shoal.client.cluster import Refused
 from shoal.deploy.etcd_config import etcd_program
+from shoal.deploy.local.ports import Ports
 from tests.support import site as sites
 from tests.support.cluster import call, json_lines, shoal, shoal_json, up, wait_for
 from tests.support.etcd import require_etcd
@@ -125,3 +126,26 @@ async def test_released_hosts_keep_their_tokens_until_those_are_revoked(tmp_path
             async with asyncio.timeout(sites.PATIENCE_S):
                 while await site.request("analyst", "GET", "/v1/allowlist"):
                     await asyncio.sleep(0.1)
+
+
+def test_a_node_that_the_release_added_gets_a_lane(tmp_path, released):
+    folder, middle = tmp_path / "site", START + 450
+    records = [*chatter(100), *bots(1)]
+    with Ports() as ports:
+        (port,) = ports.take_free(1)
+        with up(folder, "--nodes", 3, "--lanes", 3, "--clock", START, env=released) as (_, old):
+            answer(old, "POST", "/v1/records", json_lines(each for each in records if each["ts"] < middle).encode())
+            added = {"name": "n3", "url": f"http://127.0.0.1:{port}"}
+            answer(old, "POST", "/v1/nodes", added)
+    config = json.loads((folder / "config" / "n0.json").read_text())
+    (folder / "config" / "n3.json").write_text(json.dumps(config | added | {"port": port, "dir": str(folder / "n3")}))
+
+    with up(folder) as (_, new):
+        answer(new, "POST", "/v1/records", json_lines(records).encode())
+        answer(new, "POST", "/v1/clock", {"now": END + 2})
+        result = answer(new, "GET", "/v1/results/1").json()
+        assert (result["messages"], member_lists(result)) == (len(records), [bot_names(0)])
+        assert [window["start"] for window in result["coverage"]["windows"] if window["lane"] == 3] == [
+            *range(middle, END, 150)
+        ]
+        assert shoal_json("verify", "--cluster", folder)["ok"]
