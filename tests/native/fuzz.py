@@ -17,8 +17,10 @@ from shoal.native.copies import RecordSet, distinct
 from shoal.native.lines import count_line_feeds
 from shoal.records.parse import parse
 from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
+from shoal.records.table import Table
 from tests.native import reference
 from tests.native.counting import check_counting
+from tests.native.scanning import check_table, some_chat
 
 ALPHABETS = [
     "abcXYZ 019",
@@ -129,6 +131,14 @@ def check_blobs(rng, records):
         blobs.unlisted(damaged(rng, blobs.listed(blob)))
 
 
+def check_tables(rng, records):
+    records = [*records, *(encode(Message(rng.choice("ab"), "1", 5.0 * at, "#r", some_chat(rng))) for at in range(8))]
+    rng.shuffle(records)
+    check_table(records)
+    with contextlib.suppress(ValueError):
+        Table.of_blob(damaged(rng, damaged(rng, b"".join(records))))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=1000)
@@ -139,6 +149,7 @@ def main():
         parsed = check_parsing(b"\n".join(some_line(rng) for _ in range(rng.choice((1, 1, 3, 60)))))
         check_dealing(parsed, rng.choice((1, 12, 400)))
         check_blobs(rng, parsed.records)
+        check_tables(rng, parsed.records)
         if rng.random() < 0.1:
             check_counting(rng.randrange(2**32))
         accepted, rejected = accepted + len(parsed.rows), rejected + len(parsed.rejected)

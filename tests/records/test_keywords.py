@@ -2,9 +2,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from shoal.records.bulk import keyword_hashes
-from shoal.records.keywords import ADDRESS, MOST_KEYWORDS, keyword_hash, keywords, usual_spelling
+from shoal.records.keywords import ADDRESS, MOST_KEYWORDS, keywords, usual_spelling
 from shoal.records.parse import LONGEST_TEXT
+from shoal.records.record import Message, encode
+from shoal.records.table import Table
+from tests.native.scanning import check_table
+
+
+def said(texts):
+    return [encode(Message("ann", "1", float(second), "#room", text)) for second, text in enumerate(texts)]
+
 
 FAMILY = "👨\u200d👩\u200d👧"
 SCOTLAND = "🏴\U000e0067\U000e0062\U000e0073\U000e0063\U000e0074\U000e007f"
@@ -96,11 +103,13 @@ PARTS = [
 
 @settings(max_examples=500, deadline=None)
 @given(st.lists(st.lists(st.sampled_from(PARTS), max_size=8).map("".join) | st.text(max_size=5)))
-def test_texts_in_bulk_give_the_same_keywords(texts):
-    words, lengths, whole = keyword_hashes(texts)
-    assert lengths.tolist() == [len(keywords(text)) for text in texts]
-    assert words.tolist() == [keyword_hash(word) for text in texts for word in keywords(text)]
-    assert whole.tolist() == keyword_hashes([text + "\u200b" for text in texts]).texts.tolist()
+def test_a_table_holds_the_keywords_of_the_plain_rules(texts):
+    check_table(said(texts))
+
+
+def test_every_character_is_read_as_the_plain_rules_say():
+    characters = [chr(point) for point in [*range(0xD800), *range(0xE000, 0x32000), *range(0xE0000, 0xE0200), 0x10FFFF]]
+    check_table(said(" a".join(characters[first : first + 20]) for first in range(0, len(characters), 20)))
 
 
 @given(st.text())
@@ -119,7 +128,7 @@ def test_the_longest_repetitive_text_is_read(unit):
 
 
 def hashes(text):
-    return keyword_hashes([text]).words.tolist()
+    return Table.of(said([text])).words.tolist()
 
 
 @pytest.mark.parametrize(
@@ -168,7 +177,7 @@ def test_a_keyword_is_shown_without_its_disguise(spellings, shown):
 
 def test_a_text_is_the_same_wherever_it_is_broken_or_stretched():
     texts = ["claim free coins", "cl aim fr-ee co.ins", "CLAIM freeeee сoins!", "claim free corn", "?"]
-    first, *same, other, empty = keyword_hashes(texts).texts.tolist()
+    first, *same, other, empty = Table.of(said(texts)).text.tolist()
     assert same == [first, first]
     assert other not in (first, 0)
     assert empty == 0

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from shoal.records.record import Heard, Message, encode
+from shoal.records.record import Message, encode
 from shoal.refresh.work import tables
 from shoal.windows.calendar import Page
 from shoal.windows.seal.contents import pack
@@ -49,15 +49,3 @@ async def test_stubs_are_made_between_refreshes_for_own_lanes(closed, slots, mon
     wanted = [seals[lane, slot] for lane in (0, 2) for slot in slots]
     assert fetched == [seal.digest for seal in wanted]
     assert [(await made.stubs(seal)).names for seal in wanted * 2] == [["ann"]] * 2 * len(fetched)
-
-
-@pytest.mark.parametrize("early", [[], [0, 1], [0, 1, 2], [0, 9]], ids=["none", "some", "all", "one never sealed"])
-def test_a_head_start_changes_no_table(early):
-    def records(numbers):
-        return [encode(Message(f"user{n % 2}", str(n), float(n), "#room", f"word{n}")) for n in numbers]
-
-    sealed = pack(Window(0, 0), records([0, 1, 2]), Settings(lanes=1)).main
-    batch = msgspec.msgpack.encode([*records(early), encode(Heard("relay", 0.0))])
-    table = tables._loaded(sealed, tables._head_start([batch, batch])).table
-    assert sorted(map(table.record, range(len(table)))) == sorted(records([0, 1, 2]))
-    assert [table.names[user] for user in table.user] == [table.message(row).user for row in range(3)]

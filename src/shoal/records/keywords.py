@@ -1,101 +1,53 @@
 """A text's keywords: words, hashtags, links, emoji and art, each the same keyword however it was disguised.
 
-The patterns here read a text's shape, which has the kind of each character in its place.
+The rules are in native/scanner.h.
 """
 
 import re
 import string
 from collections import Counter
-from collections.abc import Iterable, Iterator
-from itertools import islice
+from collections.abc import Iterable
+from importlib.resources import files
+from typing import NamedTuple
 
-from shoal.records.characters import (
-    ALPHABET,
-    IDEOGRAPH,
-    JOINER,
-    KATAKANA,
-    KINDS,
-    LETTER,
-    MARK,
-    PICTURE,
-    REGION,
-    SKELETONS,
-    SPELLINGS,
-    STOP,
-    SYLLABLE,
-    SYMBOL,
-    TAG,
-    TAG_END,
-    TONE,
-)
-from shoal.records.record import stable_hash
+import numpy as np
+from numpy.typing import NDArray
 
-MOST_KEYWORDS = 256
-"""Of one text. That is three times what a line of IRC holds; the rest of a paste adds weight and no evidence."""
-LONGEST_KEYWORD = 256
-PIECE = 12
-"""Art and spaced-out sentences have no words, so they are cut into pieces this long. Most words fit in one."""
-LEAST_ART = 12
-"""A text is art if it has this many symbols, and twice as many as it has characters in keywords."""
-ADDRESS = 1 << 32
+from shoal.native import keywords as scanner
+
+MOST_KEYWORDS = scanner.MOST_KEYWORDS
+ADDRESS = scanner.ADDRESS
 """The bit of a keyword's hash that says that it has the form of a link or a host's name."""
 
-_LATIN = f"a-zA-Z{ALPHABET}"
-_SPACED = f"{_LATIN}0-9{LETTER}"
-_UNSPACED = f"{IDEOGRAPH}{KATAKANA}{SYLLABLE}"
-_EMOJI = f"{PICTURE}{TONE}?"
-_TAGS = "b|i|u|s|em|strong|del|ins|mark|small|big|sub|sup|span|font|code|color|size|spoiler"
+scanner.load(files(__package__).joinpath("characters.txt").read_bytes())
 
-_UNSEEN = re.compile(
-    rf"""
-      (?P<emoji> {PICTURE}{TAG}{{4,6}}{TAG_END} | {_EMOJI} (?:{JOINER}{_EMOJI})++ )  # kept whole
-    | [{JOINER}{TAG}{TAG_END}]
-    | \x03 (?:[0-9]{{1,2}} (?:,[0-9]{{1,2}})?)?  # IRC colours
-    | \x04 (?:[0-9a-fA-F]{{6}} (?:,[0-9a-fA-F]{{6}})?)?
-    | ^\x01ACTION | \x01
-    | \x1b (?:\[ [0-9;]{{0,32}} m)?  # terminal colours
-    | < /? (?i:{_TAGS}) (?:\ [^<>]{{0,64}})? > | \[ /? (?i:{_TAGS}) (?:=[^\[\]]{{0,64}})? \]  # HTML and BBCode
-    | (?<![{LETTER}{_UNSPACED}{MARK}]) {MARK}++  # another script's marks, stacked on this one
-    | (?<={MARK}{{4}}) {MARK}++  # more than any script needs
-    """,
-    re.VERBOSE | re.ASCII,
-)
-_TOKEN = re.compile(
-    rf"""
-      (?P<link> (?: (?i:https?|ftp|ircs?):// | (?i:www)\.
-                  | (?:[{_LATIN}0-9\-]{{1,63}}+\.){{1,5}} [{_LATIN}]{{2,24}}+ (?= / | \?\w{{1,64}}= ) )
-                # A script without spaces is part of a link where it starts a segment or a value.
-                (?: [^\ <>"{PICTURE}{STOP}{_UNSPACED}]++ | (?<=[/=_\-]) [{_UNSPACED}{MARK}]++ )*+ )
-    | (?P<spaced> [{_LATIN}] (?P<gap>[\ .,_/+\-{SYMBOL}]) [{_LATIN}] (?:(?P=gap)[{_LATIN}])+ (?![.']?[{_SPACED}]) )
-    | (?P<word> \#?[{_SPACED}][{_SPACED}{MARK}]*+
-                (?: (?: (?:[*~`]|__|\|\|){{1,8}}+ | [.'_@$] ) [{_SPACED}][{_SPACED}{MARK}]*+ )*+
-              | \#[{_UNSPACED}][{_SPACED}{_UNSPACED}{MARK}_]*+
-              | {KATAKANA}[{KATAKANA}{MARK}]*+ )
-    | (?P<ideographs> {IDEOGRAPH}[{IDEOGRAPH}{MARK}]*+ )
-    | (?P<syllables> {SYLLABLE}[{SYLLABLE}{MARK}]*+ )
-    | (?P<emoji> {PICTURE}{TAG}++{TAG_END} | {REGION}{{2}} | {_EMOJI} (?:{JOINER}{_EMOJI})*+ )
-    """,
-    re.VERBOSE | re.ASCII,
-)
-_CHARACTER = re.compile(f".(?:{MARK})*")
-_EMPHASIS = re.compile(r"[*~`]|__|\|\|")
-_ESCAPE = re.compile("%([2-7][0-9a-fA-F])")
-_ADDRESS = re.compile(r"\.[^0-9.]{2}")
-_LOWER = str.maketrans(string.ascii_uppercase, string.ascii_lowercase)
-_UNRESERVED = frozenset(string.ascii_letters + string.digits + "-._~")
 
-# Anyone can invent a tracking parameter, so a link keeps only those that are known to choose the page.
-_PAGE_PARAMETERS = frozenset({"v", "id", "p", "q", "title", "topic", "article", "item", "story_fbid"})
+class Hashes(NamedTuple):
+    """Text t's keywords are `words[word_starts[t] : word_starts[t + 1]]`.
+
+    `texts` has a hash of each text's letters, wherever its words are broken or stretched. It is 0 with no keyword.
+    """
+
+    words: NDArray[np.uint64]
+    word_starts: NDArray[np.int64]
+    texts: NDArray[np.uint64]
 
 
 def keywords(text: str) -> list[str]:
     """As spelt, in text order and with repeats; then any art. No keyword holds a space."""
-    return [word[:LONGEST_KEYWORD] for word in islice(_scanned(*_seen(text)), MOST_KEYWORDS)]
+    return scanner.of_text(text)
 
 
 def keyword_hash(keyword: str) -> int:
     """Keywords are the same if their hashes are, which is when they look alike."""
-    return stable_hash(keyword.translate(SKELETONS)) & ~ADDRESS | ADDRESS * bool(_ADDRESS.search(keyword))
+    return scanner.likeness(keyword)[1]
+
+
+def keyword_hashes(blob: bytes, starts: NDArray[np.int64]) -> Hashes:
+    """Of the texts of the messages that start at these bytes. A negative start stands for an empty text."""
+    word_starts, texts = np.zeros(len(starts) + 1, np.int64), np.zeros(len(starts), np.uint64)
+    words = np.frombuffer(scanner.of_messages(blob, starts, word_starts[1:], texts), np.uint64)
+    return Hashes(words, word_starts, texts)
 
 
 def usual_spelling(spellings: Iterable[str]) -> str:
@@ -109,63 +61,10 @@ def usual_spelling(spellings: Iterable[str]) -> str:
     plain = "".join(min(column, key=lambda each: (each not in string.ascii_letters, each)) for column in columns)
     if plain.isascii() or not any(map(_mixes_alphabets, counts)):
         return plain if keyword_hash(plain) == keyword_hash(usual) else usual
-    latin = "".join(each if each.isascii() else each.translate(SKELETONS) for each in plain)
+    latin = "".join(each if each.isascii() else scanner.likeness(each)[0] for each in plain)
     return latin if latin.isascii() and keyword_hash(latin) == keyword_hash(usual) else usual
 
 
 def _mixes_alphabets(word: str) -> bool:
     """Whether it has both ASCII letters and Greek or Cyrillic ones."""
     return bool(re.search("[a-z]", word) and re.search("[\u0370-\u052f]", word))
-
-
-def _seen(text: str) -> tuple[str, str]:
-    """The text as spelt, less colours, tags and stacked marks; and its shape."""
-    text = text.translate(SPELLINGS)
-    shape = text.translate(KINDS)
-    cuts = [0, *(edge for match in _UNSEEN.finditer(shape) if not match.lastgroup for edge in match.span()), len(text)]
-    if len(cuts) > 2:
-        text = "".join(text[first:end] for first, end in zip(cuts[::2], cuts[1::2], strict=True))
-        shape = text.translate(KINDS)
-    return text, shape
-
-
-def _scanned(text: str, shape: str) -> Iterator[str]:
-    between, done, in_keywords = [], 0, 0
-    for match in _TOKEN.finditer(shape):
-        token = text[match.start() : match.end()]
-        between.append(text[done : match.start()])
-        done, in_keywords = match.end(), in_keywords + len(token)
-        if match.lastgroup == "word":
-            yield _EMPHASIS.sub("", token).translate(_LOWER)
-        elif match.lastgroup == "link":
-            yield from filter(None, [_link(token)])
-        elif match.lastgroup == "spaced":
-            yield from _pieces(token[::2].translate(_LOWER))
-        elif match.lastgroup == "emoji":
-            yield token
-        else:
-            characters = [token[each.start() : each.end()] for each in _CHARACTER.finditer(match[0])]
-            yield from _overlapping(characters, 2 if match.lastgroup == "ideographs" else 3)
-    strokes = " ".join([*between, text[done:]]).split(" ")
-    if sum(map(len, strokes)) >= max(LEAST_ART, 2 * in_keywords):
-        for stroke in strokes:
-            yield from _pieces(stroke)
-
-
-def _pieces(run: str) -> list[str]:
-    return [run[first : first + PIECE] for first in range(0, len(run), PIECE)]
-
-
-def _overlapping(characters: list[str], length: int) -> Iterator[str]:
-    """Without spaces or a dictionary, a phrase is known by its short runs, which are the same in any sentence."""
-    return ("".join(characters[first : first + length]) for first in range(max(1, len(characters) - length + 1)))
-
-
-def _link(link: str) -> str:
-    """Host, path and the parameters that choose the page. A path keeps its case, as shortened links need."""
-    link = _ESCAPE.sub(lambda match: plain if (plain := chr(int(match[1], 16))) in _UNRESERVED else match[0], link)
-    address, _, query = link.partition("#")[0].rstrip(".,;:!?')]}*~`|").partition("?")
-    host, _, path = address.split("://", 1)[-1].partition("/")
-    page = f"{host.translate(_LOWER).removeprefix('www.')}/{path}".rstrip("/")
-    kept = sorted(pair for pair in query.split("&") if pair.partition("=")[0] in _PAGE_PARAMETERS)
-    return f"{page}?{'&'.join(kept)}" if kept else page

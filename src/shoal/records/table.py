@@ -9,12 +9,12 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.records.bulk import keyword_hashes
+from shoal.native import blobs, columns
 from shoal.records.caps import beyond_rate
-from shoal.records.record import Message, decode_message, stable_hashes
+from shoal.records.keywords import keyword_hashes
+from shoal.records.record import Message, decode_message
 
 UNREAD = np.uint64(1)
-_BATCH = 1024  # messages held as Python objects at once: few enough to stay in the CPU's cache
 _NAME_BYTES = 72  # a short string and its place in a list
 _STORE = 1 << 32  # a row's place is its store's number times this, plus its record's number in that store
 
@@ -25,9 +25,28 @@ class Store(NamedTuple):
     data: bytes
     starts: NDArray[np.int64]
 
+    def record(self, number: int) -> bytes:
+        return self.data[self.starts[number] : self.starts[number + 1]]
+
+
+class Columns(NamedTuple):
+    """What a blob's messages give without their texts, as `Table` holds it."""
+
+    names: list[str]
+    user: NDArray[np.int32]
+    id: NDArray[np.uint64]
+    ts: NDArray[np.float64]
+    room: NDArray[np.uint64]
+    places: NDArray[np.int64]
+    store: Store
+
     @classmethod
-    def of(cls, records: Sequence[bytes]) -> "Store":
-        return cls(b"".join(records), _offsets(np.fromiter(map(len, records), np.int64, len(records))))
+    def of(cls, blob: bytes) -> "Columns":
+        size = blobs.count([blob])
+        starts, places, user = np.empty(size + 1, np.int64), np.empty(size, np.int64), np.empty(size, np.int32)
+        id_, ts, room = np.empty(size, np.uint64), np.empty(size, np.float64), np.empty(size, np.uint64)
+        rows, names = columns.of_blob(blob, starts, places, user, id_, ts, room)
+        return cls(names, user[:rows], id_[:rows], ts[:rows], room[:rows], places[:rows], Store(blob, starts))
 
 
 def records_at(stores: Sequence[Store], places: NDArray[np.int64]) -> list[bytes]:
@@ -63,16 +82,18 @@ class Table:
     @classmethod
     def of(cls, records: Sequence[bytes]) -> "Table":
         """One row for each encoded Message, in order."""
-        numbers: dict[str, int] = defaultdict(count().__next__)
-        batches = [slice(first, first + _BATCH) for first in range(0, len(records) or 1, _BATCH)]
-        user, id_, ts, room = map(np.concatenate, zip(*(_columns(records[at], numbers) for at in batches), strict=True))
-        store, unread = Store.of(records), np.zeros(len(records), np.bool_)
-        unread[beyond_rate(user, ts, id_, np.diff(store.starts), records.__getitem__)] = True
-        hashes = (keyword_hashes(_texts(records[at], unread[at])) for at in batches)
-        words, lengths, text = map(np.concatenate, zip(*hashes, strict=True))
+        return cls.of_blob(b"".join(records))
+
+    @classmethod
+    def of_blob(cls, blob: bytes) -> "Table":
+        """One row for each message, in order. Other records are passed over."""
+        names, user, id_, ts, room, places, store = Columns.of(blob)
+        starts = store.starts[places]
+        unread = beyond_rate(user, ts, id_, store.starts[places + 1] - starts, lambda row: store.record(places[row]))
+        starts[unread] = -1
+        words, word_starts, text = keyword_hashes(blob, starts)
         text[unread] = UNREAD
-        places = np.arange(len(records), dtype=np.int64)
-        return cls(list(numbers), user, id_, ts, room, text, _offsets(lengths), words, places, [store])
+        return cls(names, user, id_, ts, room, text, word_starts, words, places, [store])
 
     @classmethod
     def concat(cls, tables: Sequence["Table"]) -> "Table":
@@ -121,8 +142,7 @@ class Table:
 
     def record(self, row: int) -> bytes:
         store, number = divmod(int(self.places[row]), _STORE)
-        data, starts = self.stores[store]
-        return data[starts[number] : starts[number + 1]]
+        return self.stores[store].record(number)
 
     def records(self, rows: NDArray[np.intp]) -> list[bytes]:
         """`record` of each row."""
@@ -202,21 +222,6 @@ class Stack:
             words[first : word_starts[here.stop]] = table.words[np.repeat(mask, lengths)]
         names, user = _in_use(list(self.numbers), self.user[keep])
         return Table(names, user, id_, ts, room, text, word_starts, words, places, stores)
-
-
-def _columns(records: Sequence[bytes], numbers: dict[str, int]) -> tuple[NDArray[Any], ...]:
-    """user, id, ts and room. `numbers` gives a new name the next one."""
-    messages = list(map(decode_message, records))
-    return (
-        np.fromiter([numbers[message.user] for message in messages], np.int32, len(messages)),
-        stable_hashes([message.id for message in messages]),
-        np.fromiter([message.ts for message in messages], np.float64, len(messages)),
-        stable_hashes([message.room for message in messages]),
-    )
-
-
-def _texts(records: Sequence[bytes], unread: NDArray[np.bool_]) -> list[str]:
-    return ["" if skip else decode_message(record).text for record, skip in zip(records, unread.tolist(), strict=True)]
 
 
 def _in_use(names: list[str], user: NDArray[np.int32]) -> tuple[list[str], NDArray[np.int32]]:

@@ -29,7 +29,6 @@ class Refresher:
         return [
             self.archive.follow(),
             self.tables.keep_ready(),
-            self.tables.start_early(),
             self.lead.run(),
             self.overload.watch(),
         ]

@@ -117,7 +117,7 @@ class Handover(Team):
             deliveries = [_Delivery([late for reading in readings for late in reading.late], [])]
         for parts, nearby in deliveries:
             whole.parts += [Loaded.of(share) for share in parts]
-            whole.nearby += [Stubs.of(share.messages, share.stamps) for share in nearby if share.blob or share.stamps]
+            whole.nearby += [Stubs.of_blob(share.blob, share.stamps) for share in nearby if share.blob or share.stamps]
             whole.aliases += [alias for share in nearby for alias in share.aliases]
         return whole
 

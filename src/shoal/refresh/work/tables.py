@@ -6,21 +6,19 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple, TypeVar
 
-from shoal.records.record import MESSAGE_PREFIXES, Heard, Stamp
+from shoal.records.record import Heard, Stamp
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.work.reading import look_back, look_back_retained
 from shoal.refresh.work.region import lanes_to_keep_ready
-from shoal.runtime.tasks import Once, or_none
+from shoal.runtime.tasks import Once
 from shoal.windows.keeper import Keeper
-from shoal.windows.save.crew import decode_batch
 from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
 
 T = TypeVar("T")
 
-HEAD_START_S = 4.0
 QUERY_BYTES_A_RECORD = 2048  # about four times what the analysis needs, since a node has other work
 MOST_QUERY_RECORDS = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // QUERY_BYTES_A_RECORD
 
@@ -36,7 +34,7 @@ class Loaded(NamedTuple):
 
     @classmethod
     def of(cls, contents: Contents) -> "Loaded":
-        return cls(Table.of(contents.messages), contents.heard, contents.stamps)
+        return cls(Table.of_blob(contents.blob), contents.heard, contents.stamps)
 
 
 class _Key(NamedTuple):
@@ -50,31 +48,13 @@ class _Key(NamedTuple):
         return cls(seal.slot, seal.digest)
 
 
-class _HeadStart(NamedTuple):
-    """The messages that an open window had shortly before its end."""
-
-    messages: set[bytes]
-    table: Table
-
-
-def _head_start(batches: list[bytes]) -> _HeadStart:
-    messages = {record for batch in batches for record in decode_batch(batch) if record.startswith(MESSAGE_PREFIXES)}
-    return _HeadStart(messages, Table.of(list(messages)))
-
-
-def _loaded(blob: bytes, head_start: _HeadStart | None) -> Loaded:
-    """A head start is used only if all of it was sealed, which a record that was never acknowledged need not be."""
-    contents = unpack(blob)
-    if head_start:
-        rest = [message for message in contents.messages if message not in head_start.messages]
-        if len(rest) + len(head_start.messages) == len(contents.messages):
-            return Loaded(Table.concat([head_start.table, Table.of(rest)]), contents.heard, contents.stamps)
-    return Loaded.of(contents)
+def _loaded(blob: bytes) -> Loaded:
+    return Loaded.of(unpack(blob))
 
 
 def _stubs(blob: bytes) -> Stubs:
     contents = unpack(blob)
-    return Stubs.of(contents.messages, contents.stamps)
+    return Stubs.of_blob(contents.blob, contents.stamps)
 
 
 def within_memory(load: Callable[[Seal], Awaitable[T]]) -> Callable[[Seal], Awaitable[T]]:
@@ -95,7 +75,6 @@ class Tables:
         self._keeper = keeper
         self._ready: dict[_Key, Loaded] = {}
         self._stubs: dict[_Key, Stubs] = {}
-        self._head_starts: dict[Window, _HeadStart] = {}
         self._loading = Once[_Key, Loaded]()
         self._stubbing = Once[_Key, Stubs]()
         self._one_at_a_time = asyncio.Lock()  # more threads would only take turns with the event loop
@@ -123,7 +102,7 @@ class Tables:
     async def _make(self, seal: Seal) -> Loaded:
         blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
         async with self._one_at_a_time:
-            loaded = await asyncio.to_thread(_loaded, blob, self._head_starts.pop(seal.window, None))
+            loaded = await asyncio.to_thread(_loaded, blob)
         if seal.slot >= self._oldest_kept():
             self._ready[_Key.of(seal)], self._stubs[_Key.of(seal)] = loaded, Stubs.of_table(loaded.table, loaded.stamps)
         return loaded
@@ -140,20 +119,6 @@ class Tables:
 
     def _own_lanes(self) -> list[int]:
         return lanes_to_keep_ready(self._keeper)
-
-    async def start_early(self) -> None:
-        """Makes most of a period's last tables just before it ends, while nobody is waiting for them."""
-        keeper, settings = self._keeper, self._keeper.calendar.settings
-        if settings.clock is not None or settings.window_s <= 2 * HEAD_START_S:
-            return
-        while True:
-            await asyncio.sleep(settings.every_s - (keeper.liveness.now() + HEAD_START_S) % settings.every_s)
-            self._head_starts = {}
-            for window in (Window(lane, settings.slot(keeper.liveness.now())) for lane in self._own_lanes()):
-                if held := await or_none(keeper.disk.read(window)):
-                    async with self._one_at_a_time:
-                        self._head_starts[window] = await asyncio.to_thread(_head_start, held[0])
-            await asyncio.sleep(HEAD_START_S)
 
     async def keep_ready(self) -> None:
         keeper = self._keeper

@@ -1,4 +1,4 @@
-"""What each character is to the scanner of keywords. One table decides, so every Python and every node agree.
+"""The table of characters in plain Python, for plain_keywords.py.
 
 A character has a kind; a spelling, which takes away case, style and what cannot be seen; and, if it spells itself,
 a skeleton, which is the same for all that look alike. All three are tables for `str.translate`.
@@ -28,7 +28,7 @@ _KINDS = {
 
 
 def _read() -> tuple[str, dict[int, str], dict[int, str]]:
-    lines = files(__package__).joinpath("characters.txt").read_text("ascii").splitlines()
+    lines = files("shoal.records").joinpath("characters.txt").read_text("ascii").splitlines()
     rows = [line.split(";") for line in lines if not line.startswith("#")]
     spans = pairwise([*(int(row[0], 16) for row in rows), sys.maxunicode + 1])
     kinds: list[str] = []

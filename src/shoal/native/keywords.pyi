@@ -1,0 +1,17 @@
+"""The scanner of keywords. Use it through records/keywords.py, which loads its table of characters."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+ADDRESS: int
+MOST_KEYWORDS: int
+
+def load(characters: bytes, /) -> None: ...
+def of_text(text: str, /) -> list[str]: ...
+def likeness(keyword: str, /) -> tuple[str, int]:
+    """Its skeleton and its hash."""
+
+def of_messages(
+    blob: bytes, starts: NDArray[np.int64], word_ends: NDArray[np.int64], texts: NDArray[np.uint64], /
+) -> bytearray:
+    """The hashes of the keywords of the message at each start in turn, as uint64. A negative start is passed over."""

@@ -1,0 +1,173 @@
+/* Cuts a text into keywords: words, hashtags, links, emoji and art. Needs no GIL.
+ * tests/native/plain_keywords.py states the same rules as regular expressions. */
+#pragma once
+
+#include "links.h"
+
+/* Of one text. That is three times what a line of IRC holds; the rest of a paste adds weight and no evidence. */
+#define MOST_KEYWORDS 256
+#define LONGEST_KEYWORD 256
+/* Art and spaced-out sentences have no words, so they are cut into pieces this long. Most words fit in one. */
+#define PIECE 12
+/* A text is art if it has this many symbols, and twice as many as it has characters in keywords. */
+#define LEAST_ART 12
+#define MOST_EMPHASES 8 /* between two parts of a word */
+
+/* Starts as zeros, and serves for any number of texts. `keywords` are those of the last. */
+typedef struct {
+    Seen text;
+    Point *links, *links_end;
+    Points *pairs;
+    size_t room;
+    size_t count;
+    Points keywords[MOST_KEYWORDS];
+} Scanner;
+
+typedef enum { NOTHING, LINK, SPACED_OUT, WORD, EMPHASISED, PAIRS, TRIPLES, EMOJI } Token;
+
+static inline Shape after_spaced_out(Shape at) {
+    uint8_t gap = at[1];
+    Shape end = at + 1;
+    while (end[0] == gap && is(end[1], LATIN)) end += 2;
+    for (; end - at >= 5; end -= 2)
+        if (!is(end[*end == '.' || *end == '\''], SPACED)) return end;
+    return NULL;
+}
+
+static inline size_t emphasis_size(Shape at) {
+    return *at == '*' || *at == '~' || *at == '`' ? 1 : 2 * ((*at == '_' || *at == '|') && at[1] == *at);
+}
+
+static inline Shape after_spaced_word(Shape at, Token *token) {
+    for (*token = WORD;;) {
+        Shape end = at = after_all(at, SPACED | MARKS);
+        if (*at == ' ') return at;
+        for (int left = MOST_EMPHASES; left && emphasis_size(end); left--) end += emphasis_size(end);
+        if (end > at && is(*end, SPACED)) at = end, *token = EMPHASISED;
+        else if (is(*at, JOINS) && is(at[1], SPACED)) at++;
+        else return at;
+    }
+}
+
+static inline Shape after_script(Shape at) {
+    for (uint8_t script = *at; *at == script || *at == MARK;) at++;
+    return at;
+}
+
+/* The token that starts here. NOTHING is one character. */
+static inline Shape after_token(const Seen *text, Shape at, Token *token) {
+    Shape end;
+    if (is(*at, LABEL) && (end = after_link(text, at))) return *token = LINK, end;
+    if (is(*at, LATIN) && is(at[1], GAP) && (end = after_spaced_out(at))) return *token = SPACED_OUT, end;
+    if (is(*at, SPACED)) return after_spaced_word(at, token);
+    switch (*at) {
+    case '#':
+        if (is(at[1], SPACED)) return after_spaced_word(at + 1, token);
+        if (is(at[1], UNSPACED)) return *token = EMPHASISED, after_all(at + 1, SPACED | UNSPACED | MARKS | UNDERSCORE);
+        break;
+    case KATAKANA: return *token = WORD, after_script(at);
+    case IDEOGRAPH: return *token = PAIRS, after_script(at);
+    case SYLLABLE: return *token = TRIPLES, after_script(at);
+    case PICTURE:
+        end = after_run(at + 1, TAG);
+        return *token = EMOJI, end > at + 1 && *end == TAG_END ? end + 1 : after_pictures(at);
+    case REGION:
+        if (at[1] == REGION) return *token = EMOJI, at + 2;
+    }
+    return *token = NOTHING, at + 1;
+}
+
+static inline Point *points_at(const Scanner *scanner, Shape at) { return scanner->text.points + (at - scanner->text.shape); }
+
+static inline void add_keyword(Scanner *scanner, Point *at, Point *end) {
+    if (scanner->count < MOST_KEYWORDS)
+        scanner->keywords[scanner->count++] = (Points){at, end - at > LONGEST_KEYWORD ? at + LONGEST_KEYWORD : end};
+}
+
+static void add_pieces(Scanner *scanner, Point *at, Point *end) {
+    for (; end - at > PIECE; at += PIECE) add_keyword(scanner, at, at + PIECE);
+    if (at < end) add_keyword(scanner, at, end);
+}
+
+/* Without spaces or a dictionary, a phrase is known by its short runs, which are the same in any sentence. */
+static void add_overlapping(Scanner *scanner, Shape at, Shape end, int length) {
+    Shape last = at;
+    while (length-- && last < end) last = after_run(last + 1, MARK);
+    for (;; at = after_run(at + 1, MARK), last = after_run(last + 1, MARK)) {
+        add_keyword(scanner, points_at(scanner, at), points_at(scanner, last));
+        if (last == end) return;
+    }
+}
+
+/* Rewrites the token's points in place. Its shape stays. */
+static inline void add_token(Scanner *scanner, Token token, Shape at, Shape end) {
+    Point *first = points_at(scanner, at), *last = first + (end - at), *out = first;
+    switch (token) {
+    case WORD:
+        for (; out < last; out++) *out = lower(*out);
+        return add_keyword(scanner, first, last);
+    case EMPHASISED:
+        for (Point *point = first; point < last;) {
+            size_t hidden = emphasis_size(at + (point - first));
+            if (hidden) point += hidden;
+            else *out++ = lower(*point++);
+        }
+        return add_keyword(scanner, first, out);
+    case SPACED_OUT:
+        for (ptrdiff_t i = 0; i < end - at; i += 2) *out++ = lower(first[i]);
+        return add_pieces(scanner, first, out);
+    case LINK:
+        out = scanner->links_end;
+        scanner->links_end = write_link(out, (Points){first, last}, scanner->pairs);
+        if (scanner->links_end > out) add_keyword(scanner, out, scanner->links_end);
+        return;
+    case PAIRS: return add_overlapping(scanner, at, end, 2);
+    case TRIPLES: return add_overlapping(scanner, at, end, 3);
+    case EMOJI: return add_keyword(scanner, first, last);
+    case NOTHING: return;
+    }
+}
+
+/* The strokes are what lies between tokens and spaces. */
+static void add_art(Scanner *scanner) {
+    Shape stroke = scanner->text.shape, at = stroke;
+    for (Shape end; *at; at = end) {
+        Token token;
+        end = after_token(&scanner->text, at, &token);
+        if (token == NOTHING && *at != ' ') continue;
+        add_pieces(scanner, points_at(scanner, stroke), points_at(scanner, at));
+        stroke = end;
+    }
+    add_pieces(scanner, points_at(scanner, stroke), points_at(scanner, at));
+}
+
+static void release_scanner(Scanner *scanner) {
+    free(scanner->text.points), free(scanner->text.shape), free(scanner->links), free(scanner->pairs);
+}
+
+static bool make_room(Scanner *scanner, size_t points) {
+    if (points <= scanner->room) return true;
+    release_scanner(scanner);
+    scanner->text = (Seen){malloc(points * sizeof(Point)), malloc(points)};
+    scanner->links = malloc(points * sizeof(Point));
+    scanner->pairs = malloc((points / 2 + 1) * sizeof(Points));
+    scanner->room = scanner->text.points && scanner->text.shape && scanner->links && scanner->pairs ? points : 0;
+    return scanner->room;
+}
+
+/* Finds the keywords, as spelt, in text order and with repeats; then any art. False for want of memory. */
+static inline bool scan(Scanner *scanner, Span utf8) {
+    if (!make_room(scanner, (utf8.size + 1) * MOST_POINTS)) return false;
+    see(utf8, &scanner->text);
+    scanner->count = 0, scanner->links_end = scanner->links;
+    size_t in_keywords = 0, symbols = 0;
+    for (Shape at = after_run(scanner->text.shape, ' '), end; *at; at = after_run(end, ' ')) {
+        if (scanner->count == MOST_KEYWORDS) return true;
+        Token token;
+        end = after_token(&scanner->text, at, &token);
+        if (token == NOTHING) symbols++;
+        else in_keywords += end - at, add_token(scanner, token, at, end);
+    }
+    if (symbols >= LEAST_ART && symbols >= 2 * in_keywords) add_art(scanner);
+    return true;
+}
