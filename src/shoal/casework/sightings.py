@@ -72,7 +72,7 @@ class Sightings:
             return
         if rejected:
             parsed = parsed.only(~np.isin(parsed.rows["line"], [rejection.line for rejection in rejected]))
-        spans = self._spans(parsed.ts)
+        spans = parsed.spans(self._span_s)
         for span, count in counts_of(spans).items():
             own, relays, places = parsed, parsed.relay_names, parsed.rows["relay"]
             if count < len(spans) or rejected:  # a frame names only its own relays
@@ -86,7 +86,8 @@ class Sightings:
     async def relays_of(self, name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> list[list[str]]:
         """For each name and time, the relays that the nodes which answer know to have sent it."""
         keys, relays = _keys(name_hash, ts).tolist(), defaultdict[int, set[str]](set)
-        call = WhoSighted(Route.from_node(self._name, self._calendar), np.unique(self._spans(ts)).tolist(), keys)
+        spans = np.unique(ts.astype(np.int64) // self._span_s).tolist()
+        call = WhoSighted(Route.from_node(self._name, self._calendar), spans, keys)
         for key, relay in await self._who_sighted(call) if keys else ():
             relays[key].add(relay)
         return [sorted(relays[key]) for key in keys]
@@ -102,9 +103,6 @@ class Sightings:
                     await asyncio.to_thread(self._forget, forgotten_below := first)
         finally:
             self._append(self._unwritten)
-
-    def _spans(self, ts: NDArray[np.float64]) -> NDArray[np.int64]:
-        return ts.astype(np.int64) // self._span_s
 
     async def _who_sighted(self, call: WhoSighted) -> list[tuple[int, str]]:
         async def own() -> list[tuple[int, str]]:

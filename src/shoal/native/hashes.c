@@ -1,4 +1,4 @@
-/* The stable hashes of many texts at once. */
+/* Hashes of many texts or numbers at once. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
@@ -18,7 +18,21 @@ static PyObject *of_texts(PyObject *module, PyObject *args) {
     return hashes;
 }
 
-static PyMethodDef functions[] = {{"of_texts", of_texts, METH_VARARGS, NULL}, {NULL}};
+static PyObject *mix(PyObject *module, PyObject *args) {
+    Py_buffer numbers;
+    if (!PyArg_ParseTuple(args, "w*", &numbers)) return NULL;
+    for (uint8_t *at = numbers.buf, *end = at + numbers.len / 8 * 8; at < end; at += 8) {
+        uint64_t number = load64(at);
+        number = (number ^ number >> 30) * 0xBF58476D1CE4E5B9ULL;
+        number = (number ^ number >> 27) * 0x94D049BB133111EBULL;
+        number ^= number >> 31;
+        memcpy(at, &number, sizeof number);
+    }
+    PyBuffer_Release(&numbers);
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef functions[] = {{"of_texts", of_texts, METH_VARARGS, NULL}, {"mix", mix, METH_VARARGS, NULL}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.hashes", .m_methods = functions};
 
 PyMODINIT_FUNC PyInit_hashes(void) { return PyModuleDef_Init(&definition); }

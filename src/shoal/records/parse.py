@@ -1,7 +1,7 @@
 """JSON Lines to canonical records. A bad line is rejected alone, with a reason that its sender can act on."""
 
 import re
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import msgspec
@@ -39,6 +39,7 @@ class Parsed:
     rows: NDArray[np.void]
     relay_names: list[str | None]
     rejected: list[Rejected]
+    _spans: dict[int, NDArray[np.int64]] = field(default_factory=dict, init=False)
 
     @property
     def ts(self) -> NDArray[np.float64]:
@@ -54,7 +55,9 @@ class Parsed:
 
     def spans(self, seconds: int) -> NDArray[np.int64]:
         """The number of the slot, or other span of so many seconds, that each row is in."""
-        return self.ts.astype(np.int64) // seconds
+        if seconds not in self._spans:
+            self._spans[seconds] = self.ts.astype(np.int64) // seconds
+        return self._spans[seconds]
 
     def only(self, wanted: NDArray[np.bool_] | NDArray[np.intp]) -> "Parsed":
         return replace(self, rows=self.rows[wanted])
@@ -104,7 +107,7 @@ _REASONS = {
 }
 _RULES = LONGEST_LINE_BYTES, LONGEST_NAME, LONGEST_TEXT, LATEST_S, epoch_seconds, fold, starts_piece
 _SURROGATE = re.compile(rb"\\u[dD][89a-fA-F]")
-_check_syntax = msgspec.json.Decoder(msgspec.defstruct("_Line", [(field, Any, None) for field in _MUST_BE])).decode
+_check_syntax = msgspec.json.Decoder(msgspec.defstruct("_Line", [(name, Any, None) for name in _MUST_BE])).decode
 
 
 def parse(body: bytes, first_line: int = 1) -> Parsed:

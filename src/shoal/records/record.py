@@ -84,6 +84,5 @@ def stable_hashes(texts: Iterable[str]) -> NDArray[np.uint64]:
 
 def mixed(numbers: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """A one-to-one scramble (SplitMix64's), so that sums of related numbers do not collide."""
-    numbers = (numbers ^ (numbers >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    numbers = (numbers ^ (numbers >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return numbers ^ (numbers >> np.uint64(31))
+    hashes.mix(numbers := np.array(numbers, np.uint64, order="C"))
+    return numbers

@@ -3,8 +3,6 @@
 from collections import Counter
 from collections.abc import Iterator
 
-import numpy as np
-
 from shoal.arrays.counts import counts_of
 from shoal.records.parse import Parsed
 from shoal.records.record import Message, Stamp, decode, mixed, stable_hash
@@ -34,7 +32,7 @@ class Sampler:
         limits = {
             slot: max(FULLY_SAMPLED / (self._seen[slot] + self._already), LEAST_SHARE) * 2.0**64 for slot in counts
         }
-        for row in np.flatnonzero(draws < max(limits.values())).tolist():
+        for row in (draws < max(limits.values())).nonzero()[0].tolist():
             name_hash, _, _, _, start, size, place = parsed.rows.item(row)
             if draws.item(row) >= limits[slots.item(row)] or not (relay := parsed.relay_names[place]):
                 continue

@@ -77,14 +77,15 @@ class Intake:
 
     def _untimely(self, parsed: Parsed) -> dict[int, str]:
         settings, now = self._calendar.settings, self._now()
-        age, oldest = now - parsed.ts, self._calendar.page.oldest_taken(now)
+        ts, oldest = parsed.ts, self._calendar.page.oldest_taken(now)
         untimely = {
-            row: f"ts is {age[row]:.0f} s old, and the limit is {now - oldest:.0f} s"
-            for row in np.flatnonzero(parsed.ts < oldest).tolist()
+            row: f"ts is {now - ts[row]:.0f} s old, and the limit is {now - oldest:.0f} s"
+            for row in (ts < oldest).nonzero()[0].tolist()
         }
         if settings.clock is None:
-            for row in np.flatnonzero(age < -settings.window_s).tolist():
-                untimely[row] = f"ts is {-age[row]:.0f} s ahead of the clock, and the limit is {settings.window_s} s"
+            limit_s = settings.window_s
+            for row in (ts > now + limit_s).nonzero()[0].tolist():
+                untimely[row] = f"ts is {ts[row] - now:.0f} s ahead of the clock, and the limit is {limit_s} s"
         return untimely
 
     async def _save(self, pending: Parcels, pieces: Pieces) -> dict[Window, Window]:
