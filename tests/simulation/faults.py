@@ -8,7 +8,7 @@ import contextlib
 import functools
 
 from shoal.windows.placement import Roster
-from shoal.windows.settings import CREW_SIZE
+from shoal.windows.settings import CREW_SIZE, Member
 from tests.simulation.disk import Platter
 from tests.simulation.weather import Storm
 
@@ -228,10 +228,12 @@ class Faults:
         )
 
     async def grow(self, _):
-        """Several new nodes join in one change, and the lanes are cut anew."""
+        """Several new nodes join in one change, and the lanes are cut anew. Their zones may reorder the ring."""
         world, newcomers = self._world, []
         for _ in range(min(self._random.randint(2, 4), self._most_machines - len(world.machines))):
-            world.start(machine := world.new_machine(f"n{len(world.machines)}"))
+            machine = world.new_machine(f"n{len(world.machines)}")
+            machine.member = Member(machine.name, machine.member.url, self._random.choice(["", "z"]))
+            world.start(machine)
             newcomers.append(machine.member)
         await self._change_roster(
             lambda roster: functools.reduce(

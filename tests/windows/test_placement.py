@@ -61,3 +61,12 @@ def test_nodes_beyond_the_number_of_lanes_each_bring_one_and_crew_an_even_share(
         roster = roster.joined_by(Member(f"n{number}", f"url{number}"))
     assert sorted(roster.homes) == sorted(member.name for member in roster.members)
     assert set(Counter(name for crew in Placement(roster, ()).crews for name in crew).values()) == {3}
+
+
+@given(st.permutations(range(12)))
+def test_crews_still_span_the_zones_in_whatever_order_nodes_are_added(order):
+    roster = roster_of(12, zones=3)
+    for number in order:
+        roster = roster.joined_by(Member(f"new{number}", f"url-new{number}", f"z{number % 3}"))
+    zone = {member.name: member.zone for member in roster.members}
+    assert all(len({zone[name] for name in crew}) == 3 for crew in Placement(roster, ()).crews)

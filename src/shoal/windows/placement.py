@@ -37,7 +37,10 @@ class Roster(msgspec.Struct, frozen=True):
         draining = tuple(name for name in self.draining if name != member.name)
         stays = any((known.name, known.url) == (member.name, member.url) for known in self.members)
         arrivals = self.arrivals if stays else (*self.arrivals, member.name)
-        return Roster(tuple(members.values()), tuple(homes), draining, arrivals).with_a_lane_each()
+        ring = list(members.values())
+        if len(ring) > len(self.members):  # a new order makes repair move many copies, so it must spread them better
+            ring = min(ring, zones_in_turn(ring), key=_crew_mates_in_one_zone)
+        return Roster(tuple(ring), tuple(homes), draining, arrivals).with_a_lane_each()
 
     def with_a_lane_each(self) -> "Roster":
         """Adds a lane for each staying member that is home to none. No lane is ever taken away."""
@@ -66,6 +69,12 @@ def zones_in_turn(members: Sequence[Member]) -> list[Member]:
         place[member.name] = (seen[member.zone] + 0.5) / sizes[member.zone], member.zone
         seen[member.zone] += 1
     return sorted(members, key=lambda member: place[member.name])
+
+
+def _crew_mates_in_one_zone(ring: Sequence[Member]) -> int:
+    zones = [member.zone for member in (*ring, *ring[: CREW_SIZE - 1])]
+    crews = (zones[first : first + CREW_SIZE] for first in range(len(ring)))
+    return sum(one == other for crew in crews for one, other in itertools.combinations(crew, 2))
 
 
 class Placement:

@@ -58,9 +58,10 @@ function relayCells(slot) {
 }
 
 function liveGrid({ slots, settings }) {
-  function cells({ open, unsealed }) {
+  function cells({ start, open, unsealed }) {
+    const { lanes } = settings.earlier_lanes.find((earlier) => start < earlier.before) ?? settings;
     const state = (lane) => (open ? "open" : unsealed.includes(lane) ? "unsealed" : "sealed");
-    return el("div.cells", Array.from({ length: settings.lanes }, (_, lane) => cell(state(lane), `Lane ${lane}`)));
+    return el("div.cells", Array.from({ length: lanes }, (_, lane) => cell(state(lane), `Lane ${lane}`)));
   }
   return table([["Slot (UTC)", (slot) => moment(slot.start), "tight"], ["Windows, by lane", cells, "wide"]], slots);
 }
