@@ -1,5 +1,6 @@
 """From screened entries to the tensor that Tucker3 sees."""
 
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -28,6 +29,7 @@ FULL_CELL = 256 * _ENTRY
 """A fuller cell is sampled down to this, by users' names, so that a crowd's size costs nothing."""
 _KEYWORD_BITS = 63 - BIN_BITS
 _UNIT = 1024
+_IN_COMPANY, _ALONE = 1, 2
 
 
 class Floors(NamedTuple):
@@ -73,11 +75,11 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     filled = mass * weight**2 / user_total
     values = np.stack([mass, filled * own, filled * np.bincount(pair, mass)[pair], new_user], 1).astype(np.int32)
     weighed, accompanied = team.ask(
-        Ask.scrambled(word << np.uint64(BIN_BITS) | bin_, values, _weigh, BIN_BITS),
+        Ask.scrambled(word << np.uint64(BIN_BITS) | bin_, values, partial(_weigh, floors), BIN_BITS),
         in_company(word, user, entries.timed, entries.weight),
     )
-    cell_total, strength, alone = weighed.T
-    at = np.flatnonzero((accompanied & (strength > floors.keyword)) | (alone > floors.lone_keyword))
+    cell_total, promise = weighed.T
+    at = np.flatnonzero(promise + accompanied >= _ALONE)
     tensor = Sparse(
         user=user[at],
         keyword=word[at],
@@ -98,10 +100,11 @@ def _masses(weight: Array, new_user: Array, bin_: Array) -> Array:
     return np.asarray(_ENTRY // FULL_WEIGHT * np.minimum(repeats, MOST_REPEATS) * weight // repeats + 1)
 
 
-def _weigh(cells: Array, totals: Array) -> Array:
-    """Each cell's total, and about the energy of a component made of words like its word, and of its word alone."""
+def _weigh(floors: Floors, cells: Array, totals: Array) -> Array:
+    """Each cell's total, and whether its word promises a component: alone, among words like it, or (0) not at all."""
     mass, users = totals[:, :1], totals[:, 3:]
     starts, lengths = runs(cells >> np.uint64(BIN_BITS))
     filled = np.add.reduceat(totals[:, 1:3] * (_UNIT * mass // (mass + CELL_FLOOR)), starts)
     energies = filled / np.add.reduceat(mass, starts) / _UNIT * (np.add.reduceat(users, starts) >= FEWEST_USERS - 1)
-    return np.hstack([mass + CELL_FLOOR, np.repeat(energies, lengths, axis=0)]).astype(np.float32)
+    promise = np.where(energies[:, 1] > floors.lone_keyword, _ALONE, _IN_COMPANY * (energies[:, 0] > floors.keyword))
+    return np.column_stack([mass + CELL_FLOOR, np.repeat(promise, lengths)])

@@ -47,4 +47,4 @@ def in_fixed_lines(index: Index) -> Ask:
         inside = ranges(fixed, np.full(len(fixed), SHINGLE))
         return distinct(words[inside] | message[inside].astype(np.uint64))
 
-    return Ask.of(shingle, new_user, lambda _, users: users).then(tokens)
+    return Ask.of(key_of(shingle), new_user, lambda _, users: users).then(tokens)
