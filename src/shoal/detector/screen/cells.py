@@ -42,6 +42,11 @@ class Cells(NamedTuple):
     own: Array
 
 
+def repeat_limits() -> Array:
+    """Times x 2: the most that may be expected of a user for so many uses to be a habit, and a repeat."""
+    return np.stack([largest_means(HABIT_CHANCE), largest_means(REPEAT_CHANCE)], 1)
+
+
 class CellCounter:
     def __init__(self, index: Index) -> None:
         self._index = index
@@ -49,7 +54,6 @@ class CellCounter:
         columns = index.user, place | index.copied, index.room_size, index.in_room
         self._messages = np.stack(columns, 1, dtype=np.uint32, casting="unsafe")  # together, to be fetched at once
         self._users = np.stack([index.volume, np.maximum(ALWAYS_TIMES, ALWAYS_SHARE * index.activity)], 1)
-        self._means = np.stack([largest_means(HABIT_CHANCE), largest_means(REPEAT_CHANCE)], 1)
 
     def count(self, tokens: Array) -> Cells:
         """For a slice of the index's tokens that cuts no word."""
@@ -58,6 +62,6 @@ class CellCounter:
         least_rooms = (uses > FREQUENT) * np.ceil(ROOM_FOR_ROOT * np.sqrt(uses, dtype=np.float32)).astype(np.int32)
         limits = FEWEST_USERS, index.totals.messages, REPEAT_RATIO, DEVOTED_SHARE
         keys, counts, place, own = (np.empty(size, kind) for kind in (np.uint64, np.int32, np.int32, np.uint8))
-        facts = uses, least_rooms, self._messages, self._users, self._means
+        facts = uses, least_rooms, self._messages, self._users, repeat_limits()
         found = cells.count(tokens, *facts, limits, keys, counts, place, own)
         return Cells(keys[:found], counts[:found], place, own)

@@ -20,14 +20,16 @@ from shoal.refresh.work.examine import Holdings, examine
 from shoal.refresh.work.handover import Handover
 from shoal.refresh.work.mail import Mail, SeatPost
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.reading import Reader, look_ahead
+from shoal.refresh.work.reading import Reader, Scope, look_ahead
 from shoal.refresh.work.right_of_way import RightOfWay
 from shoal.refresh.work.tables import Tables, TooLarge, within_memory
+from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import PASSING, or_none, together
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.seals import Seal
+from shoal.windows.settings import Window
 
 log = logging.getLogger(__name__)
 
@@ -110,11 +112,15 @@ class Worker:
 
     async def _run_seat(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
         job, calendar = plan.job, self._keeper.calendar
-        await calendar.until_closed(job.read_through)
+        lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
+        warming = asyncio.ensure_future(warm_up(self._sealed_records(lanes, job.scope)))
+        try:
+            await calendar.until_closed(job.read_through)
+        finally:
+            warming.cancel()
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
         started, settings = time.perf_counter(), calendar.settings
         team = Handover(post, seat, plan, settings)
-        lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
         is_awaited = not job.is_query and job.unless is None
         load, load_nearby = team.dealing(self._tables.load, self._fetch), team.dealing(self._tables.stubs, self._fetch)
         load = within_memory(load) if job.is_query else load
@@ -140,6 +146,11 @@ class Worker:
             return result
         finally:
             thread.shutdown(wait=False)
+
+    def _sealed_records(self, lanes: list[int], scope: Scope) -> int:
+        known, settings = self._keeper.seals.known, self._keeper.calendar.settings
+        slots = settings.slots(max(scope.start, scope.end - settings.horizon_s), scope.end)
+        return sum(seal.records for lane in lanes for slot in slots if (seal := known.get(Window(lane, slot))))
 
     async def _fetch(self, seal: Seal) -> bytes:
         return await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
