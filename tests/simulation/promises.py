@@ -3,14 +3,13 @@
 import msgspec
 from msgspec.structs import replace
 
-from shoal.native.blobs import split
+from shoal.native.blobs import split, unlisted
 from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode, stable_hashes
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.lead.retention import LONGEST_WAIT_S
 from shoal.refresh.work.reading import listed_in_full
 from shoal.windows.calendar import decode_page
 from shoal.windows.placement import Roster
-from shoal.windows.save.crew import decode_batch
 from shoal.windows.save.owner import Save
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
@@ -54,7 +53,7 @@ class Promises:
     # Saving
 
     def batch_synced(self, machine, window, batch):
-        for record in decode_batch(batch):
+        for record in split(unlisted(batch)):
             self.history.synced[window, record].add(machine.name)
 
     def call_answered(self, call, unsaved):

@@ -3,10 +3,11 @@
 from functools import partial
 from unittest.mock import patch
 
+from shoal.native.blobs import split, unlisted
 from shoal.records.record import encode
 from shoal.refresh.lead import retention, review
 from shoal.windows.calendar import Page
-from shoal.windows.save.crew import CrewMember, decode_batch
+from shoal.windows.save.crew import CrewMember
 from shoal.windows.seal.contents import unpack
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.store.objects import Objects
@@ -35,7 +36,7 @@ async def _confirm_what_is_held(self, call):
     """Batches alone would be harmless, since a seal has whatever two members' batches do. A rival's object is not."""
     if (epoch := await _append(self, call)) is not None:
         return epoch
-    held = {record for batch in (await self._disk.read(call.window))[0] for record in decode_batch(batch)}
+    held = {record for batch in (await self._disk.read(call.window))[0] for record in split(unlisted(batch))}
     for copy, blob in list(self._disk._platter.objects.values()):
         if (
             copy.kind != "result"
@@ -44,7 +45,7 @@ async def _confirm_what_is_held(self, call):
         ):
             contents = unpack(blob)
             held.update(contents.messages, map(encode, contents.aliases + contents.heard))
-    return self._calendar.page.epoch if held.issuperset(decode_batch(call.batch)) else None
+    return self._calendar.page.epoch if held.issuperset(split(unlisted(call.batch))) else None
 
 
 async def _confirm_before_sync(self, call):

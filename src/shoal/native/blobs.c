@@ -80,7 +80,8 @@ static PyObject *times(PyObject *module, PyObject *bytes) {
     PyObject *column = PyBytes_FromStringAndSize(NULL, extent.records * sizeof ts);
     if (!column) return NULL;
     PyThreadState *state = release_gil(blob.size);
-    for (char *out = PyBytes_AS_STRING(column); next_record(&blob, &record, &ts); out += sizeof ts) memcpy(out, &ts, sizeof ts);
+    for (char *out = PyBytes_AS_STRING(column); next_record(&blob, &record, &ts); out += sizeof ts)
+        memcpy(out, &ts, sizeof ts);
     take_gil(state);
     return column;
 }
@@ -89,7 +90,8 @@ static PyObject *starting_with(PyObject *module, PyObject *args) {
     PyObject *bytes, *wanted;
     Span blob, prefix, record;
     double ts;
-    if (!PyArg_ParseTuple(args, "OO", &bytes, &wanted) || !span_of(bytes, &blob) || !span_of(wanted, &prefix)) return NULL;
+    if (!PyArg_ParseTuple(args, "OO", &bytes, &wanted) || !span_of(bytes, &blob) || !span_of(wanted, &prefix))
+        return NULL;
     const uint8_t *first = blob.at, *stop = blob.at;
     int order = -1;
     while (order <= 0 && next_record(&blob, &record, &ts)) {
@@ -150,7 +152,8 @@ static PyObject *unlisted(PyObject *module, PyObject *args) {
     PyObject *blob = PyBytes_FromStringAndSize(NULL, list.len);
     if (blob) {
         PyThreadState *state = release_gil(list.len);
-        uint8_t *start = (uint8_t *)PyBytes_AS_STRING(blob), *stop = copy_items(list.buf, (uint8_t *)list.buf + list.len, start);
+        uint8_t *start = (uint8_t *)PyBytes_AS_STRING(blob),
+                *stop = copy_items(list.buf, (uint8_t *)list.buf + list.len, start);
         take_gil(state);
         if (stop) _PyBytes_Resize(&blob, stop - start);
         else Py_SETREF(blob, not_a_blob());
@@ -183,7 +186,8 @@ static inline int compare(const Keyed *a, const Keyed *b) {
 /* A merge sort that drops copies, and returns how many records are left. `spare` has room for half of them. */
 static size_t sort_distinct(Keyed *records, size_t size, Keyed *spare) {
     if (size < 2) return size;
-    Keyed *right = records + size / 2, *right_end = right + sort_distinct(right, size - size / 2, spare), *out = records;
+    Keyed *right = records + size / 2, *right_end = right + sort_distinct(right, size - size / 2, spare),
+          *out = records;
     Keyed *left = spare, *left_end = left + sort_distinct(records, size / 2, spare);
     memcpy(left, records, (left_end - left) * sizeof(Keyed));
     while (left < left_end && right < right_end) {

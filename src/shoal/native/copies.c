@@ -38,7 +38,8 @@ static inline Place *find(const Set *set, Span record, uint32_t hash) {
         Place *place = &set->places[at & (set->size - 1)];
         if (!place->filled) return place;
         size_t start = place->filled - 1;
-        if (place->hash == hash && record.size <= set->blob.size - start && !memcmp(set->blob.at + start, record.at, record.size))
+        if (place->hash == hash && record.size <= set->blob.size - start &&
+            !memcmp(set->blob.at + start, record.at, record.size))
             return place;
     }
 }
@@ -86,7 +87,8 @@ static bool add_all(Set *set, PyObject *blob, const Set *known) {
         }
         for (size_t i = 0; large->size && i < count; i++) {
             Place place = large->places[hashes[i] & (large->size - 1)];
-            for (size_t ahead = 0; place.filled && place.hash == hashes[i] && ahead < 3 * CACHE_LINE; ahead += CACHE_LINE)
+            for (size_t ahead = 0; place.filled && place.hash == hashes[i] && ahead < 3 * CACHE_LINE;
+                 ahead += CACHE_LINE)
                 __builtin_prefetch(large->blob.at + Py_MIN(place.filled + ahead, large->blob.size));
         }
         for (size_t i = 0; i < count; i++) {
@@ -154,6 +156,7 @@ static int start(PyObject *module) {
 
 static PyMethodDef functions[] = {{"distinct", distinct, METH_O, NULL}, {NULL}};
 static PyModuleDef_Slot slots[] = {{Py_mod_exec, start}, {0}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.copies", .m_methods = functions, .m_slots = slots};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.copies", .m_methods = functions,
+                                 .m_slots = slots};
 
 PyMODINIT_FUNC PyInit_copies(void) { return PyModuleDef_Init(&definition); }

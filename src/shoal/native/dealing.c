@@ -28,7 +28,8 @@ static inline size_t number_of(Numbering *numbering, int64_t first, int64_t seco
 static bool start_numbering(Numbering *numbering, size_t most) {
     size_t size = 2;
     while (size < 2 * most) size *= 2;
-    *numbering = (Numbering){PyMem_Malloc(most * sizeof *numbering->pairs), PyMem_Calloc(size, sizeof(uint32_t)), 0, size - 1};
+    *numbering =
+        (Numbering){PyMem_Malloc(most * sizeof *numbering->pairs), PyMem_Calloc(size, sizeof(uint32_t)), 0, size - 1};
     return numbering->pairs && numbering->places;
 }
 
@@ -46,7 +47,9 @@ typedef struct {
     Hand *hands;
 } Deal;
 
-static inline int64_t integer_at(const Py_buffer *column, size_t row) { return load64((const uint8_t *)column->buf + 8 * row); }
+static inline int64_t integer_at(const Py_buffer *column, size_t row) {
+    return load64((const uint8_t *)column->buf + 8 * row);
+}
 
 static inline Row row_at(const Deal *deal, size_t number) {
     Row row;
@@ -60,11 +63,13 @@ static bool measure_hands(Deal *deal, size_t count) {
         if (row.start < 0 || row.size < 0 || row.size > deal->blob.len - row.start || row.relay < 0 ||
             row.relay >= PyList_GET_SIZE(deal->relays))
             return PyErr_Format(PyExc_ValueError, "row %zu is not of this blob", i);
-        size_t known = deal->windows.count, number = number_of(&deal->windows, integer_at(&deal->lanes, i), integer_at(&deal->slots, i));
+        size_t known = deal->windows.count,
+               number = number_of(&deal->windows, integer_at(&deal->lanes, i), integer_at(&deal->slots, i));
         Hand *hand = &deal->hands[deal->hand_of_row[i] = number];
         if (number == known) *hand = (Hand){0};
         hand->size += row.size;
-        if (row.relay && row.relay != hand->last_relay) number_of(&deal->sightings, number, hand->last_relay = row.relay);
+        if (row.relay && row.relay != hand->last_relay)
+            number_of(&deal->sightings, number, hand->last_relay = row.relay);
     }
     return true;
 }
@@ -103,7 +108,8 @@ static PyObject *list_sightings(Deal *deal) {
 static PyObject *deal(PyObject *module, PyObject *args) {
     Deal deal = {0};
     PyObject *hands, *dealt = NULL;
-    if (!PyArg_ParseTuple(args, "y*y*O!y*y*", &deal.blob, &deal.rows, &PyList_Type, &deal.relays, &deal.lanes, &deal.slots))
+    if (!PyArg_ParseTuple(args, "y*y*O!y*y*", &deal.blob, &deal.rows, &PyList_Type, &deal.relays, &deal.lanes,
+                          &deal.slots))
         return NULL;
     size_t count = deal.rows.len / sizeof(Row);
     if ((size_t)deal.lanes.len != count * sizeof(int64_t) || deal.slots.len != deal.lanes.len || count >= UINT32_MAX)
@@ -113,7 +119,8 @@ static PyObject *deal(PyObject *module, PyObject *args) {
         PyErr_NoMemory();
     else if (measure_hands(&deal, count) && (hands = fill_hands(&deal, count)))
         dealt = Py_BuildValue("NN", hands, list_sightings(&deal));
-    void *arrays[] = {deal.windows.pairs, deal.windows.places, deal.sightings.pairs, deal.sightings.places, deal.hand_of_row, deal.hands};
+    void *arrays[] = {deal.windows.pairs,    deal.windows.places, deal.sightings.pairs,
+                      deal.sightings.places, deal.hand_of_row,    deal.hands};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(arrays); i++) PyMem_Free(arrays[i]);
     Py_buffer *views[] = {&deal.blob, &deal.rows, &deal.lanes, &deal.slots};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(views); i++) PyBuffer_Release(views[i]);

@@ -44,7 +44,8 @@ static bool append_piece(const Folding *folding, Buffer *out, Span piece) {
     bool is_short = piece.size <= sizeof given.bytes;
     if (is_short) memcpy(given.bytes, piece.at, piece.size);
     __auto_type known = &pieces[xxh3(piece.at, piece.size) >> (64 - PIECE_BITS)];
-    if (is_short && !memcmp(&known->given, &given, sizeof given)) return append(out, known->folded.bytes, known->folded.size);
+    if (is_short && !memcmp(&known->given, &given, sizeof given))
+        return append(out, known->folded.bytes, known->folded.size);
 
     Py_ssize_t size;
     PyObject *answer = PyObject_CallFunction(folding->fold, "s#", piece.at, (Py_ssize_t)piece.size);
@@ -67,7 +68,8 @@ static inline bool fold_name(const Folding *folding, Buffer *out, Span *name) {
             next += character_size(*next);
         uint8_t lower = Py_TOLOWER(*at);
         if (role == NOT_ASKED) return false;
-        if (!(next - at == 1 ? append(out, &lower, 1) : append_piece(folding, out, (Span){at, next - at}))) return false;
+        if (!(next - at == 1 ? append(out, &lower, 1) : append_piece(folding, out, (Span){at, next - at})))
+            return false;
     }
     *name = (Span){out->at, out->size};
     return true;

@@ -1,5 +1,6 @@
 /* Reads the values of one line of JSON. The text ends in a line feed or a zero, which no token can hold, so only the
- * scan of eight bytes at a time needs to know where. A reader returns the place after its value, or NULL if malformed. */
+ * scan of eight bytes at a time needs to know where. A reader returns the place after its value, or NULL if malformed.
+ */
 #pragma once
 
 #include "record.h"
@@ -137,7 +138,8 @@ static inline bool is_utf8(Span text) {
     return true;
 }
 
-/* Passes over any value, whose strings may be in any encoding. `depth` is left above DEEPEST if that is why it failed. */
+/* Passes over any value, whose strings may be in any encoding. `depth` is left above DEEPEST if that is why it failed.
+ */
 static const uint8_t *after_value(const uint8_t *at, const uint8_t *end, uint8_t *spare, int *depth) {
     Span string;
     bool unused;

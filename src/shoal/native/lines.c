@@ -87,11 +87,15 @@ static inline bool read_field(Parser *parser, int field, const uint8_t **place, 
     const uint8_t *at = *place;
     bool is_checked, is_integer;
     if (*at == '"') {
-        if (!(*place = read_quoted(at, parser->end, spare, &value->text, &is_checked))) return fails(parser, "syntax", OTHER);
+        if (!(*place = read_quoted(at, parser->end, spare, &value->text, &is_checked)))
+            return fails(parser, "syntax", OTHER);
         if (!is_checked && !is_utf8(value->text)) return fails(parser, "encoding", field);
         value->kind = STRING;
-        size_t longest = field == TEXT ? parser->longest_text : field == TS ? parser->longest_line : parser->longest_name;
-        return !(is_longer(value->text, longest) || (field == USER && !value->text.size)) || fails(parser, "must", field);
+        size_t longest = field == TEXT ? parser->longest_text
+                         : field == TS ? parser->longest_line
+                                       : parser->longest_name;
+        return !(is_longer(value->text, longest) || (field == USER && !value->text.size)) ||
+               fails(parser, "must", field);
     }
     if (*at == '-' || is_digit(*at)) {
         if (!(*place = after_number(at, &is_integer))) return fails(parser, "syntax", OTHER);
@@ -103,7 +107,8 @@ static inline bool read_field(Parser *parser, int field, const uint8_t **place, 
         return (field != TEXT && isfinite(value->number)) || fails(parser, "must", field);
     }
     int depth = 0;
-    if (*at != '[' && *at != '{' && !(*place = after_value(at, parser->end, *spare, &depth))) return fails(parser, "syntax", OTHER);
+    if (*at != '[' && *at != '{' && !(*place = after_value(at, parser->end, *spare, &depth)))
+        return fails(parser, "syntax", OTHER);
     value->kind = ABSENT;
     return (*at == 'n' && field != USER && field != TS) || fails(parser, "must", field);
 }
@@ -146,7 +151,8 @@ static inline bool make_string(Parser *parser, int field, bool is_optional) {
     case ABSENT: value->text = (Span){(const uint8_t *)"", 0}; return is_optional || fails(parser, "missing", field);
     case INTEGER: return value->text.size <= (size_t)parser->longest_name || fails(parser, "digits", field);
     default:
-        if (fabs(value->number) >= EXACT_BELOW || value->number != (long long)value->number) return fails(parser, "must", field);
+        if (fabs(value->number) >= EXACT_BELOW || value->number != (long long)value->number)
+            return fails(parser, "must", field);
         value->text = (Span){(uint8_t *)value->digits, sprintf(value->digits, "%lld", (long long)value->number)};
         return true;
     }
@@ -167,14 +173,15 @@ static bool ask_time(Parser *parser, const Value *value, double *ts) {
     return !PyErr_Occurred() || (PyErr_ExceptionMatches(PyExc_ValueError) && fails(parser, "time", TS));
 }
 
-/* A time such as 2026-01-31T09:00:00.25+01:00 is its fraction past the same text without one, and the lines of a request
- * share a few of those. False if the time has another shape, or is wrong. */
+/* A time such as 2026-01-31T09:00:00.25+01:00 is its fraction past the same text without one, and the lines of a
+ * request share a few of those. False if the time has another shape, or is wrong. */
 static bool recall_time(Parser *parser, Span text, double *ts) {
     static const char SHAPE[] = "0000-00-00T00:00:00";
     const size_t front = sizeof SHAPE - 1;
     if (text.size < front || text.size > sizeof parser->seconds[0].text) return false;
     for (size_t i = 0; i < front; i++)
-        if (SHAPE[i] == '0' ? !is_digit(text.at[i]) : text.at[i] != SHAPE[i] && (SHAPE[i] != 'T' || text.at[i] != ' ')) return false;
+        if (SHAPE[i] == '0' ? !is_digit(text.at[i]) : text.at[i] != SHAPE[i] && (SHAPE[i] != 'T' || text.at[i] != ' '))
+            return false;
 
     Second key = {0};
     size_t zone = front;
@@ -246,9 +253,11 @@ static inline bool put_message(Parser *parser, Row *row) {
     Value *values = parser->values;
     if (values[SAME_AS].kind && !values[TEXT].kind) return fails(parser, "neither", SAME_AS);
     if (values[ID].kind && !values[ID].text.size) return fails(parser, "must", ID);
-    if (!make_string(parser, ID, false) || !make_string(parser, ROOM, false) || !make_string(parser, TEXT, false)) return false;
+    if (!make_string(parser, ID, false) || !make_string(parser, ROOM, false) || !make_string(parser, TEXT, false))
+        return false;
     Span user = values[USER].text, id = values[ID].text, room = values[ROOM].text, text = values[TEXT].text;
-    if (!reserve(&parser->blob, MOST_FRAMING + user.size + id.size + room.size + text.size + values[NICK].text.size)) return false;
+    if (!reserve(&parser->blob, MOST_FRAMING + user.size + id.size + room.size + text.size + values[NICK].text.size))
+        return false;
     uint8_t *start = parser->blob.at + parser->blob.size, *out = start;
     *out++ = FIXARRAY + MESSAGE_FIELDS, *out++ = MESSAGE_TAG;
     out = put_float(put_string(put_string(out, user), id), row->ts);
@@ -268,7 +277,8 @@ static inline Py_ssize_t place_of_relay(Parser *parser, Span relay) {
         if ((size_t)size == relay.size && !memcmp(known, relay.at, size)) return *recent;
     }
     Py_ssize_t next = PyList_GET_SIZE(parser->relays), place = -1;
-    PyObject *name = PyUnicode_FromStringAndSize((const char *)relay.at, relay.size), *number = PyLong_FromSsize_t(next);
+    PyObject *name = PyUnicode_FromStringAndSize((const char *)relay.at, relay.size),
+             *number = PyLong_FromSsize_t(next);
     PyObject *found = name && number ? PyDict_SetDefault(parser->relay_places, name, number) : NULL;
     if (found) place = PyLong_AsSsize_t(found);
     if (place == next && PyList_Append(parser->relays, name) < 0) place = -1;
@@ -349,7 +359,8 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         reserve(&parser.rows, size / 2)) {
         parser.spare = spare.at;
         if (parse_lines(&parser, start, first_line))
-            parsed = Py_BuildValue("NNOO", bytes_of(&parser.blob), bytes_of(&parser.rows), parser.relays, parser.rejected);
+            parsed =
+                Py_BuildValue("NNOO", bytes_of(&parser.blob), bytes_of(&parser.rows), parser.relays, parser.rejected);
     }
     Buffer *buffers[] = {&spare, &parser.blob, &parser.rows, &parser.user, &parser.same_as};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++) PyMem_Free(buffers[i]->at);

@@ -77,7 +77,8 @@ static inline uint64_t xxh_up_to_16(const uint8_t *data, size_t size) {
         return xxh_avalanche(size + __builtin_bswap64(low) + high + xxh_folded_product(low, high));
     }
     if (size >= 4) {
-        uint64_t hash = (load32(data + size - 4) + ((uint64_t)load32(data) << 32)) ^ load64(secret + 8) ^ load64(secret + 16);
+        uint64_t hash =
+            (load32(data + size - 4) + ((uint64_t)load32(data) << 32)) ^ load64(secret + 8) ^ load64(secret + 16);
         hash = (hash ^ xxh_rotated(hash, 49) ^ xxh_rotated(hash, 24)) * 0x9FB21C651E98DF25ULL;
         hash = (hash ^ ((hash >> 35) + size)) * 0x9FB21C651E98DF25ULL;
         return hash ^ hash >> 28;

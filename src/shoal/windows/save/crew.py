@@ -13,8 +13,6 @@ from shoal.windows.seal.contents import digest_of
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Disk
 
-decode_batch = msgspec.msgpack.Decoder(list[bytes]).decode
-
 
 class Append(Call[int | None]):
     """The member's epoch, once the batch is synced. None if the slot is closed, even for records that it holds."""
