@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 
-import aiohttp
 import pytest
 
 from tests.support.site import PATIENCE_S, START, Folder, Site, all_up, eventually, shoal
@@ -31,7 +30,7 @@ async def test_a_drained_hosts_folder_opens_nothing_even_when_its_address_return
         watch = await session.post(old.etcd(1, "v3/watch"), json={"create_request": {"key": "eA=="}})
         await site.request("admin", "DELETE", "/v1/nodes/n3")  # so the operator's folder plays no part
         async with asyncio.timeout(PATIENCE_S):
-            assert (await link.receive()).type in (aiohttp.WSMsgType.CLOSED, aiohttp.WSMsgType.ERROR)
+            assert await link.receive() is None
             await asyncio.gather(watch.read(), return_exceptions=True)
     await eventually(old.members, set())
     assert await old.links("n3", nodes) == set()

@@ -5,10 +5,7 @@ import contextlib
 import statistics
 from collections import Counter
 
-import aiohttp
 import msgspec
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
 
 from shoal.client.manifest import write_private
 from shoal.deploy.local import cluster as local
@@ -46,28 +43,23 @@ def test_every_node_receives_about_its_share():
         assert max(held.values()) < 1.2 * 3 * len(records) / nodes
 
 
-def tap(session, port, frames):
-    """Stands between a node and its peers, and keeps every frame that passes in either direction."""
+async def tap(port, frames):
+    """Stands between a node and its peers, and keeps every byte that passes in either direction."""
 
     async def copy(source, target):
-        with contextlib.suppress(ConnectionError):
-            async for frame in source:
-                frames.append(frame.data)
-                await target.send_bytes(frame.data)
-        await target.close()
+        last = b""
+        with contextlib.suppress(OSError), contextlib.closing(target):
+            while data := await source.read(1 << 20):
+                frames.append(last + data)  # a mark may lie across two reads
+                last = data[-len(MARK) + 1 :]
+                target.write(data)
 
-    async def relay(request):
-        url, token = f"http://127.0.0.1:{port}{request.rel_url}", {"Authorization": request.headers["Authorization"]}
-        try:
-            node = await session.ws_connect(url, headers=token)
-        except aiohttp.ClientError:
-            return web.Response(status=503)
-        peer = web.WebSocketResponse()
-        await peer.prepare(request)
-        await asyncio.gather(copy(peer, node), copy(node, peer))
-        return peer
+    async def relay(reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            their_reader, their_writer = await asyncio.open_connection("127.0.0.1", port)
+            await asyncio.gather(copy(reader, their_writer), copy(their_reader, writer))
 
-    return RawTestServer(relay)
+    return await asyncio.start_server(relay, "127.0.0.1", 0)
 
 
 def analyse_while_tapped(directory, frames):
@@ -94,9 +86,9 @@ async def test_the_analysis_carries_no_message_text(tmp_path):
     with Ports() as ports:
         configs = layout.create(ports.take_free(5), settings_for(5, clock=START))
     async with contextlib.AsyncExitStack() as stack:
-        session = await stack.enter_async_context(aiohttp.ClientSession())
-        taps = [await stack.enter_async_context(tap(session, config.port, frames)) for config in configs]
-        founders = [Member(config.name, str(each.make_url(""))) for config, each in zip(configs, taps, strict=True)]
+        taps = [await stack.enter_async_context(await tap(config.port, frames)) for config in configs]
+        urls = [f"http://127.0.0.1:{each.sockets[0].getsockname()[1]}" for each in taps]
+        founders = [Member(config.name, url) for config, url in zip(configs, urls, strict=True)]
         for config in configs:
             write_private(layout.config_file(config.name), msgspec.structs.replace(config, founders=founders))
         await asyncio.to_thread(analyse_while_tapped, tmp_path, frames)

@@ -109,12 +109,7 @@ def test_good_lines_are_saved_among_as_much_junk_as_a_batch_can_hold(node):
 
 
 def test_hanging_up_or_speaking_nonsense_leaves_no_traceback(node):
-    upgrade = (
-        "Upgrade: websocket",
-        "Connection: upgrade",
-        "Sec-WebSocket-Version: 13",
-        f"Sec-WebSocket-Key: {'A' * 22}==",
-    )
+    upgrade = "Upgrade: tcp", "Connection: upgrade"
     for _ in range(20):
         begin(node, f"GET {PATH}?from=n0&to=n0", node.local.configs["n0"].peer_token, *upgrade).close()
     with begin(node, "GET /a b c", "") as client:

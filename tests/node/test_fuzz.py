@@ -1,6 +1,5 @@
 """Damaged frames, calls and letters may cost a link, and never a node. SHOAL_FUZZ_ROUNDS makes the run longer."""
 
-import contextlib
 import os
 import random
 import resource
@@ -17,6 +16,7 @@ from shoal.node.rpc.channel import Kind
 from shoal.node.rpc.dialler import PATH
 from shoal.runtime.network import Call
 from tests.support.cluster import rig
+from tests.support.links import raw_link
 from tests.support.scripted import END, START, chatter
 
 ROUNDS = int(os.environ.get("SHOAL_FUZZ_ROUNDS", "3000"))
@@ -64,12 +64,11 @@ def bad_frame(chance):
     return encode([(Kind.CALL, number, misshapen_call(chance))])
 
 
-async def still_linked(socket):
-    with contextlib.suppress(ConnectionError):
-        await socket.send_bytes(encode([(Kind.PING, 0, b"")]))
-        async for message in socket:
-            if any(kind == Kind.PING for kind, _, _ in msgspec.msgpack.decode(message.data)):
-                return True
+async def still_linked(link):
+    link.send(encode([(Kind.PING, 0, b"")]))
+    while frame := await link.receive():
+        if any(kind == Kind.PING for kind, _, _ in msgspec.msgpack.decode(frame)):
+            return True
     return False
 
 
@@ -82,10 +81,10 @@ async def test_a_node_outlives_bad_frames_and_still_counts_right():
         async with aiohttp.ClientSession(headers=headers) as session:
             for _ in frames:
                 links_used += 1
-                async with session.ws_connect(f"{cluster.url('n0')}{PATH}?from=n0&to=n0") as socket:
+                async with raw_link(session, f"{cluster.url('n0')}{PATH}?from=n0&to=n0") as link:
                     for _ in frames:
-                        await socket.send_bytes(bad_frame(chance))
-                        if not await still_linked(socket):
+                        link.send(bad_frame(chance))
+                        if not await still_linked(link):
                             break
         cluster.close_through(END)
         assert cluster.latest()["messages"] == len(records)

@@ -217,6 +217,15 @@ async def test_a_cut_link_ends_the_work_on_both_sides(connect, peer):
     assert await answers_again(network)
 
 
+async def test_the_work_of_a_caller_that_has_fallen_silent_is_ended(connect, peer, monkeypatch):
+    monkeypatch.setattr("shoal.node.rpc.dispatcher.CALLER_GONE_AFTER_S", 0.1)
+    call = asyncio.create_task(connect().call("b", Act("wait")))
+    await peer.waiting.wait()
+    peer.flowing.clear()
+    await peer.cancelled.wait()
+    call.cancel()
+
+
 async def test_notes_arrive_and_are_not_reported_lost(connect, peer):
     network, lost, notes = connect(), future(), {b"", b"short", bytes(3 * PIECE_BYTES)}
     for note in notes:
@@ -290,7 +299,7 @@ async def test_only_the_answer_to_a_ping_vouches_for_a_note(connect, peer):
     network.tell("b", b"note", lost)
     while link._pinged is None:
         await asyncio.sleep(0.01)
-    link._channel.frames += 1  # as a reply does that was already on its way
+    link._channel.arrivals += 1  # as a reply does that was already on its way
     assert await lost == "b"
 
 

@@ -15,6 +15,7 @@ from shoal.deploy.local.ports import Ports
 from shoal.node.rpc.dialler import PATH
 from shoal.runtime.children import Children
 from tests.support.etcd import require_etcd, until
+from tests.support.links import raw_link
 
 SHOAL = [sys.executable, "-m", "shoal"]
 START = 1_767_225_600
@@ -102,7 +103,7 @@ class Folder:
         return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self.context, keepalive_timeout=600))
 
     def link(self, session, name, to, number):
-        return session.ws_connect(f"https://{self.site.address(number)}{PATH}?from={name}&to={to}")
+        return raw_link(session, f"https://{self.site.address(number)}{PATH}?from={name}&to={to}")
 
     async def links(self, name, nodes):
         """The nodes that take a link from it, under that name."""
@@ -111,7 +112,7 @@ class Folder:
             try:
                 async with self.session() as session, self.link(session, name, to, number):
                     taken.add(to)
-            except aiohttp.WSServerHandshakeError as error:
+            except aiohttp.ClientResponseError as error:
                 assert error.status in (403, 503)
         return taken
 

@@ -7,18 +7,17 @@ from aiohttp import web
 from shoal.access.gate import LASTING_LEASE_S
 from shoal.node.http.web import Refusal, bearer_of, hang_up
 from shoal.node.parts import parts_of
-from shoal.node.rpc.channel import MOST_FRAME_BYTES
+from shoal.node.rpc.channel import UPGRADE
 from shoal.node.rpc.dialler import PATH
 from shoal.node.tls import Shown
 
-PEER_HEARTBEAT_S = 20.0
 PEER_TOKEN = web.AppKey("peer_token", str)
 
 routes = web.RouteTableDef()
 
 
 @routes.get(PATH)
-async def serve_peer(request: web.Request) -> web.WebSocketResponse:
+async def serve_peer(request: web.Request) -> web.StreamResponse:
     shown, parts, name = _credentials(request), parts_of(request), request.query.get("from", "")
     gate, calendar, serial = parts.access.gate, parts.keeper.calendar, shown.serial if shown else ""
     if request.query.get("to") != parts.keeper.name:
@@ -31,11 +30,14 @@ async def serve_peer(request: web.Request) -> web.WebSocketResponse:
     def is_welcome() -> bool:
         return calendar.urls.get(name) == url and gate.holds(LASTING_LEASE_S) and not gate.has_revoked(serial)
 
-    socket = web.WebSocketResponse(max_msg_size=MOST_FRAME_BYTES, heartbeat=PEER_HEARTBEAT_S, compress=False, timeout=1)
+    if request.headers.get("Upgrade") != UPGRADE["Upgrade"]:
+        raise Refusal(426, "a link must upgrade its connection", UPGRADE)
+    answer = web.StreamResponse(status=101, headers=UPGRADE)
     with gate.admitted(is_welcome, lambda: hang_up(request)):
-        await socket.prepare(request)
-        await parts.dispatcher.serve(socket)
-    return socket
+        await answer.prepare(request)
+        if request.transport:
+            await parts.dispatcher.serve(request.transport)
+    return answer
 
 
 def _credentials(request: web.Request) -> Shown | None:

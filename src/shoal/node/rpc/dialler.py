@@ -1,17 +1,17 @@
-"""Opens the socket of a link, with this node's credentials."""
+"""Opens the connection of a link, with this node's credentials."""
 
 import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
+from http import HTTPStatus
 
 import aiohttp
 
 from shoal.access.gate import Gate
-from shoal.node.rpc.channel import MOST_FRAME_BYTES
+from shoal.node.rpc.channel import UPGRADE
 from shoal.node.tls import Shown
-from shoal.runtime.tasks import spawn
 
 PATH = "/peer/3"  # the number is the wire format's version
 CONNECT_TIMEOUT_S = 5.0
@@ -27,8 +27,8 @@ class Dialler:
     gate: Gate
 
     @contextlib.asynccontextmanager
-    async def dial(self, peer: str, url: str) -> AsyncIterator[aiohttp.ClientWebSocketResponse]:
-        """Each socket has a session of its own, because closing that drops it without waiting for a silent peer."""
+    async def dial(self, peer: str, url: str) -> AsyncIterator[asyncio.Transport]:
+        """Each has a session of its own, because closing that drops it without waiting for a silent peer."""
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self.tls or True),
             headers={} if self.tls else {"Authorization": f"Bearer {self.token}"},
@@ -36,10 +36,21 @@ class Dialler:
             cookie_jar=aiohttp.DummyCookieJar(),
         ) as session:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                names = {"from": self.name, "to": peer}
-                socket = await session.ws_connect(url + PATH, params=names, max_msg_size=MOST_FRAME_BYTES)
-            serial = Shown.of(certificate).serial if (certificate := socket.get_extra_info("peercert")) else ""
-            if self.gate.has_revoked(serial):
-                raise ConnectionError("its certificate has been revoked")
-            with self.gate.admitted(lambda: not self.gate.has_revoked(serial), lambda: spawn(session.close())):
-                yield socket
+                answer = await session.get(
+                    url + PATH, params={"from": self.name, "to": peer}, headers=UPGRADE, allow_redirects=False
+                )
+            with contextlib.closing(answer):
+                transport = upgraded(answer)
+                serial = Shown.of(certificate).serial if (certificate := transport.get_extra_info("peercert")) else ""
+                if self.gate.has_revoked(serial):
+                    raise ConnectionError("its certificate has been revoked")
+                with self.gate.admitted(lambda: not self.gate.has_revoked(serial), transport.abort):
+                    yield transport
+
+
+def upgraded(answer: aiohttp.ClientResponse) -> asyncio.Transport:
+    if answer.status != HTTPStatus.SWITCHING_PROTOCOLS:
+        raise aiohttp.ClientResponseError(answer.request_info, (), status=answer.status, message=answer.reason or "")
+    if answer.connection is None or answer.connection.transport is None:
+        raise ConnectionResetError("it hung up")
+    return answer.connection.transport

@@ -11,9 +11,11 @@ from typing import Any
 import msgspec
 
 from shoal.ledger.interface import LedgerWentBack
-from shoal.node.rpc.channel import UNREADABLE, Channel, Kind, Socket
+from shoal.node.rpc.channel import UNREADABLE, Channel, Kind
 from shoal.runtime.network import Call, Handlers, Unavailable
 from shoal.runtime.tasks import PASSING
+
+CALLER_GONE_AFTER_S = 20.0
 
 log = logging.getLogger(__name__)
 
@@ -37,9 +39,10 @@ class Dispatcher:
     async def answer(self, call: Call[Any]) -> Any:
         return await self._handlers[type(call)](call)
 
-    async def serve(self, socket: Socket) -> None:
+    async def serve(self, transport: asyncio.Transport) -> None:
         """Calls that are still running when their caller goes are cancelled."""
         running: dict[int, asyncio.Task[None]] = {}
+        timer: asyncio.TimerHandle
 
         async def reply_to(number: int, payload: bytes) -> None:
             try:
@@ -66,10 +69,19 @@ class Dispatcher:
             elif kind is Kind.CANCEL and number in running:
                 running.pop(number).cancel()
 
-        channel = Channel(receive)
+        def check(arrivals: int) -> None:
+            """A caller that waits keeps pinging."""
+            nonlocal timer
+            if running and channel.arrivals == arrivals and channel.is_drained:
+                transport.abort()
+            timer = loop.call_later(CALLER_GONE_AFTER_S, check, channel.arrivals)
+
+        channel, loop = Channel(receive), asyncio.get_running_loop()
+        timer = loop.call_later(CALLER_GONE_AFTER_S, check, 0)
         try:
-            await channel.run(socket)
+            await channel.run(transport)
         finally:
+            timer.cancel()
             for task in running.values():
                 task.cancel()
 

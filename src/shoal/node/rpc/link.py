@@ -1,4 +1,4 @@
-"""One lasting websocket to a peer, and the judging of its silence.
+"""One lasting connection to a peer, and the judging of its silence.
 
 Silence is counted in this node's own ticks and not in seconds, so that a node that was itself paused or starved does
 not wake up to find everybody else dead. A silent link fails its calls. If third nodes still hear the peer, only the
@@ -23,6 +23,7 @@ from shoal.runtime.tasks import or_none, spawn
 STRANGER = f"refuses {PATH} (404): it runs another release (upgrade all nodes at once), or has lost its address"
 SILENT = "is silent"
 PING_AFTER_TICKS = 2
+PING_NOTES_AFTER_TICKS = 4  # a silent host is found sooner, by the call that brought it the plan
 ASK_OTHERS_EVERY_TICKS = 4
 DOWN_AFTER_TICKS = 8
 MOST_PATIENT_TICKS = 32  # TCP's fifth try comes 6.2 s after a loss
@@ -43,7 +44,7 @@ class Link:
     def __init__(self, name: str, url: str, dialler: Dialler, detour: Detour) -> None:
         self.name, self.url = name, url
         self.down: str | None = None
-        self.unused_ticks = self._quiet_ticks = self._frames = self._note_ticks = 0
+        self.unused_ticks = self._quiet_ticks = self._arrivals = self._note_ticks = 0
         self._heard_of_at = 0  # the quiet tick since which a third node has heard the peer
         self._dialler, self._detour, self._numbers = dialler, detour, itertools.count(1)
         self._waiting: dict[int, asyncio.Future[bytes]] = {}
@@ -86,22 +87,23 @@ class Link:
     def tick(self) -> None:
         """Suspicion outlasts a cancelled call, so that impatient callers still find out a silent peer."""
         self.unused_ticks = 0 if self._waiting else self.unused_ticks + 1
-        expecting = self._waiting or self._notes or self._sounded or self._pinged is not None or self._quiet_ticks
-        if self._frames != self._channel.frames or not expecting or (self.down and not self._stalled):
-            self._frames, self._quiet_ticks, self._heard_of_at = self._channel.frames, 0, 0
+        expecting = self._waiting or self._sounded or self._pinged is not None or self._quiet_ticks
+        if self._arrivals != self._channel.arrivals or not expecting or (self.down and not self._stalled):
+            self._arrivals, self._quiet_ticks, self._heard_of_at = self._channel.arrivals, 0, 0
             if self._stalled:
                 self.down, self._stalled = None, False
         else:
             self._quiet_ticks += 1
         self._note_ticks = self._note_ticks + 1 if self._notes else 0
-        if self._pinged is None and max(self._quiet_ticks, self._note_ticks) >= PING_AFTER_TICKS:
+        is_due = self._quiet_ticks >= PING_AFTER_TICKS or self._note_ticks >= PING_NOTES_AFTER_TICKS
+        if is_due and self._pinged is None:
             self._pinged = len(self._notes) if self._channel.is_drained else 0  # a ping passes a large note
             self._sounded, self._note_ticks = False, 0
             self._channel.send(Kind.PING, 0)
         if self._quiet_ticks >= DOWN_AFTER_TICKS:
             self._judge_silence()
         if self._quiet_ticks and not self._quiet_ticks % ASK_OTHERS_EVERY_TICKS and (self._notes or self._patient):
-            spawn(self._ask_others(self._quiet_ticks, self._channel, self._frames))
+            spawn(self._ask_others(self._quiet_ticks, self._channel, self._arrivals))
 
     def new_segments(self) -> Segments:
         """Since this was last asked. A link that is down has none."""
@@ -115,8 +117,8 @@ class Link:
         self._lose(self._take_notes())
         self._fail("is no longer linked", quietly=True)
 
-    async def _ask_others(self, tick: int, channel: Channel, frames: int) -> None:
-        if await or_none(self._detour(self.name, [])) and channel is self._channel and channel.frames == frames:
+    async def _ask_others(self, tick: int, channel: Channel, arrivals: int) -> None:
+        if await or_none(self._detour(self.name, [])) and channel is self._channel and channel.arrivals == arrivals:
             self._heard_of_at = max(self._heard_of_at, tick)
 
     def _judge_silence(self) -> None:
@@ -175,7 +177,7 @@ class Link:
         waiting, self._waiting, self.down = self._waiting, {}, why
         self._send_round()
         self._channel, self._pinged, self._sounded, self._stalled = Channel(self._receive), None, False, False
-        self._frames = self._quiet_ticks = self._heard_of_at = 0
+        self._arrivals = self._quiet_ticks = self._heard_of_at = 0
         for reply in waiting.values():
             if not reply.done():
                 reply.set_exception(Unavailable(f"{self.name} {why}"))
@@ -184,14 +186,14 @@ class Link:
         while True:
             self._connected = False
             try:
-                async with self._dialler.dial(self.name, self.url) as websocket:
+                async with self._dialler.dial(self.name, self.url) as transport:
                     self._connected, self.down, self._stalled = True, None, False
                     self._quiet_ticks = self._heard_of_at = 0
-                    self._connection, self._counted = websocket.get_extra_info("socket"), Segments()
-                    await self._channel.run(websocket)
+                    self._connection, self._counted = transport.get_extra_info("socket"), Segments()
+                    await self._channel.run(transport)
                 self._fail("closed the link")
             except (aiohttp.ClientError, OSError) as error:
-                is_stranger = isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 404
+                is_stranger = isinstance(error, aiohttp.ClientResponseError) and error.status == 404
                 self._fail(STRANGER if is_stranger else f"cannot be reached ({str(error) or 'timed out'})")
             self._connected = False
             await asyncio.sleep(RECONNECT_PAUSE_S)
