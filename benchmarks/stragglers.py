@@ -27,11 +27,22 @@ from tests.promises.trial import ISOLATED
 
 RUNS_S, STOPPED_S = 0.025, 0.075
 RIVALS = 3
+BLACKOUT_FROM_S, BLACKOUT_S = 2.2, 2.8
 
 
 @contextlib.contextmanager
+def meanwhile(fault):
+    over = threading.Event()
+    (thread := threading.Thread(target=fault, args=[over])).start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
 def stalling(host):
-    def stall():
+    def stall(over):
         while not over.wait(RUNS_S):
             for process in family:
                 process.suspend()
@@ -39,13 +50,8 @@ def stalling(host):
             for process in family:
                 process.resume()
 
-    family, over = [host.process, *host.process.children(recursive=True)], threading.Event()
-    (thread := threading.Thread(target=stall)).start()
-    try:
-        yield
-    finally:
-        over.set()
-        thread.join()
+    family = [host.process, *host.process.children(recursive=True)]
+    return meanwhile(stall)
 
 
 @contextlib.contextmanager
@@ -58,13 +64,26 @@ def crowded(host):
     yield
 
 
+def blacking_out(hosts, every_s):
+    """As each refresh starts, the last host's links to every third host fall silent for a while."""
+
+    def black_out(over):
+        while not over.wait(-(time.time() - BLACKOUT_FROM_S) % every_s):
+            network.isolate(hosts[-1], hosts[:-1:3])
+            time.sleep(BLACKOUT_S)
+            network.heal(hosts[-1:])
+
+    return meanwhile(black_out)
+
+
 FAULTS = {
-    "none": contextlib.nullcontext,
-    "link": lambda host: network.bad_link(host, delay_s=0.2, loss=0.02),
-    "delay": lambda host: network.bad_link(host, delay_s=0.1, loss=0),
-    "loss": lambda host: network.bad_link(host, delay_s=0, loss=0.05),
-    "stalls": stalling,
-    "quarter": crowded,
+    "none": lambda hosts, _: contextlib.nullcontext(),
+    "link": lambda hosts, _: network.bad_link(hosts[-1], delay_s=0.2, loss=0.02),
+    "delay": lambda hosts, _: network.bad_link(hosts[-1], delay_s=0.1, loss=0),
+    "loss": lambda hosts, _: network.bad_link(hosts[-1], delay_s=0, loss=0.05),
+    "stalls": lambda hosts, _: stalling(hosts[-1]),
+    "quarter": lambda hosts, _: crowded(hosts[-1]),
+    "blackouts": blacking_out,
 }
 
 
@@ -77,7 +96,8 @@ def read_arguments():
     parser.add_argument("--refreshes", type=int, default=3)
     parser.add_argument("--notice", type=float, default=15, help="seconds from the fault to the first count")
     parser.add_argument("--feeders", type=int, default=2)
-    parser.set_defaults(relays=400, seed=0, backfill=True, faults=[])
+    parser.add_argument("--relays", type=int, default=20, help="each user is seen by 5%% of them, and at least 3")
+    parser.set_defaults(seed=0, backfill=True, faults=[])
     arguments = parser.parse_args()
     arguments.users, arguments.horizon = arguments.users or USERS_A_NODE * arguments.nodes, 3 * arguments.window
     return arguments
@@ -96,7 +116,7 @@ def main():
         network.networked_site(Path(folder), True, arguments.nodes, settings) as site,
     ):
         wait_for(lambda: all(host.has_said("is ready at") for host in site.nodes), "the hosts")
-        with relays_feeding(arguments, site.directory), FAULTS[arguments.fault](site.nodes[-1]):
+        with relays_feeding(arguments, site.directory), FAULTS[arguments.fault](site.nodes, arguments.window):
             print(f"{time.strftime('%X')} {arguments.fault} on {site.nodes[-1].name}")
             time.sleep(arguments.notice)
             refreshes, counts = asyncio.run(watch(arguments, site.directory, None))
