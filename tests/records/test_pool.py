@@ -1,4 +1,5 @@
 import json
+from collections import Counter
 
 import pytest
 
@@ -30,16 +31,16 @@ def crew(paths, tmp_path):
 
 def test_each_lane_gets_one_copy_of_its_records(crew, paths):
     rejected = []
-    pooled = pool.pooled(crew, paths, 5, 100, lambda *where: rejected.append(where[:2]), lambda _: None)
-    assert sorted(int(table.message(row).id) for table in pooled.tables for row in range(len(table))) == list(
-        range(1500)
-    )
-    assert [{stable_hash(name) % 5 for name in table.names} for table in pooled.tables] == [{lane} for lane in range(5)]
-    assert pooled.aliases[stable_hash("guest") % 5] == [Alias("guest", 5.0, "u1")]
+    pooled = pool.pooled(crew, paths, 5, 100, 100, lambda *where: rejected.append(where[:2]), lambda _: None)
+    tables = [lane.table.open() for lane in pooled.lanes]
+    assert sum((Counter(lane.periods) for lane in pooled.lanes), Counter()) == {1000: 1000, 1100: 500}
+    assert sorted(int(table.message(row).id) for table in tables for row in range(len(table))) == list(range(1500))
+    assert [{stable_hash(name) % 5 for name in table.names} for table in tables] == [{lane} for lane in range(5)]
+    assert pooled.lanes[stable_hash("guest") % 5].aliases == [Alias("guest", 5.0, "u1")]
     assert pooled.heard == {Heard("a", 1000.0), Heard("b", 1000.0), Heard("b", 1100.0)}
     assert rejected == [(paths[0], 1002), (paths[1], 1002)]
 
 
 def test_a_bad_file_stops_the_work(crew, paths):
     with pytest.raises(BadFile, match="absent"):
-        pool.pooled(crew, [*paths, "absent"], 5, 100, lambda *_: None, lambda _: None)
+        pool.pooled(crew, [*paths, "absent"], 5, 100, 100, lambda *_: None, lambda _: None)

@@ -8,12 +8,11 @@ from numpy.typing import NDArray
 
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges
-from shoal.central.pooling import pool
+from shoal.central.recount import Scope, by_lane, recounted
 from shoal.collectives.team import Team
 from shoal.detector.factors import factors_of
 from shoal.detector.index.spelling import SAMPLED_USES, shown_spellings, spellings
 from shoal.detector.index.tokens import Index, message_of
-from shoal.records.question import Question
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result
 from shoal.windows.settings import Settings
@@ -45,7 +44,9 @@ class Tucker3:
 
 
 def factors_behind(result: Result, settings: Settings, lanes: list[list[Path]], workers: Workers) -> Tucker3:
-    index = Index.of(pool(lanes, result, settings, workers).table, Question(result.start, result.end), Team.solo())
+    scope = Scope.of(result, settings, workers.folder)
+    people = recounted(by_lane(lanes, scope, workers)[0], scope, Team.solo())
+    index = Index.of(people.table, scope.question, Team.solo())
     bins, names = index.bins, index.table.names
     if not len(bins):
         return Tucker3([], [], bins.length_s, 0.0)

@@ -1,35 +1,23 @@
-"""Pools the saved data behind a result, trusting nothing of the cluster's but digests and the bytes that match them."""
+"""Fetches the saved data behind a result, trusting only digests and the bytes that match them."""
 
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import replace
-from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
 from shoal.client.cluster import Cluster
 from shoal.client.results import published
-from shoal.collectives.team import Team
-from shoal.identity import clocks
-from shoal.identity.nearby import Nearby
-from shoal.identity.people import Counted, counted
-from shoal.records.question import Question
-from shoal.records.record import Alias, Stamp, decode_stub
-from shoal.records.stubs import Stubs
-from shoal.records.table import Table
-from shoal.records.workers import Parcel, Workers
 from shoal.refresh.result import Result
-from shoal.refresh.work.reading import listed_in_full, look_ahead
+from shoal.refresh.work.reading import listed_in_full
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, moment, progress
-from shoal.windows.seal.contents import digest_of, unpack
+from shoal.windows.seal.contents import digest_of
 from shoal.windows.settings import Settings
 
 FETCHES_AT_ONCE = 8
-_UNPACKED_PER_BYTE = 3  # about what compression saves
 
 
 class SavedObject(NamedTuple):
@@ -111,64 +99,3 @@ async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path) -> l
         queue = enumerate(objects)
         await asyncio.gather(*(keep_fetching(queue) for _ in range(FETCHES_AT_ONCE)))
     return list(files.values())
-
-
-def pool(lanes: list[list[Path]], result: Result, settings: Settings, workers: Workers) -> Counted:
-    """The messages that the result should count. They stay in files, which leaves memory to the analysis."""
-    people = _counted(lanes, result, settings, workers)
-    names, stores = people.table.names, people.table.stores
-    columns = Parcel.of(replace(people.table, names=[], stores=[]), workers.folder / "counted.table").open()
-    return replace(people, table=replace(columns, names=names, stores=stores))
-
-
-def _counted(lanes: list[list[Path]], result: Result, settings: Settings, workers: Workers) -> Counted:
-    tables, stubs, aliases = [], [], []
-    until = look_ahead(result.end, result.read_through, settings)
-    read = partial(_read_lane, result.since, result.start, result.end, until)
-    with progress("reading", len(lanes), " lanes") as bar:
-        for lane in workers.map(read, lanes, _size_bytes):
-            table, outside = lane.columns.open()
-            tables.append(replace(table, stores=lane.stores.open()))
-            stubs.append(outside)
-            aliases += lane.aliases
-            bar.update()
-    workers.stop()
-    with progress("counting"):
-        wrong_clocks = clocks.outvoted((stamp for each in stubs for stamp in each.stamps), result.since, until)
-        question, nearby = Question(result.start, result.end), Nearby(result.since, until, stubs, wrong_clocks)
-        return counted(tables, aliases, question, settings.alias_life_s, Team.solo(), nearby)
-
-
-def _size_bytes(files: list[Path]) -> int:
-    return _UNPACKED_PER_BYTE * sum(file.stat().st_size for file in files)
-
-
-class _Lane(NamedTuple):
-    """The table's stores have a file of their own, since only they outlive the counting."""
-
-    columns: Parcel[tuple[Table, Stubs]]
-    stores: Parcel[list[Any]]
-    aliases: list[Alias]
-
-
-def _read_lane(since: int, start: int, end: int, until: int, files: list[Path]) -> _Lane:
-    messages: dict[bytes, None] = {}  # a late copy repeats a record of an earlier window
-    outside: list[bytes] = []
-    stamps: list[Stamp] = []
-    aliases: list[Alias] = []
-    for file in files:
-        contents = unpack(file.read_bytes())
-        file.unlink()
-        for record in contents.messages:
-            if start <= (ts := decode_stub(record).ts) < end:
-                messages[record] = None
-            elif since <= ts < until:
-                outside.append(record)
-        aliases += contents.aliases
-        stamps += contents.stamps
-    table = Table.of(list(messages))
-    return _Lane(
-        Parcel.of((replace(table, stores=[]), Stubs.of(outside, stamps)), files[0].with_suffix(".table")),
-        Parcel.of(table.stores, files[0].with_suffix(".stores")),
-        aliases,
-    )

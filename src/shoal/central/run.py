@@ -1,25 +1,27 @@
-"""The result for a set of files, in one process."""
+"""The result for a set of files, with no cluster."""
 
 from collections import Counter
 from collections.abc import Sequence
-from itertools import chain
+from functools import partial
 
 import msgspec
 import numpy as np
 
+from shoal.central.seats import on_seats
 from shoal.central.span import USUAL, plan_for
 from shoal.collectives.team import Team
 from shoal.identity.nearby import Nearby
 from shoal.records.layout import OWN_LAYOUT, Layout
-from shoal.records.periods import by_period
-from shoal.records.pool import OnProgress, OnRejected, Pool, pooled
+from shoal.records.pool import Lane, OnProgress, OnRejected, pooled
 from shoal.records.question import Question
-from shoal.records.record import Heard
+from shoal.records.record import Alias, Heard, Stamp, stable_hashes
+from shoal.records.table import Table
 from shoal.records.workers import MOST_WORKERS, Workers
 from shoal.refresh.result import CoveredWindow, Result
 from shoal.refresh.work.examine import Holdings, examine
 from shoal.refresh.work.reading import look_back
 from shoal.runtime.children import scratch_folder
+from shoal.windows.lanes import Lanes
 from shoal.windows.settings import Settings
 
 
@@ -32,29 +34,40 @@ def central_result(
 ) -> Result:
     """Reads each file once. `on_rejected` gets (file, line, reason), and `on_progress` each further count of bytes."""
     with scratch_folder() as folder, Workers(folder, processes) as workers:
-        pool = pooled(workers, paths, USUAL.lanes, USUAL.window_s, on_rejected, on_progress, layout)
-    counts = sum((Counter(by_period(table.ts, USUAL.horizon_s)) for table in pool.tables), Counter[int]())
-    settings, start, end = plan_for(counts)
-    heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
-    windows = _windows(pool, settings, settings.slots(start, end))
-    aliases = list(chain.from_iterable(pool.aliases))
-    holdings = Holdings(
-        pool.tables, aliases, list(heard), pool.stamps, Nearby(look_back(start, settings), end), windows
-    )
-    result = examine(holdings, Question(start, end), settings, Team.solo())
-    assert result is not None  # a team of one is its own root
+        # As many for each seat, and enough that one lane's copies fit in memory.
+        lanes = -(-USUAL.lanes // workers.count) * workers.count
+        pool = pooled(workers, paths, lanes, USUAL.window_s, USUAL.horizon_s, on_rejected, on_progress, layout)
+        settings, start, end = plan_for(sum((Counter(lane.periods) for lane in pool.lanes), Counter[int]()))
+        heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
+        work = partial(_examine, Question(start, end), settings, list(heard), pool.stamps)
+        result = on_seats(workers, Lanes(lanes, lanes), pool.lanes, sum(lane.size_bytes for lane in pool.lanes), work)
+    assert result is not None
     return msgspec.structs.replace(result, version=1, cost=None)
 
 
-def _windows(pool: Pool, settings: Settings, slots: range) -> list[CoveredWindow]:
+def _examine(
+    question: Question, settings: Settings, heard: list[Heard], stamps: list[Stamp], lanes: list[Lane], team: Team
+) -> Result | None:
+    tables, aliases = [lane.table.open() for lane in lanes], [alias for lane in lanes for alias in lane.aliases]
+    nearby = Nearby(look_back(question.start, settings), question.end)
+    windows = _windows(tables, aliases, settings, settings.slots(question.start, question.end), team)
+    if not team.is_root:
+        heard, stamps, windows = [], [], []
+    return examine(Holdings(tables, aliases, heard, stamps, nearby, windows), question, settings, team)
+
+
+def _windows(
+    tables: list[Table], aliases: list[Alias], settings: Settings, slots: range, team: Team
+) -> list[CoveredWindow]:
     """As a cluster would fill them, with aliases from before the range in its first slot. No node holds them."""
-    records: Counter[tuple[int, int]] = Counter()
-    for lane, (table, aliases) in enumerate(zip(pool.tables, pool.aliases, strict=True)):
-        counts = np.bincount((table.ts // settings.window_s).astype(np.int64) - slots.start)
-        records.update({(lane, slot): count for slot, count in enumerate(counts.tolist(), slots.start)})
-        records.update((lane, max(settings.slot(alias.ts), slots.start)) for alias in aliases)
+    lanes, size = settings.lanes_in(slots.start), len(slots) * settings.lanes
+    parts = [(lanes.of(stable_hashes(table.names))[table.user], table.ts) for table in tables]
+    parts.append((lanes.of(stable_hashes(each.user for each in aliases)), np.array([each.ts for each in aliases])))
+    records = np.zeros(size, np.int64)
+    for lane, ts in parts:
+        place = (ts // settings.window_s - slots.start).clip(0, len(slots)).astype(np.int64)
+        records += np.bincount(place * settings.lanes + lane, minlength=size)[:size]
     return [
-        CoveredWindow(lane, slot * settings.window_s, "sealed", None, [], records[lane, slot], None)
-        for slot in slots
-        for lane in range(settings.lanes)
+        CoveredWindow(lane, slot * settings.window_s, "sealed", None, [], count, None)
+        for (lane, slot), count in zip(settings.windows_in(slots), team.sum(records).tolist(), strict=True)
     ]

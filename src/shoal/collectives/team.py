@@ -34,6 +34,9 @@ class LaneError(RuntimeError):
 class Team:
     """One seat's view of the team. `lanes` gives the seat of each lane; a seat may hold several or none."""
 
+    pools_rows = False
+    """Whether Tucker3 is run on the users' own rows, as it is in a central run, and not on their summaries."""
+
     def __init__(self, post: Post, seat: int, lanes: Sequence[int], size: int, root: int) -> None:
         if not all(0 <= member < size for member in (seat, root, *lanes)):
             raise ValueError(f"The seat, the root and every lane's seat must be within the team of {size}.")

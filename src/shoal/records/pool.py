@@ -18,7 +18,8 @@ from shoal.native.copies import RecordSet, distinct
 from shoal.records.files import Chunk, chunks
 from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.parse import Rejected, parse
-from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES, Alias, Heard, Stamp
+from shoal.records.periods import by_period
+from shoal.records.record import ALIAS_PREFIX, Alias, Heard, Stamp
 from shoal.records.stamps import Sampler
 from shoal.records.table import Table
 from shoal.records.workers import Parcel, Workers
@@ -33,12 +34,21 @@ _SLOT_SIGHTINGS = 1000  # about what a chunk adds to each of its slots
 _decode_alias = msgspec.msgpack.Decoder(Alias).decode
 
 
+@dataclass(frozen=True)
+class Lane:
+    """Its distinct messages and aliases, and how many messages are in the period with each start."""
+
+    table: Parcel[Table]
+    aliases: list[Alias]
+    periods: dict[int, int]
+    size_bytes: int
+
+
 @dataclass
 class Pool:
-    """Each lane's distinct messages and aliases, when each relay was heard, and a sample of their times."""
+    """Each lane, when each relay was heard, and a sample of their times."""
 
-    tables: list[Table] = field(default_factory=list)
-    aliases: list[list[Alias]] = field(default_factory=list)
+    lanes: list[Lane] = field(default_factory=list)
     heard: set[Heard] = field(default_factory=set)
     stamps: list[Stamp] = field(default_factory=list)
 
@@ -48,6 +58,7 @@ def pooled(
     paths: Sequence[str],
     lanes: int,
     window_s: int,
+    period_s: int,
     on_rejected: OnRejected,
     on_progress: OnProgress,
     layout: Layout = OWN_LAYOUT,
@@ -68,9 +79,8 @@ def pooled(
             pool.heard.update(dealt.heard)
             pool.stamps += dealt.stamps
             on_progress(dealt.size_bytes)
-    for parcel, aliases in workers.map(_tabulate, piles, lambda pile: pile.stat().st_size):
-        pool.tables.append(parcel.open())
-        pool.aliases.append(aliases)
+    for lane in workers.map(partial(_tabulate, period_s), piles, lambda pile: pile.stat().st_size):
+        pool.lanes.append(lane)
         on_progress(0)
     return pool
 
@@ -105,14 +115,15 @@ def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
     )
 
 
-def _tabulate(pile: Path) -> tuple[Parcel[Table], list[Alias]]:
+def _tabulate(period_s: int, pile: Path) -> Lane:
     seen, fresh = RecordSet(), list[bytes]()
     with pile.open("rb") as file:
         while length := file.read(_LENGTH_BYTES):
             fresh.append(seen.lacking(file.read(int.from_bytes(length))))
             seen.add(fresh[-1])
     pile.unlink()
-    records = blobs.split(b"".join(fresh))
-    table = Table.of([record for record in records if record.startswith(MESSAGE_PREFIXES)])
-    aliases = [_decode_alias(record) for record in records if record.startswith(ALIAS_PREFIX)]
-    return Parcel.of(table, pile.with_suffix(".table")), aliases
+    records = blobs.ordered(b"".join(fresh))
+    del seen, fresh
+    table = Table.of_blob(records)
+    aliases = list(map(_decode_alias, blobs.split(blobs.starting_with(records, ALIAS_PREFIX))))
+    return Lane(Parcel.of(table, pile.with_suffix(".table")), aliases, by_period(table.ts, period_s), len(records))

@@ -9,9 +9,10 @@ import shutil
 import signal
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ProcessPoolExecutor
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ProcessPoolExecutor, as_completed
 from concurrent.futures.process import BrokenProcessPool
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Generic, Self, TypeVar, cast
@@ -20,7 +21,7 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 MOST_WORKERS = 16  # one process reads the files, and cannot feed more
-WORTH_WORKERS_BYTES = 8 << 20  # less input is done before a worker has started
+WORTH_WORKERS_BYTES = 24 << 20  # less input is done before a worker has started
 LONG_BYTES = 4096
 _ALIGNMENT = 64
 
@@ -33,7 +34,7 @@ class Workers:
     """Starts its processes only once it has been given enough work to repay them. `folder` is for scratch files."""
 
     def __init__(self, folder: Path, most: int = MOST_WORKERS) -> None:
-        self._count = min(usable_cores(), most)
+        self.count = min(usable_cores(), most)
         self._pool: ProcessPoolExecutor | None = None
         self._given_bytes = 0
         self.folder = folder
@@ -53,25 +54,45 @@ class Workers:
     def map(self, work: Callable[[T], R], items: Iterable[T], size_bytes: Callable[[T], int]) -> Iterator[R]:
         """Answers in the order of the items, of which only a few are held at once."""
         pending: deque[Future[R]] = deque()
-        try:
+        with _explaining_deaths():
             for item in items:
                 self._given_bytes += size_bytes(item)
-                if self._count == 1 or self._given_bytes < WORTH_WORKERS_BYTES:
+                if self.worth(self._given_bytes) == 1:
                     yield work(item)
                     continue
                 pending.append(self._started().submit(work, item))
-                while pending and (pending[0].done() or len(pending) > 3 * self._count):
+                while pending and (pending[0].done() or len(pending) > 3 * self.count):
                     yield pending.popleft().result()
             while pending:
                 yield pending.popleft().result()
-        except BrokenProcessPool as error:
-            raise ChildProcessError("a worker process was killed, perhaps for want of memory") from error
+
+    def worth(self, size_bytes: int) -> int:
+        """How many processes so much input repays."""
+        return self.count if size_bytes >= WORTH_WORKERS_BYTES else 1
+
+    def together(self, jobs: Sequence[Callable[[], R]]) -> list[R]:
+        """Runs at most `count` jobs at once, so they may wait for each other. The first error is raised at once."""
+        if len(jobs) == 1:
+            return [jobs[0]()]
+        with _explaining_deaths():
+            running = [self._started().submit(job) for job in jobs]
+            for each in as_completed(running):
+                each.result()
+        return [each.result() for each in running]
 
     def _started(self) -> ProcessPoolExecutor:
         if self._pool is None:
             context = multiprocessing.get_context("spawn")
-            self._pool = ProcessPoolExecutor(self._count, context, _follow_parent, (self.folder,))
+            self._pool = ProcessPoolExecutor(self.count, context, _follow_parent, (self.folder,))
         return self._pool
+
+
+@contextmanager
+def _explaining_deaths() -> Iterator[None]:
+    try:
+        yield
+    except BrokenProcessPool as error:
+        raise ChildProcessError("a worker process was killed, perhaps for want of memory") from error
 
 
 def _follow_parent(scratch: Path) -> None:

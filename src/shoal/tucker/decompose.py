@@ -36,12 +36,12 @@ def decompose(
     """On the root, what `read` makes of each block. Every component with `least_energy` is kept, however many.
 
     For a sample of the users, `stands_for` says how many each entry stands for, or 0. Summaries climb the tree once,
-    and the root shares the blocks out among its helpers. It compresses nothing, so a team of one solves its own rows.
+    and the root shares the blocks out among its helpers. A team of one, or one that `pools_rows`, compresses none.
     """
     bins = tensor.shape[2]
 
     def merge(parts: list[Summary]) -> Summary:
-        return stacked(parts) if team.is_root else compressed(stacked(parts))
+        return stacked(parts) if team.is_root or team.pools_rows else compressed(stacked(parts))
 
     def solve(share: Sequence[Array]) -> list[tuple[int, float, T]]:
         blocks = _solved(Summary(*share[1:]), share[0], bins, least_energy)

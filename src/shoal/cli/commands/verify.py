@@ -7,47 +7,18 @@ from pathlib import Path
 import msgspec
 
 from shoal import __version__
-from shoal.central import pooling as audit
+from shoal.central.check import Report, central_run, report_on
+from shoal.central.pooling import saved_data
 from shoal.cli import options
 from shoal.client.cluster import Cluster
-from shoal.collectives.team import Team
-from shoal.detector.agreement import FIT_TOLERANCE, LEAST_F1, TOLERANCE, Agreement, compare
-from shoal.detector.detect import detect
+from shoal.detector.agreement import LEAST_F1, TOLERANCE, Agreement
 from shoal.detector.findings import Findings, Group
-from shoal.identity.people import Counted
-from shoal.records.question import Question
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result
 from shoal.runtime.children import raise_open_file_limit, scratch_folder
 from shoal.runtime.signals import stop_on_signals
-from shoal.runtime.terminal import counted, harmless, moment, progress, some, table
+from shoal.runtime.terminal import counted, harmless, moment, some, table
 from shoal.windows.settings import Settings
-
-
-class Totals(msgspec.Struct):
-    messages: int
-    users: int
-    groups: int
-    fit: float
-
-
-class Report(msgspec.Struct, kw_only=True):
-    """`ok` means that the groups and the fit are within the tolerance, and the counts are equal.
-
-    Only the counts are compared if the result is of another `release`, whose detector this one does not have.
-    """
-
-    ok: bool
-    release: str
-    version: int | None
-    start: int = msgspec.field(name="from")
-    end: int = msgspec.field(name="to")
-    tolerance: dict[str, float]
-    sealed_windows: int
-    missing_windows: int
-    result: Totals
-    central: Totals
-    agreement: Agreement
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -59,40 +30,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
-    raise_open_file_limit()  # each lane keeps two open
+    raise_open_file_limit()  # each lane keeps one open
     with scratch_folder() as folder, Workers(folder) as workers:
         result, settings, lanes = asyncio.run(_fetch(arguments.cluster, arguments.version, folder))
-        people = audit.pool(lanes, result, settings, workers)
-    with progress("running centrally"):
-        central = detect(people.table, Question(result.start, result.end), Team.solo())
-    assert central is not None  # a team of one is its own root
-    report = _report(result, people, central)
-    print(msgspec.json.encode(report).decode() if arguments.json else _text(report, result, central))
+        central = central_run(result, settings, lanes, workers)
+    report = report_on(result, central)
+    print(msgspec.json.encode(report).decode() if arguments.json else _text(report, result, central.findings))
     return 0 if report.ok else 1
 
 
 async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
     async with Cluster.open(directory) as cluster:
-        return await audit.saved_data(cluster, version, folder)
-
-
-def _report(result: Result, people: Counted, central: Findings) -> Report:
-    agreement = compare(result.groups, result.fit, central.groups, central.fit)
-    missing = sum(window.state == "missing" for window in result.coverage.windows)
-    same_counts = (result.messages, result.users) == (people.messages, people.users)
-    return Report(
-        ok=same_counts and (agreement.agrees or result.release != __version__),
-        release=result.release,
-        version=result.version,
-        start=result.start,
-        end=result.end,
-        tolerance={"member_f1": LEAST_F1, "fit": FIT_TOLERANCE},
-        sealed_windows=result.coverage.sealed,
-        missing_windows=missing,
-        result=Totals(result.messages, result.users, len(result.groups), result.fit),
-        central=Totals(people.messages, people.users, len(central.groups), central.fit),
-        agreement=agreement,
-    )
+        return await saved_data(cluster, version, folder)
 
 
 def _text(report: Report, result: Result, central: Findings) -> str:

@@ -1,0 +1,130 @@
+"""From fetched objects to the messages that a result should count. They stay in files, which leaves memory free."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import partial
+from itertools import compress
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.central.shelf import shelved
+from shoal.collectives.team import Team
+from shoal.identity import clocks
+from shoal.identity.nearby import Nearby
+from shoal.identity.people import Counted, counted
+from shoal.native import blobs
+from shoal.records.question import Question
+from shoal.records.record import Alias, Stamp, encode
+from shoal.records.stubs import Stubs
+from shoal.records.table import Table
+from shoal.records.workers import Parcel, Workers
+from shoal.refresh.result import Result
+from shoal.refresh.work.reading import look_ahead
+from shoal.runtime.terminal import progress
+from shoal.windows.lanes import Lanes
+from shoal.windows.seal.contents import pack, unpack
+from shoal.windows.seal.shares import shares_of
+from shoal.windows.settings import Settings, Window
+
+_UNPACKED_PER_BYTE = 3  # about what compression saves
+
+
+class Scope(NamedTuple):
+    """Copies from `since` to `until` take part. `folder` is for scratch files."""
+
+    question: Question
+    since: int
+    until: int
+    settings: Settings
+    lanes: Lanes
+    folder: Path
+
+    @classmethod
+    def of(cls, result: Result, settings: Settings, folder: Path) -> "Scope":
+        until = look_ahead(result.end, result.read_through, settings)
+        lanes = settings.lanes_in(settings.slots(result.start, result.end)[-1])
+        return cls(Question(result.start, result.end), result.since, until, settings, lanes, folder)
+
+
+def by_lane(files: list[list[Path]], scope: Scope, workers: Workers) -> tuple[list[list[Path]], int]:
+    """The files of each of the scope's lanes, going by the names in them; and about how many bytes they unpack to."""
+    lanes, size_bytes = [list[Path]() for _ in scope.lanes.all], sum(map(_size_bytes, files))
+    with progress("reading", len(files), " lanes") as bar:
+        for placed in workers.map(partial(_placed, scope), files, _size_bytes):
+            for lane, file in placed:
+                lanes[lane].append(file)
+            bar.update()
+    return lanes, size_bytes
+
+
+def _size_bytes(files: list[Path]) -> int:
+    return _UNPACKED_PER_BYTE * sum(file.stat().st_size for file in files)
+
+
+def _placed(scope: Scope, files: list[Path]) -> list[tuple[int, Path]]:
+    """An object that holds the users of several lanes, as one saved before the cluster grew does, is cut up."""
+    placed = list[tuple[int, Path]]()
+    for file in files:
+        shares = shares_of(unpack(file.read_bytes()), scope.lanes.of)
+        if len(shares) == 1:
+            placed += [(lane, file) for lane in shares]
+            continue
+        file.unlink()
+        for lane, share in shares.items():
+            packed = pack(Window(lane, 0), [share.blob, *map(encode, [*share.aliases, *share.stamps])], scope.settings)
+            for part, stored in enumerate(filter(None, (packed.main, packed.aliases))):
+                placed.append((lane, path := file.with_suffix(f".{lane}-{part}")))
+                path.write_bytes(stored)
+    return placed
+
+
+def recounted(lanes: Sequence[list[Path]], scope: Scope, team: Team) -> Counted:
+    """Each seat passes the files of its own lanes, which are used up. A collective operation."""
+    people = _counted(lanes, scope, team)
+    names, stores = people.table.names, people.table.stores
+    columns = Parcel.of(replace(people.table, names=[], stores=[]), scope.folder / f"{team.seat}.counted").open()
+    return replace(people, table=replace(columns, names=names, stores=stores))
+
+
+def _counted(lanes: Sequence[list[Path]], scope: Scope, team: Team) -> Counted:
+    read = [_read_lane(files, scope, team.seat) for files in lanes if files]
+    stamps = (stamp for lane in read for stamp in lane.outside.stamps)
+    wrong_clocks = team.agree(clocks.outvoted(stamps, scope.since, scope.until), clocks.joined)
+    nearby = Nearby(scope.since, scope.until, [lane.outside for lane in read], wrong_clocks)
+    aliases = [alias for lane in read for alias in lane.aliases]
+    return counted([lane.table for lane in read], aliases, scope.question, scope.settings.alias_life_s, team, nearby)
+
+
+class _Lane(NamedTuple):
+    table: Table
+    outside: Stubs
+    aliases: list[Alias]
+
+
+def _read_lane(files: list[Path], scope: Scope, seat: int) -> _Lane:
+    inside, outside, stamps, aliases = list[bytes](), list[bytes](), list[Stamp](), list[Alias]()
+    for file in files:
+        contents = unpack(file.read_bytes())
+        file.unlink()
+        ts = np.frombuffer(blobs.times(contents.blob), np.float64)
+        in_range = (ts >= scope.question.start) & (ts < scope.question.end)
+        inside.append(_chosen(contents.blob, in_range))
+        outside.append(_chosen(contents.blob, ~in_range & (ts >= scope.since) & (ts < scope.until)))
+        aliases += contents.aliases
+        stamps += contents.stamps
+    # A late copy repeats a record of an earlier window, and putting them in order drops it.
+    table, stubs = Table.of_blob(blobs.ordered(b"".join(inside))), Stubs.of_blob(b"".join(outside))
+    shelf = scope.folder / f"{seat}.shelf"
+    stores = shelved(table.stores, shelf)  # only these outlive the counting, so they are not in the parcel
+    parts = replace(table, stores=[]), stubs._replace(stores=shelved(stubs.stores, shelf))
+    table, stubs = Parcel.of(parts, scope.folder / f"{seat}.table").open()
+    return _Lane(replace(table, stores=stores), stubs._replace(stamps=stamps), aliases)
+
+
+def _chosen(blob: bytes, mask: NDArray[np.bool_]) -> bytes:
+    if mask.all() or not mask.any():
+        return blob if mask.all() else b""
+    return b"".join(compress(blobs.split(blob), mask.tolist()))
