@@ -2,6 +2,8 @@
 
 ## One line at a time
 
+This is the first parser, which is now the tests' reference. [Records as blobs](blobs.md) has the one in use.
+
 Every sighting is parsed, a million a second network-wide, and one bad line must not fail its neighbours. msgspec decodes
 each line into a typed struct, which also enforces the lengths. Reasons are worked out only after a failure.
 
