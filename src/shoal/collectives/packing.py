@@ -13,6 +13,7 @@ from shoal.native import numbers
 PACK_FROM_BYTES = 512
 MAX_BYTES = 1 << 32
 _KINDS = "biufSU"
+_SQUEEZE_LEVEL = 3
 _FEW_MATCHES = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=6)
 """Nearly all the gain is from coding common bytes in fewer bits, so little time goes on looking for repeats."""
 
@@ -46,6 +47,15 @@ class _Zstd(threading.local):
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(_Packed).decode
 _zstd = _Zstd()
+
+
+def squeezed(payloads: list[bytes]) -> bytes:
+    """For many small values that repeat each other."""
+    return zstandard.compress(_encode(payloads), _SQUEEZE_LEVEL)
+
+
+def unsqueezed(data: bytes) -> list[bytes]:
+    return msgspec.msgpack.decode(_zstd.unpacked(memoryview(data), MAX_BYTES), type=list[bytes])
 
 
 def pack(array: Array) -> bytes:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from shoal.collectives import codec
+from shoal.collectives.packing import squeezed, unsqueezed
 from shoal.collectives.tree import Branch
 from shoal.collectives.wire import Wire
 
@@ -27,10 +28,10 @@ def shared(
     below = wire.swap(head, [part] * len(head), line)
     shares = split(merge([part, *below]) if below else part, len(peers)) if on_trunk else []
     ours = wire.swap(peers, shares, peers)
-    answer = [finish(merge(ours))] if on_trunk else []
+    if len(trunk) == 1 and not line and on_trunk:
+        return [finish(merge(ours))]
+    answer = [codec.encode(finish(merge(ours)))] if on_trunk else []
     answers = wire.swap(peers, answer * len(peers), peers)
-    wire.next_step()
-    payload = codec.encode(answers) if line else b""
-    for child in line:
-        wire.send(child, payload)
-    return list(codec.decode(wire.receive(head[0]))) if head else answers
+    for passed in wire.swap(line, [squeezed(answers) if line else b""] * len(line), head):
+        answers = unsqueezed(passed)
+    return list(map(codec.decode, answers))

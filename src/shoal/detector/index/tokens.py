@@ -29,6 +29,8 @@ QUIET_WORDS = 1 << 21
 
 _MESSAGE_MASK = np.uint64((1 << MESSAGE_BITS) - 1)
 _MESSAGES_AT_ONCE = 1 << 12
+_TEXT_MASK = np.uint64(0xFFFFFFFF << 32)
+"""Nearly every text is unique, so each bit of its hash travels. A few in a million then pass for a copied one."""
 
 
 def word_of(packed: Array) -> Array:
@@ -251,7 +253,7 @@ def _room_sizes(room: Array) -> Ask:
 
 def _copies(text: Array, user: Array, length: Array) -> Ask:
     long = np.flatnonzero(length >= SHORTEST_COPY)
-    texts = np.sort(key_of(text.take(long)) | long.view(np.uint64))
+    texts = np.sort(text.take(long) & _TEXT_MASK | long.view(np.uint64))
     keys, message = key_of(texts), message_of(texts)
     starts, lengths = runs(keys)
     users = np.add.reduceat(firsts(keys) | firsts(user.take(message)), starts, dtype=np.int32)
