@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from training.stage import PERIOD_S, Stage
-from training.wording import WORDINGS, dressed
+from training.wording import WORDINGS, dressed, slogans, spun
 
 Times = Callable[[], list[tuple[int, float]]]
 """One member's turns and their seconds."""
@@ -58,6 +58,12 @@ class Plan:
 
 def _plan(stage: Stage, wording: str) -> Plan:
     rng = stage.rng
+    if wording == "verbatim" and stage.chance(0.3):
+        return Plan(wording, "burst", "one-room", rng.choice(["hijacked", "throwaway"]), stage.count(1, 3), False)
+    if wording in ("keywords", "ordinary-words") and stage.chance(0.3):
+        timing = "waves" if wording == "ordinary-words" or stage.chance(0.7) else "scattered"
+        if (plan := Plan(wording, timing, "home", "hijacked", stage.count(2, 8), False)).is_fair:
+            return plan
     while True:
         timing = rng.choices(TIMINGS, (4, 3, 2, 4, 1))[0]
         acts = stage.count(2, 16) if timing in ("waves", "sweep") else rng.choice([1, 2, stage.count(1, 25)])
@@ -115,6 +121,9 @@ def _places(stage: Stage, plan: Plan) -> Callable[[str, int], str]:
 
 def campaign(stage: Stage) -> None:
     rng = stage.rng
+    if stage.chance(1 / len(WORDINGS)):
+        dialogue(stage)
+        return
     plan = _plan(stage, rng.choice([*WORDINGS, "verbatim", "keywords", "keywords"]))
     stage.begin(True, plan.wording, plan.timing, plan.place, plan.accounts)
     size = stage.count(5, rng.choice([20, 60, 60, 400])) + 10 * (plan.wording == "unrelated")
@@ -133,11 +142,29 @@ def campaign(stage: Stage) -> None:
         for act in acts:
             stage.say(*act)
         for _ in range(stage.about(cover, 0.4) if plan.accounts == "covered" and acts else 0):
-            room = rng.choice(acts)[1] if cover_there else stage.any_room()
+            room = rng.choice(acts)[1]
+            if not cover_there or (plan.place == "one-room" and len(stage.present[room]) < size):
+                room = stage.any_room()
             line = stage.any_line().text if stolen else " ".join(stage.talk())
             stage.say(stage.any_time(), room, user, line, takes_part=False)
     if said and plan.wording != "unrelated" and stage.chance(0.3):
         _complaints(stage, said, stage.count(1, 2 + size // 6))
+
+
+def dialogue(stage: Stage) -> None:
+    """In room after room, one account asks, a second recommends something and perhaps a third agrees."""
+    rng, name = stage.rng, [stage.link() if stage.chance(0.4) else stage.coined()]
+    stage.begin(True, "dialogue")
+    roles = [rng.choice([slogans, spun])(stage) for _ in range(rng.randint(2, 3))]
+    each, named = stage.count(3, 60), [False, True, stage.chance(0.6)]
+    crews, cover = [stage.newcomers(each) for _ in roles], rng.choice([0, 0, 2])
+    for turn in range(int(each * stage.between(1.5, 4))):
+        at, room = stage.any_time(), stage.any_room()
+        for role, crew, names in zip(roles, crews, named, strict=False):
+            user = crew[turn] if turn < each else rng.choice(crew)
+            stage.say(at := at + stage.between(3, 40), room, user, " ".join(role(0, turn) + name * names))
+            for _ in range(stage.about(cover / 2)):
+                stage.say(stage.any_time(), room, user, " ".join(stage.talk()), takes_part=False)
 
 
 def _complaints(stage: Stage, acts: list[tuple[float, str, str, str]], count: int) -> None:

@@ -47,7 +47,7 @@ def _typed(stage: Stage, words: list[str], own: float) -> str:
 
 
 def _react(stage: Stage, folk: Community, at: float, share: float, delay: float, text: Callable[[], str]) -> None:
-    again = stage.rng.choice([0, 0.1, 0.4])
+    again = stage.rng.choice([0, 0, 0.1, 0.4, 2])
     for user in folk.joining(stage, share):
         for _ in range(1 + stage.about(again * folk.keenness[user])):
             stage.say(at + delay * stage.rng.lognormvariate(0, 0.7), folk.room, user, text())
@@ -68,6 +68,53 @@ def cheering(stage: Stage) -> None:
                 return _typed(stage, [pick(pool) for _ in range(says)] * stage.rng.randint(1, repeats), own)
 
             _react(stage, folk, at, share * (evenly or stage.rng.uniform(0.6, 1.2)), delay, text)
+
+
+def chant(stage: Stage) -> None:
+    """Most of a talkative room shouts the same few words at every event."""
+    people, words, talk = (
+        stage.newcomers(stage.count(20, 300)),
+        stage.subject(stage.count(2, 8), 0.9),
+        stage.between(3, 15),
+    )
+    room, turnout, says = (
+        stage.open_room(people),
+        stage.rng.uniform(0.35, 0.92),
+        stage.rng.randint(1, min(4, len(words))),
+    )
+    events, delay = [stage.any_time() for _ in range(stage.count(2, 12))], stage.between(4, 25)
+    for user in people:
+        for _ in range(stage.about(talk)):
+            stage.say(stage.any_time(), room, user, " ".join(stage.talk()), takes_part=False)
+        for at in events:
+            if stage.chance(turnout):
+                stage.say(at + stage.rng.uniform(0, delay), room, user, " ".join(stage.rng.sample(words, says)))
+
+
+def stream(stage: Stage) -> None:
+    """A live stream's chat. Most viewers speak once or twice, and much of it echoes others or repeats themselves."""
+    rng, viewers = stage.rng, stage.newcomers(stage.count(150, 3000))
+    room, emotes = stage.open_room(viewers[:400]), stage.subject(stage.count(10, 150), 0.8)
+    spread, longest = rng.uniform(0.8, 1.7), rng.choice([3, 6, 12])
+    echo, again, memory = rng.uniform(0.1, 0.55), rng.uniform(0, 0.35), stage.between(5, 60)
+    keenness = [min(rng.lognormvariate(0, spread), 60) for _ in viewers]
+    speakers = rng.choices(viewers, keenness, k=int(len(viewers) * stage.between(1, 4)))
+    peaks = [stage.any_time() for _ in range(stage.count(2, 20))]
+    times = (rng.choice(peaks) + rng.expovariate(1 / 12) if stage.chance(0.3) else stage.any_time() for _ in speakers)
+    said: list[list[str]] = []
+    last: dict[str, list[str]] = {}
+    for at, user in zip(sorted(times), speakers, strict=True):
+        if user in last and stage.chance(again):
+            words = last[user]
+        elif said and stage.chance(echo):
+            words = max(rng.choices(said[-int(memory) :], k=rng.randint(1, 2)), key=len)
+        elif stage.chance(0.35):
+            words = [stage.zipf(emotes) for _ in range(stage.count(1, 3))] * stage.count(1, 4)
+        else:
+            words = stage.sentence(stage.count(8, 30)) if stage.chance(0.02) else stage.talk(emotes, 0.2, longest)
+        said.append(words)
+        last[user] = words
+        stage.say(at, room, user, _typed(stage, words, 0.1))
 
 
 def pasted_joke(stage: Stage) -> None:
@@ -135,20 +182,26 @@ def greetings(stage: Stage) -> None:
 
 
 def notices(stage: Stage) -> None:
-    """A platform writes under people's names that they joined, subscribed or shared a file."""
-    rng, named = stage.rng, stage.chance(0.65)
-    forms = [stage.sentence(stage.count(3, 12 if named else 7), 0.4) for _ in range(stage.count(1, 4))]
-    rooms = [stage.any_room() for _ in range(stage.count(1, 30) if named else 1)]
-    numbered, each, silent = stage.chance(0.5), stage.count(1, 6) if named else 1, rng.uniform(0.3, 1)
-    start, length = (0.0, PERIOD_S) if not named or stage.chance(0.7) else (stage.any_time(), stage.between(3, 200))
-    sign, linked = rng.choice(["{}", "<@{}>", "@{}"]), named and stage.chance(0.1)
+    """A platform writes under people's names that they joined, subscribed or shared a file.
+
+    It may call them by their name, by an id of its own, or not at all.
+    """
+    rng, called = stage.rng, stage.rng.choice(["name", "name", "id", ""])
+    forms = [stage.sentence(stage.count(3, 6 if called == "id" else 13), 0.4) for _ in range(stage.count(1, 4))]
+    rooms = [stage.any_room() for _ in range(stage.count(1, 30) if called or stage.chance(0.3) else 1)]
+    numbered, each = stage.chance(0.5), stage.count(1, 6) if called else 1
+    silent = rng.uniform(0.3, 1 if called or len(rooms) == 1 else 0.7)
+    at_once = called == "name" and stage.chance(0.3)
+    start, length = (stage.any_time(), stage.between(3, 200)) if at_once else (0.0, PERIOD_S)
+    sign, linked = rng.choice(["{}", "<@{}>", "@{}"]), called == "name" and stage.chance(0.1)
     for user in stage.newcomers(stage.count(6, 300)):
         at, talks = start + rng.uniform(0, length), not stage.chance(silent)
+        subject = {"name": [sign.format(user)], "id": [f"<@{stage.junk()}>"], "": []}[called]
         for room in rng.sample(rooms, min(len(rooms), rng.choice([each, rng.randint(1, each)]))):
-            words = [sign.format(user)] * named + rng.choice(forms) + [str(stage.count(1, 60))] * numbered
+            words = subject + rng.choice(forms) + [str(stage.count(1, 60))] * numbered
             words += [f"https://files.example/{stage.junk()}"] * linked + stage.talk() * (talks and stage.chance(0.3))
             stage.say(at := at + stage.between(0.1, 10), room, user, " ".join(words))
-            for _ in range(stage.about(2, 0.8) * talks):
+            for _ in range(talks and 1 + stage.about(1, 0.8)):
                 stage.say(stage.any_time(), room, user, " ".join(stage.talk()), takes_part=False)
 
 
@@ -193,14 +246,16 @@ def sponsor_code(stage: Stage) -> None:
 
 def language(stage: Stage) -> None:
     """People speak a language that the rest do not, in rooms of their own or all over."""
-    words = [stage.coined() for _ in range(stage.count(60, 4000))]
+    words = [stage.coined() for _ in range(stage.count(200, 4000))]
     share = min(1, stage.rng.uniform(0.6, 1.2))
-    if stage.chance(0.25):
+    if stage.chance(0.4):
         mean, spread, most = stage.between(2, 12), stage.rng.random(), stage.rng.choice([8, 40])
+        length, even = stage.rng.randint(5, 12) * stage.chance(0.4), stage.chance(0.3)
         for user in stage.newcomers(stage.count(20, 200)):
             room = stage.any_room()
-            for _ in range(stage.about(mean, spread)):
+            for _ in range(round(mean) if even else stage.about(mean, spread)):
                 said = stage.talk(words, share, most) + stage.talk(words, share, most // 4)
+                said = [stage.zipf(words) for _ in range(length)] or said
                 stage.say(stage.any_time(), room, user, " ".join(said))
         return
     for _ in range(stage.count(1, 8)):
@@ -291,6 +346,8 @@ CROWDS = {
     kind.__name__.replace("_", "-"): kind
     for kind in (
         cheering,
+        chant,
+        stream,
         pasted_joke,
         song,
         giveaway,
@@ -314,6 +371,6 @@ CROWDS = {
 
 
 def crowd(stage: Stage) -> None:
-    kind = stage.rng.choice([*CROWDS, "cheering", "cheering", "pasted-joke", "news", "notices"])
+    kind = stage.rng.choice([*CROWDS, "cheering", "language", "pasted-joke", "news", "notices", "stream", "bridge"])
     stage.begin(False, kind)
     CROWDS[kind](stage)

@@ -8,7 +8,8 @@ from shoal.detector.judge.features import FEATURES, NAMES
 from shoal.detector.judge.model import PARTS_OF_A_NAT, Weights
 
 TREES, DEPTH = 300, 4
-THRESHOLD = 0.5
+THRESHOLD = 0.6
+"""Above even odds, since accusing a crowd is worse than missing a doubtful campaign (journal/judge.md)."""
 
 
 def fitted(features: Array, guilty: Array, weight: Array, credit: list[str]) -> Weights:

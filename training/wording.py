@@ -138,10 +138,10 @@ def dressed(stage: Stage, wording: Wording, linked: bool) -> Callable[[str, int,
     """The text for an account's name, its number and a turn, with what spammers add to get past filters."""
     links = [stage.link() for _ in range(stage.rng.choice([1, 1, 1, 1, 4]))]
     own_link, link_share = stage.chance(0.15), stage.rng.choice([1, 1, 1, 0.5])
-    suffix, addressed, signed, commanding = (stage.chance(p) for p in (0.2, 0.15, 0.04 * linked, 0.01))
+    suffix, addressed, signed, commanding = (stage.chance(p) for p in (0.2, 0.12, 0.04 * linked, 0.01))
     dropped = stage.rng.choice([0, 0, 0, 0, 0.05, 0.15])
     disguised = stage.rng.uniform(0.03, 0.4) * stage.chance(0.1)
-    target = [f"@{stage.any_line().user}"] * stage.chance(0.06)
+    target = [stage.rng.choice(["@{}", "@{}", "<@{}>"]).format(stage.any_line().user)] * stage.chance(0.08)
 
     def text(user: str, member: int, turn: int) -> str:
         words = wording(member, turn)

@@ -37,7 +37,7 @@ class Judged(NamedTuple):
     fit: float
 
 
-class _Campaigns:
+class Campaigns:
     """Candidates that are known by their words, and beside them those that are known by their moments."""
 
     def __init__(self, index: Index, entries: Entries, talk: Array, model: Judge) -> None:
@@ -67,18 +67,22 @@ class _Campaigns:
         return tallies._replace(moments=self.rhythms.count(matches, np.flatnonzero(signatures.by_ticks)))
 
     def signatures(self, counts: Tally, rounds_left: int) -> list[Signature]:
-        return self.rhythms.signatures(counts) if counts.by_ticks else signatures_of(self._profile(counts), rounds_left)
+        """People who were found by their moments may turn out to have words of their own."""
+        by_words = signatures_of(self._profile(counts), rounds_left) if rounds_left or not counts.by_ticks else []
+        return by_words + (self.rhythms.signatures(counts) if counts.by_ticks else [])
 
     def verdicts(self, tallies: list[Tally]) -> list[Verdict]:
         large = (one for one in tallies if one.sums.members >= FEWEST_MEMBERS and one.sums.sampled_members)
         profiles = [one for one in map(self._profile, large) if len(one.words) or one.tally.by_ticks]
         features = np.array([measure(one) for one in profiles], np.float32).reshape(len(profiles), len(FEATURES))
-        return [
-            Verdict.of(one, _pattern(one), probability, row, divisible=len(parts_of(one)) > 1)
-            for one, row, probability in zip(
-                profiles, features, self._judge.probabilities(features).tolist(), strict=True
-            )
-        ]
+        probabilities = self._judge.probabilities(features).tolist()
+        return list(map(self._verdict, profiles, probabilities, features))
+
+    def _verdict(self, profile: Profile, probability: float, features: Array) -> Verdict:
+        if probability < self._judge.threshold:
+            return Verdict.of(profile, _pattern(profile), probability, features, divisible=False).abridged()
+        divisible = not profile.tally.by_ticks and len(parts_of(profile)) > 1
+        return Verdict.of(profile, _pattern(profile), probability, features, divisible=divisible)
 
     def _profile(self, counts: Tally) -> Profile:
         return Profile.of(counts, self.index, FEWEST_SAYERS, LEAST_SIGMAS)
@@ -97,10 +101,16 @@ def judged(index: Index, model: Judge, team: Team) -> Judged:
         entries, talk = screen(index, team)
     seeds, fit = propose(index, entries, team)
     with team.phase("confirm", "evidence"):
-        candidates = _Campaigns(index, entries, talk, model)
-        in_burst = np.zeros(len(index.user), bool)
-        in_burst[entries.message[entries.timed]] = True
-        return Judged(*confirm(candidates, seeds, team, candidates.rhythms.rider(explained=in_burst)), fit)
+        candidates = Campaigns(index, entries, talk, model)
+        rider = candidates.rhythms.rider(explained=_in_waves(index, entries))
+        return Judged(*confirm(candidates, seeds, team, rider), fit)
+
+
+def _in_waves(index: Index, entries: Entries) -> Array:
+    """The messages in bursts of words, from users who join such bursts again and again."""
+    in_burst = np.zeros(len(index.user), bool)
+    in_burst[entries.message[entries.timed]] = True
+    return np.asarray(in_burst & (np.bincount(index.user[in_burst], minlength=len(index.activity)) >= 3)[index.user])
 
 
 def campaigns(verdicts: list[Verdict], matches: Matches, threshold: float) -> tuple[list[Found], list[Found]]:

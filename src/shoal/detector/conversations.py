@@ -69,7 +69,7 @@ class _Conversations:
 
     def verdicts(self, tallies: list[Tally]) -> list[Verdict]:
         return [
-            Verdict.of(profile, "conversation", 1.0, np.zeros(0), divisible=False)
+            Verdict.of(profile, "conversation", 1.0, np.zeros(0), divisible=False)._replace(strength=profile.score)
             for profile in map(self._profile, tallies)
             if profile.inside.sum() > OWN_RATIO * profile.outside.sum()
             and profile.size >= FEWEST_TALKERS

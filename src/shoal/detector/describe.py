@@ -11,15 +11,13 @@ from shoal.arrays import Array
 from shoal.arrays.runs import distinct
 from shoal.collectives.team import Team, add
 from shoal.detector.confirm.choose import SAME_GROUP
-from shoal.detector.confirm.tally import room_of
+from shoal.detector.confirm.match import id_of
 from shoal.detector.confirm.verdict import Found
 from shoal.detector.findings import Group, KeywordRate, Rejected, Timeline
 from shoal.detector.index.bins import MAX_BINS
 from shoal.detector.index.spelling import Spellings, merged_spellings, shown_spellings, spellings
 from shoal.detector.index.tokens import Index, message_of
 from shoal.detector.judge.model import judge
-
-REJECTED_WORDS, REJECTED_ROOMS = 8, 3
 
 
 class _Part(NamedTuple):
@@ -55,7 +53,7 @@ def _is_one_of(conversation: Group, campaigns: list[set[str]]) -> bool:
 def _unnamed(index: Index, found: Found) -> _Part | None:
     if not len(found.acts):
         return None
-    words, rooms = found.verdict.words[:REJECTED_WORDS], found.verdict.rooms[:REJECTED_ROOMS]
+    words, rooms = found.verdict.words, found.verdict.rooms
     nothing = np.zeros(0, np.int64)
     return _Part([], nothing, nothing, spellings(index, found.acts, words), _rooms(index, found.acts, rooms))
 
@@ -77,7 +75,7 @@ def _part(index: Index, found: Found) -> _Part:
 
 def _rooms(index: Index, acts: Array, wanted: Array) -> dict[int, str]:
     """The names of the wanted rooms that the acts are in, by their place."""
-    equal = wanted[:, None] == room_of(index.room[acts])
+    equal = wanted[:, None] == id_of(index.room[acts])
     shown = np.flatnonzero(equal.any(1)).tolist()
     return {place: index.table.message(int(index.row[acts[equal[place].argmax()]])).room for place in shown}
 

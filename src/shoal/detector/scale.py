@@ -16,8 +16,6 @@ from shoal.detector.screen.entries import FULL_WEIGHT, Entries
 from shoal.detector.screen.marks import FEWEST_USERS
 from shoal.tucker.tensor import Sparse
 
-SPELLS = 4
-"""Entries in no burst go to the first bin of their quarter of the range. A cell to each would link nobody."""
 _ENTRY = 16 * FULL_WEIGHT
 """The mass of one entry of full weight."""
 USER_FLOOR, CELL_FLOOR = 2 * _ENTRY, 6 * _ENTRY
@@ -64,8 +62,7 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     size, so large groups do not crowd out small ones.
     """
     word, user, bin_ = entries.keyword, index.user[entries.message], index.bin[entries.message]
-    spell = -(-len(index.bins) // SPELLS)
-    bin_ = np.where(entries.timed, bin_, bin_ - bin_ % spell)
+    bin_ = bin_ * entries.timed  # Entries in no burst all go to the first bin: a cell to each would link nobody.
     new_user = firsts(word) | firsts(user)
     mass = _masses(entries.weight, new_user, bin_)
     own = np.bincount(user, mass, len(index.activity))[user]

@@ -23,8 +23,9 @@ BOND, LINK_BOND = 0.7, 0.3
 """A word joins two groups when this share of each one's acts hold it, and a link with less."""
 STRAY_USES = 0.25
 """Nor may anyone else say it more than this share as often as the lesser of them does."""
-LEAST_PART, CLEAR_ANCHOR, ANCHOR_SLACK = 0.25, 0.9, 0.06
-_MARKS = [NAMES.index(name) for name in ("anchor", "repeats")]
+FEWEST_IN_COMMON = 8
+"""Rooms on a route that lies within another."""
+LEAST_PART, CLEAR_ANCHOR, ANCHOR_SLACK = 0.25, 0.9, 0.01
 _HABITS = [NAMES.index(name) for name in ("repeats", "roaming", "devotion")]
 SAME_HABITS = 1.5
 """Groups whose links differ only in their ends are one if they also behave alike, within this factor."""
@@ -43,7 +44,7 @@ def distinct_groups(verdicts: Sequence[Verdict], before: Sequence[Verdict] = ())
 
 def best_first(verdicts: Sequence[Verdict]) -> list[Verdict]:
     """Words explain more than moments do, and a candidate that would still come apart gives way to its parts."""
-    by_number = {one.candidate: one for one in verdicts if len(one.features)}
+    by_number = {one.candidate: one for one in verdicts if one.pattern != "conversation"}
 
     def order(one: Verdict) -> tuple[bool, bool, float]:
         shared = zip(one.others.tolist(), one.common.tolist(), strict=True)
@@ -57,8 +58,8 @@ def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
     """Whether one word marks out the part, and the whole only adds people who lack it and has no such word itself."""
     if common < max(MOST * part.size, LEAST_PART * whole.size) or part.probability < MOST * whole.probability:
         return False
-    (anchor, repeats), (own_anchor, own_repeats) = part.features[_MARKS].tolist(), whole.features[_MARKS].tolist()
-    return bool(anchor >= CLEAR_ANCHOR and own_anchor < anchor - ANCHOR_SLACK and own_repeats < SAME_HABITS * repeats)
+    less_marked = part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK
+    return less_marked and whole.repeats < SAME_HABITS * part.repeats
 
 
 def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[int], int]]) -> bool:
@@ -70,12 +71,12 @@ def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[
 
 
 def campaigns_of(groups: Sequence[Verdict]) -> list[list[Verdict]]:
-    """Groups that push one name or link are one campaign, whatever their roles or times.
+    """Groups that push one name or link, or tour the same rooms, are one campaign.
 
     Two that each keep their own waves were parted on that evidence, and stay apart.
     """
     bonds = scipy.sparse.lil_array((len(groups), len(groups)), dtype=bool)
-    for bound in chain(_by_word(groups), _by_site(groups)):
+    for bound in chain(_by_word(groups), _by_site(groups), _by_route(groups)):
         if loose := [at for at in bound if groups[at].pattern != "lockstep"]:
             bonds[loose[0], [bound[0], *loose]] = True
     count, labels = connected_components(bonds, directed=False) if groups else (0, [])
@@ -97,6 +98,15 @@ def _by_site(groups: Sequence[Verdict]) -> Iterator[list[int]]:
     for (at, one), (place, other) in combinations([pair for pair in enumerate(groups) if pair[1].site], 2):
         habits = np.stack([one.features[_HABITS], other.features[_HABITS]])
         if one.site == other.site and (habits.max(0) <= SAME_HABITS * habits.min(0)).all():
+            yield [at, place]
+
+
+def _by_route(groups: Sequence[Verdict]) -> Iterator[list[int]]:
+    """One role asks and another answers, in the same rooms."""
+    routes = [(at, set(group.route.tolist())) for at, group in enumerate(groups) if len(group.route)]
+    for (at, one), (place, other) in combinations(routes, 2):
+        common, sizes = len(one & other), (len(one), len(other))
+        if common >= SAME_GROUP * max(sizes) or common >= max(MOST * min(sizes), FEWEST_IN_COMMON):
             yield [at, place]
 
 

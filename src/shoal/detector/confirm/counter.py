@@ -8,9 +8,9 @@ import scipy.sparse
 from shoal.arrays import Array
 from shoal.arrays.runs import counts_of, distinct, firsts, ranges, runs
 from shoal.detector.confirm.manner import Manner, site_of
-from shoal.detector.confirm.match import FIXED_POINT, Matches
+from shoal.detector.confirm.match import FIXED_POINT, Matches, id_of
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
-from shoal.detector.confirm.tally import MOST_ACTS, TRAIT_WORDS, Rows, Sums, Tallies, keys_of, no_rows, room_of, rows_of
+from shoal.detector.confirm.tally import MOST_ACTS, TRAIT_WORDS, Rows, Sums, Tallies, keys_of, no_rows, rows_of
 from shoal.detector.index.bins import BIN_BITS
 from shoal.detector.index.tokens import WORD_BITS, Index, message_of, word_of
 from shoal.detector.screen.entries import Entries
@@ -43,6 +43,7 @@ class Counter:
         read = self._read(message, starts) if judging else np.zeros((len(starts), len(Manner._fields) + 1), np.int64)
         manner, site = read[:, :-1], read[:, -1]
         length = np.minimum(index.length[message], _LONGEST_ACT)
+        copy = index.copied[message]
         of_token = candidate[message_of(tokens)]
         sample = [
             (candidate[starts], None),
@@ -61,6 +62,7 @@ class Counter:
             no_rows(MOMENT_COUNTS),
             self._overlaps(matches) if judging else no_rows(1),
             rows_of(candidate[starts][site > 0], site[site > 0], [np.ones(np.count_nonzero(site))]),
+            rows_of(candidate[copy], id_of(index.table.text[index.row[message[copy]]]), [copy[copy]]),
             self._traits(candidate, message, starts, tokens, signatures),
         )
 
@@ -136,7 +138,7 @@ class Counter:
 
     def _rooms(self, candidate: Array, message: Array) -> Rows:
         index = self._index
-        room = room_of(index.room[message])
+        room = id_of(index.room[message])
         new_visit = firsts(candidate) | firsts(index.user[message]) | firsts(room)
         counts = [np.ones(len(room), bool), new_visit, index.in_room[message] * new_visit - 1]
         return rows_of(candidate, room, counts, index.room_size[message])

@@ -13,6 +13,7 @@ from shoal.detector.confirm.match import LONGEST_ODDS
 from shoal.detector.confirm.profile import ALIKE, FEWEST_MEMBERS, MOST, MOST_WORDS, RAREST, Profile
 from shoal.detector.confirm.signature import ANY_TALK, Signature, no_leaning
 from shoal.detector.confirm.split import parts_of
+from shoal.detector.index.tokens import is_address
 
 FEWEST_SAYERS, LEAST_SIGMAS = 3, 4.0
 IN_ROOM_TALK = 0.03
@@ -53,12 +54,17 @@ LEAD_OURS, LEAD_LIFT = 0.2, 8
 LEAD_SUPPORT, SHARED_LEAD_SUPPORT = 0.3, 0.65
 """The share of the members who must say a lead. If others say it too, it may be that of a group which has some of
 the members, and more must."""
+IN_PASSING = 0.3
 LOST_FRINGE, LOST_SIZE = 3, 30
+"""A candidate of this size, with this many near misses for each member, has no edge."""
 
 
 def signatures_of(profile: Profile, rounds_left: int) -> list[Signature]:
     parts = [part for part in parts_of(profile) if _is_worth_following(part)] if len(profile.words) else []
-    signatures = [_signature(part, fewest, rounds_left) for part in parts for fewest in _fewest_acts(part)]
+    readings = [
+        (part, fewest) for part in parts for fewest in _fewest_acts(part) if fewest > 1 or not _is_subject(part)
+    ]
+    signatures = [_signature(part, fewest, rounds_left) for part, fewest in readings]
     return signatures + (_widened(parts[0]) if len(parts) == 1 and rounds_left else [])
 
 
@@ -70,8 +76,15 @@ def _is_worth_following(profile: Profile) -> bool:
     """A candidate can drift to words that everyone says, which are costly to match and prove nothing."""
     blurred = profile.tally.sums.fringe > LOST_FRINGE * profile.size
     lost = blurred and profile.size >= LOST_SIZE and profile.waves < 2
-    everywhere = profile.tally.devotion >= MOST and _anchors(profile).any()
+    everywhere = (_anchors(profile) & (is_address(profile.words) | (profile.tally.devotion >= MOST))).any()
     return not lost and bool(everywhere or profile.information.sum() >= LEAST_INFORMATION)
+
+
+def _is_subject(profile: Profile) -> bool:
+    """Whether many people mention a word or two in passing. Such candidates are the largest, and never campaigns."""
+    tally = profile.tally
+    in_passing = tally.typical_acts == 1 and tally.devotion < IN_PASSING and profile.own_words < PHRASE
+    return bool(tally.sums.evidence and profile.size >= LOST_SIZE and in_passing and not len(_leads(profile)[0]))
 
 
 def _fewest_acts(profile: Profile) -> list[int]:
@@ -88,7 +101,9 @@ def _fewest_acts(profile: Profile) -> list[int]:
     apart = once + tally.sums.singles > STEEPEST * twice
     if once >= MANY_SINGLES * profile.size:
         return [1, several] if more > twice and (apart or once > 2 * twice) else [1]
-    return [several] if apart or several > 2 or not twice else [1]
+    if apart or several > 2 or not twice:
+        return [several]
+    return [1, several] if tally.sums.singles >= MANY_SINGLES * profile.size else [1]
 
 
 def _without(profile: Profile, share: float, enough: float) -> Profile:
@@ -133,6 +148,7 @@ def _signature(profile: Profile, fewest_acts: int, rounds_left: int) -> Signatur
         fewest_acts=fewest_acts,
         most_talk=0 if tally.sums.silent >= THROWAWAY * profile.size else ANY_TALK,
         timed=recurs and not len(leads),
+        text=tally.text,
     )
 
 

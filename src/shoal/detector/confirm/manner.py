@@ -13,18 +13,23 @@ _LINK = regex.compile(
 )
 _SITE = regex.compile(r"(?<![\w-])([\w-]++\.[a-z]{2,}+)(/(?:[^\s/]++/)*)[^\s/]", regex.IGNORECASE)
 _COMMAND = regex.compile(r"[!.$?/#]\w")
-_ADDRESS = regex.compile(r"<?@\w|[^\s:,]+[:,] ")
+_ADDRESS = regex.compile(r"@\w|[^\s:,]+[:,] ")
+_TAG = regex.compile(r"<@[^\s>]+> ")
 _WORD = regex.compile(r"\w{3,}")
 _LONGEST_READ = 500
 
 
 class Manner(NamedTuple):
-    """`own_name` marks a notice: people seldom write their own name, and a platform that speaks for them does."""
+    """`own_name` marks a notice: people seldom write their own name, and a platform that speaks for them does.
+
+    Some platforms start it with a `tag` instead, which holds an id and not the name.
+    """
 
     link: int
     own_name: int
     command: int
     address: int
+    tag: int
 
     @classmethod
     def of(cls, message: Message) -> "Manner":
@@ -32,7 +37,7 @@ class Manner(NamedTuple):
         said = set(_WORD.findall(text.casefold()))
         names = (_WORD.findall(name.casefold()) for name in (message.user, message.nick))
         own_name = any(parts and max(parts, key=len) in said for parts in names)
-        return cls(bool(_LINK.search(text)), own_name, bool(_COMMAND.match(text)), bool(_ADDRESS.match(text)))
+        return cls(bool(_LINK.search(text)), own_name, *(bool(form.match(text)) for form in (_COMMAND, _ADDRESS, _TAG)))
 
 
 def site_of(message: Message) -> int:

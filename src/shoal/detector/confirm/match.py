@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import runs
+from shoal.arrays.runs import ranges, runs
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
 from shoal.detector.index.tokens import MESSAGE_BITS, Index, message_of
 
@@ -18,6 +18,8 @@ TIME_SLACK = 1.0
 """In nats: how much worse than any time at all a group's own times may explain a member."""
 TOKENS_AT_ONCE = 1 << 20
 """Candidates are matched in batches of about this many tokens, which bounds the temporary arrays."""
+
+ID_BITS = 48
 
 _WEIGHT_BITS = 11
 
@@ -56,6 +58,11 @@ class Matches(NamedTuple):
         return self.message[slice(*np.searchsorted(self.candidate, [candidate, candidate + 1]))]
 
 
+def id_of(hashes: Array) -> Array:
+    """The part of a room's or a text's hash that fits in a key beside a candidate's number."""
+    return hashes >> np.uint64(64 - ID_BITS)
+
+
 def fixed(values: Array) -> Array:
     return np.asarray(np.round(values * FIXED_POINT), np.int64)
 
@@ -64,13 +71,15 @@ def match(index: Index, talk: Array, signatures: Signatures) -> Matches:
     """`talk` says of each of the index's tokens whether it is its room's own talk."""
     if not len(signatures.key):
         return Matches.of([])
+    copies = np.flatnonzero(index.copied)
+    copies = copies[np.isin(id_of(index.table.text[index.row[copies]]), signatures.text)]
     load = np.add.reduceat(index.count(signatures.words), signatures.starts)
     batches = np.split(np.arange(len(load)), runs(np.cumsum(load) // TOKENS_AT_ONCE)[0][1:])
-    return Matches.joined([(batch, _match(index, talk, signatures.take(batch))) for batch in batches])
+    return Matches.joined([(batch, _match(index, talk, copies, signatures.take(batch))) for batch in batches])
 
 
-def _match(index: Index, talk: Array, signatures: Signatures) -> Matches:
-    candidate, message, odds = _text_odds(index, talk, signatures)
+def _match(index: Index, talk: Array, copies: Array, signatures: Signatures) -> Matches:
+    candidate, message, odds = _with_copies(index, copies, signatures.text, *_text_odds(index, talk, signatures))
     user, rates = index.user[message], signatures.rates.astype(np.float64)
     starts, lengths = runs(candidate << 32 | user)
     of, expected = candidate[starts], rates.sum(1)
@@ -95,6 +104,20 @@ def _match(index: Index, talk: Array, signatures: Signatures) -> Matches:
     kept = np.flatnonzero(is_act * np.repeat(member, lengths))
     totals = (fixed(evidence) * member, others, fringe, others & single)
     return Matches(candidate[kept], message[kept], *(np.bincount(of, one, len(rates)).astype(int) for one in totals))
+
+
+def _with_copies(
+    index: Index, copies: Array, texts: Array, candidate: Array, message: Array, odds: Array
+) -> tuple[Array, Array, Array]:
+    """Adds those of the `copies` that have a candidate's text, with the longest odds."""
+    said = id_of(index.table.text[index.row[copies]])
+    order = np.argsort(said)
+    starts, ends = (np.searchsorted(said[order], texts, side) for side in ("left", "right"))
+    sure = np.repeat(np.arange(len(texts)), ends - starts) << 32 | copies[order[ranges(starts, ends - starts)]]
+    if not len(sure):
+        return candidate, message, odds
+    keys, first = np.unique(np.concatenate([sure, candidate << 32 | message]), return_index=True)
+    return keys >> 32, keys & 0xFFFFFFFF, np.concatenate([np.full(len(sure), LONGEST_ODDS), odds])[first]
 
 
 def _text_odds(index: Index, talk: Array, signatures: Signatures) -> tuple[Array, Array, Array]:

@@ -102,6 +102,11 @@ class Profile:
         return np.asarray(self.inside * np.log(self.inside / (self.outside + RAREST)))
 
     @property
+    def anchor(self) -> float:
+        """How well the best single word marks the acts out: the share of them that hold it, times their share of it."""
+        return float((self.inside * self.ours).max(initial=0))
+
+    @property
     def has_one_name(self) -> bool:
         """Whether most acts hold one word that hardly anyone else says."""
         return bool(((self.inside >= MOST) & (self.ours >= MOST)).any())

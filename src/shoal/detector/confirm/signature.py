@@ -23,7 +23,7 @@ class Signature(NamedTuple):
     Someone with a single act needs `least_alone` nats in place of `least_evidence`, and may send `most_talk` other
     messages. A group parted from another by its times has a `leaning` for each tick, and a member's acts add up to 0
     or more. With `by_ticks`, the words are moments. `size` is the members expected. Of signatures with one `key`,
-    only one is followed.
+    only one is followed. A copy of `text` is an act wherever its words are broken.
     """
 
     words: Array
@@ -40,6 +40,7 @@ class Signature(NamedTuple):
     most_talk: int = ANY_TALK
     timed: bool = False
     by_ticks: bool = False
+    text: int = 0
 
 
 class Signatures(NamedTuple):
@@ -60,6 +61,7 @@ class Signatures(NamedTuple):
     most_talk: Array
     timed: Array
     by_ticks: Array
+    text: Array
 
     @classmethod
     def of(cls, each: Sequence[Signature], bins: int) -> "Signatures":
@@ -76,9 +78,15 @@ class Signatures(NamedTuple):
             column("leaning", np.int8, bins * TICKS_PER_BIN),
             column("key", np.uint64),
             column("size", np.int32),
-            *(column(name, np.float32) for name in ("least_evidence", "least_alone", "base")),
-            *(column(name, np.int32) for name in ("fewest_words", "fewest_acts", "most_talk")),
-            *(column(name, bool) for name in ("timed", "by_ticks")),
+            column("least_evidence", np.float32),
+            column("least_alone", np.float32),
+            column("base", np.float32),
+            column("fewest_words", np.int32),
+            column("fewest_acts", np.int32),
+            column("most_talk", np.int32),
+            column("timed", bool),
+            column("by_ticks", bool),
+            column("text", np.uint64),
         )
 
     @classmethod

@@ -65,7 +65,7 @@ def parts_of(profile: Profile) -> list[Profile]:
     without_leads = replace(tally, leads=Words(*(column[:0] for column in tally.leads)))
     own = np.isin(tally.trait_words, profile.words)
     said = bits(tally.traits[:, :1], len(own))[:, own]
-    if not profile.has_one_name and (sides := _sides(said, *_poles(said))):
+    if not (profile.has_one_name or tally.text) and (sides := _sides(said, *_poles(said))):
         parts = [np.isin(profile.words, tally.trait_words[own][side]) for side in sides]
         return [_with_words(replace(profile, tally=without_leads), part) for part in parts]
     if not profile.recurs:

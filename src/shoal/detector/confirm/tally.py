@@ -10,12 +10,11 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import merge_rows
 from shoal.detector.confirm.manner import Manner
-from shoal.detector.confirm.match import FIXED_POINT
+from shoal.detector.confirm.match import FIXED_POINT, ID_BITS
 from shoal.detector.confirm.signature import Signatures
 
 MOST_ACTS = 64
 TRAIT_WORDS = 64
-ID_BITS = 48
 
 Rows = tuple[Array, Array, Array]
 """Keys in order, with the candidate in the top bits; counts, which add up; and facts, which seats agree on."""
@@ -83,6 +82,7 @@ class Tallies(NamedTuple):
     moments: Rows
     overlaps: Rows
     sites: Rows
+    texts: Rows
     traits: Array
 
     @classmethod
@@ -109,7 +109,7 @@ class Tally:
     by tick, if they matched `by_ticks`. `manner` counts one act of each sampled member, and most of those link to
     `site`. For each sampled member, in order of value, `arrivals` has the millisecond of their first act, and `traits`
     has bit masks: one for which of `trait_words` they said, and the rest for their acts' ticks. `leaning` is that of
-    the signature that they matched.
+    the signature that they matched. Most sampled acts are `copies` of `text`, unless it is 0.
     """
 
     candidate: int
@@ -124,6 +124,8 @@ class Tally:
     moments: Array
     overlaps: Overlaps
     site: int
+    text: int
+    copies: int
     arrivals: Array
     traits: Array
     trait_words: Array
@@ -167,7 +169,9 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
             Rooms(*_columns(own.rooms)),
             own.moments[1],
             Overlaps(*_columns(own.overlaps)[:2]),
-            _commonest(own.sites, 0.5 * Sums(*sums).sampled_members),
+            _commonest(own.sites, Sums(*sums).sampled_members),
+            _commonest(own.texts, Sums(*sums).sampled_acts),
+            int(own.texts[1].max(initial=0)),
             np.sort(own.traits[:, 1].astype(np.int64)),
             own.traits[:, 2:],
             np.sort(signatures.words[words[at]][:TRAIT_WORDS]),
@@ -179,10 +183,6 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
         )
         if sums[0] >= fewest_members
     ]
-
-
-def room_of(hashes: Array) -> Array:
-    return hashes >> np.uint64(64 - ID_BITS)
 
 
 def keys_of(candidate: Array, ids: Array | np.uint64) -> Array:
@@ -199,9 +199,10 @@ def no_rows(columns: int) -> Rows:
     return rows_of(nothing, nothing, [nothing] * columns)
 
 
-def _commonest(rows: Rows, least: float) -> int:
+def _commonest(rows: Rows, total: int) -> int:
+    """The id that has most of the total, or 0."""
     ids, counts, _ = _columns(rows)
-    return int(ids[counts > least].max(initial=0))
+    return int(ids[2 * counts > total].max(initial=0))
 
 
 def _columns(rows: Rows) -> tuple[Array, ...]:

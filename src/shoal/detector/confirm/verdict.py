@@ -9,14 +9,19 @@ from shoal.arrays import Array
 from shoal.detector.confirm.profile import Profile
 
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
-STRENGTH_POWER = 0.3
+REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
+STRENGTH_POWER, AMPLE = 0.3, 16.0
+"""Beyond so many nats in an act, a longer script is no better."""
+FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE = 6, 100, 0.3
+"""A set of rooms is telling if they are several, and hold less than this share of all messages."""
 
 
 class Verdict(NamedTuple):
     """`words` and `rooms` are hashes, strongest first. `said` has each word's share of the acts, and the acts' share
     of its uses. `common` counts the members that it shares with each of the `others`.
 
-    `site` stands for where its links lead, or is 0. `strength` ranks versions of one group.
+    `site` stands for where its links lead, or is 0, and `route` for its rooms, if they are telling.
+    `strength` ranks versions of one group. Its `anchor` may be a whole text.
     One that is `divisible` would still come apart in two.
     """
 
@@ -27,11 +32,14 @@ class Verdict(NamedTuple):
     score: float
     size: int
     strength: float
+    repeats: float
+    anchor: float
     divisible: bool
     words: Array
     said: Array
     site: int
     rooms: Array
+    route: Array
     others: Array
     common: Array
 
@@ -48,19 +56,40 @@ class Verdict(NamedTuple):
             score=round(profile.score, 1),
             size=profile.size,
             strength=tally.evidence if tally.by_ticks else _strength(profile),
+            repeats=tally.sums.acts / profile.size,
+            anchor=max(profile.anchor, tally.copies / max(tally.sums.sampled_acts, 1)),
             divisible=divisible,
             words=profile.words[shown],
             said=np.stack([profile.inside[shown], profile.ours[shown]]).astype(np.float32),
             site=tally.site,
             rooms=tally.rooms.room[np.argsort(-tally.rooms.acts, kind="stable")[:SHOWN_ROOMS]],
+            route=_route(profile),
             others=tally.overlaps.other.astype(np.int32),
             common=tally.overlaps.members.astype(np.int32),
         )
 
+    def abridged(self) -> "Verdict":
+        """What a rejection needs. Most verdicts are rejections, and every seat receives them all."""
+        near = self.common >= NEAR * self.size
+        return self._replace(
+            words=self.words[:REJECTED_WORDS],
+            said=self.said[:, :0],
+            rooms=self.rooms[:REJECTED_ROOMS],
+            route=self.route[:0],
+            others=self.others[near],
+            common=self.common[near],
+        )
+
+
+def _route(profile: Profile) -> Array:
+    rooms = profile.tally.rooms
+    telling = len(rooms.room) >= FEWEST_ON_ROUTE and rooms.size.sum() < ROUTE_SHARE * profile.index.totals.messages
+    return rooms.room[: MOST_ON_ROUTE * int(telling)].astype(np.uint32)
+
 
 def _strength(profile: Profile) -> float:
     """A version with more acts is better, unless they are a few from each of many more people, or less alike."""
-    return float(profile.tally.sums.acts * (profile.information.sum() / profile.size) ** STRENGTH_POWER)
+    return float(profile.tally.sums.acts * (min(profile.information.sum(), AMPLE) / profile.size) ** STRENGTH_POWER)
 
 
 @dataclass(frozen=True)

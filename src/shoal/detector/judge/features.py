@@ -79,6 +79,11 @@ def _takeover(case: Case) -> float:
     return float(case.room_weights @ np.minimum(rooms.acts * case.scale / rooms.size, 1))
 
 
+def _room_pace(case: Case) -> float:
+    rooms = case.profile.tally.rooms
+    return float(case.room_weights @ np.maximum(rooms.size - rooms.acts * case.scale, 0))
+
+
 def _slope(case: Case) -> float:
     inside = case.profile.inside
     return float(np.sort(inside)[-COMMONEST_WORDS] / np.median(inside)) if len(inside) >= FEWEST_FOR_SLOPE else 1.0
@@ -87,10 +92,6 @@ def _slope(case: Case) -> float:
 def _exclusive(case: Case) -> float:
     profile = case.profile
     return float(profile.information @ profile.ours / profile.information.sum()) if len(profile.words) else 0.0
-
-
-def _anchor(case: Case) -> float:
-    return float((case.profile.inside * case.profile.ours).max(initial=0))
 
 
 def _length_spread(case: Case) -> float:
@@ -184,6 +185,7 @@ FEATURES = (
     ),
     Feature("room_talk", Sign.CROWD, _room_talk, "The members write {:.0%} of the other talk in those rooms."),
     Feature("takeover", Sign.EITHER, _takeover, "These messages are {:.0%} of all in their rooms."),
+    Feature("busy_room", Sign.EITHER, _room_pace, "Their rooms have {:,.0f} other messages each."),
     Feature("one_room", Sign.CROWD, lambda c: c.room_weights.max(), "{:.0%} of the messages are in one room."),
     Feature(
         "roaming",
@@ -212,7 +214,12 @@ FEATURES = (
         "Its commonest words are used {:.1f} times as often as the rest, as in a language of its own.",
     ),
     Feature("exclusive", Sign.CAMPAIGN, _exclusive, "These messages make {:.0%} of all uses of the group's words."),
-    Feature("anchor", Sign.CAMPAIGN, _anchor, "One word or link marks out {:.0%} of these messages from all others."),
+    Feature(
+        "anchor",
+        Sign.CAMPAIGN,
+        lambda c: c.profile.anchor,
+        "One word or link marks out {:.0%} of these messages from all others.",
+    ),
     Feature("length", Sign.CAMPAIGN, lambda c: c.profile.length, "A message has {:.0f} different words, on average."),
     Feature("length_spread", Sign.CROWD, _length_spread, "The messages' lengths differ by {:.0%}."),
     Feature(
@@ -244,6 +251,12 @@ FEATURES = (
         Sign.EITHER,
         lambda c: c.of_sample(c.profile.tally.manner.address),
         "{:.0%} of the messages are addressed to someone.",
+    ),
+    Feature(
+        "tag",
+        Sign.CROWD,
+        lambda c: c.of_sample(c.profile.tally.manner.tag),
+        "{:.0%} of the messages start with a platform's tag for a user.",
     ),
     # When
     Feature("waves", Sign.CAMPAIGN, lambda c: c.profile.waves, "Waves in which much of the group posts: {:.0f}."),

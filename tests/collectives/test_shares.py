@@ -1,0 +1,18 @@
+import numpy as np
+import pytest
+
+from shoal.collectives.team import add
+from shoal.collectives.threads import run_team
+
+
+@pytest.mark.parametrize("size", [1, 2, 16, 17, 23, 36])
+def test_several_seats_finish_a_sum_and_all_get_every_share_in_four_hops(size):
+    def work(team):
+        shares = team.shared(np.arange(50) * (team.seat + 1), add, np.array_split, lambda part: (team.seat, part))
+        return [seat for seat, _ in shares], np.concatenate([part for _, part in shares]).tolist(), team.hops
+
+    for root in {0, size - 1}:
+        for finishers, whole, hops in run_team(size, work, root=root):
+            assert whole == [number * size * (size + 1) // 2 for number in range(50)]
+            assert len(set(finishers)) == len(finishers) >= min(size, 4)
+            assert hops <= 4

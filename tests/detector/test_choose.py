@@ -1,0 +1,46 @@
+"""Which of several versions of a group is reported."""
+
+import numpy as np
+
+from shoal.detector.confirm.choose import best_first, distinct_groups
+from shoal.detector.confirm.verdict import Verdict
+
+
+def chosen(*versions):
+    """Each version is its members, and the fields in which it is not ordinary."""
+    verdicts = []
+    for number, (members, given) in enumerate(versions):
+        common = np.array([len(set(members) & set(others)) for others, _ in versions])
+        fields = {"pattern": "steady", "probability": 0.99, "divisible": False, "words": np.array([number], np.uint64)}
+        fields |= {"candidate": number, "size": len(members), "strength": len(members), "anchor": 1, "repeats": 1}
+        fields |= {"others": np.flatnonzero(common), "common": common[common > 0]}
+        verdicts.append(Verdict(*(given.get(name, fields.get(name)) for name in Verdict._fields)))
+    return sorted(verdict.candidate for verdict in distinct_groups(best_first(verdicts)))
+
+
+def test_the_whole_stands_for_its_parts():
+    assert chosen((range(30), {}), (range(100), {}), (range(30, 60), {})) == [1]
+
+
+def test_groups_that_only_overlap_both_stay():
+    assert chosen((range(30), {}), (range(15, 45), {})) == [0, 1]
+
+
+def test_a_doubtful_blend_gives_way_to_its_parts():
+    assert chosen((range(50), {}), (range(100), {"probability": 0.8}), (range(50, 100), {})) == [0, 2]
+
+
+def test_one_that_would_come_apart_gives_way_to_its_parts():
+    assert chosen((range(50), {}), (range(100), {"divisible": True}), (range(50, 100), {})) == [0, 2]
+
+
+def test_a_whole_that_only_adds_people_without_the_name_gives_way():
+    assert chosen((range(80), {}), (range(100), {"anchor": 0.8}), (range(80, 100), {})) == [0, 2]
+
+
+def test_a_whole_that_adds_its_peoples_other_texts_stands():
+    assert chosen((range(80), {}), (range(100), {"anchor": 0.2, "repeats": 5})) == [1]
+
+
+def test_words_explain_a_group_before_moments_do():
+    assert chosen((range(100), {"pattern": "timing"}), (range(90), {})) == [1]

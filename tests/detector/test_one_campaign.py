@@ -1,0 +1,148 @@
+"""One campaign is one group, with its own members and nobody else."""
+
+import pytest
+
+from tests.support.chat import Chat, central, spread
+
+
+def post(chat, people, text, times=1, room=None):
+    for person in people * times:
+        chat.say(person, chat.any_time(), text(), room or chat.any_room())
+
+
+def one_advert_once_each_all_period(chat):
+    people, text = chat.newcomers(150), [*chat.rare(6), "https://stall.example"]
+    post(chat, people, lambda: text)
+    return [people]
+
+
+def a_role_for_each_account_and_one_name(chat):
+    crews, name = [chat.newcomers(size) for size in (30, 12, 3, 3, 3)], chat.rare(1)
+    for crew in crews:
+        line = chat.rare(7) + name
+        post(chat, crew, lambda line=line: line, times=2)
+    return [[person for crew in crews for person in crew]]
+
+
+def two_pitches_and_one_link_in_half_of_the_messages(chat):
+    crews = [chat.newcomers(20), chat.newcomers(20)]
+    for crew in crews:
+        line = chat.rare(8)
+        post(chat, crew, lambda line=line: line)
+        post(chat, crew, lambda line=line: [*line, "https://stall.example"])
+    return [crews[0] + crews[1]]
+
+
+def two_pitches_and_a_new_link_each_to_one_site(chat):
+    crews = [chat.newcomers(20), chat.newcomers(20)]
+    for crew in crews:
+        line = chat.rare(8)
+        post(chat, crew, lambda line=line: [*line, "https://{}.stall.example/invite/{}".format(*chat.rare(2))], times=3)
+    return [crews[0] + crews[1]]
+
+
+def one_asks_and_another_answers(chat):
+    askers, sellers, question, answer = chat.newcomers(12), chat.newcomers(12), chat.rare(8), chat.rare(8)
+    for number, (asker, seller) in enumerate(2 * list(zip(askers, sellers, strict=True))):
+        chat.say(asker, second := chat.any_time(), question, f"#quiet{number}")
+        chat.say(seller, second + 9, answer, f"#quiet{number}")
+    return [askers + sellers]
+
+
+def two_campaigns_with_a_few_words_in_common(chat):
+    crews, common = [chat.newcomers(120), chat.newcomers(30)], chat.rare(3)
+    for crew in crews:
+        name, words = chat.rare(1), chat.rare(9) + common
+        post(chat, crew, lambda name=name, words=words: name + chat.pick(words, 8), times=3)
+    return crews
+
+
+def bots_that_copy_somebody(chat):
+    [author], bots, line = chat.newcomers(1, "#den", messages=8), chat.newcomers(20), chat.rare(3) + chat.filler(6)
+    chat.say(author, 380, line)
+    for bot in bots:
+        chat.say(bot, chat.random.uniform(400, 420), line, "#den")
+    return [bots]
+
+
+def a_name_in_ever_new_sentences(chat):
+    people, name = chat.newcomers(25), chat.rare(1)
+    post(chat, people, lambda: name + chat.filler(8), times=2)
+    return [people]
+
+
+def each_sweeps_the_rooms_at_a_time_of_their_own(chat):
+    people, word = chat.chatters(12), chat.rare(1)
+    for number, person in enumerate(people):
+        for room in chat.pick(chat.rooms, 8):
+            chat.say(person, 2 + 60 * number, word, room)
+    return [people]
+
+
+def one_rare_word_a_message_in_one_room(chat):
+    people = chat.newcomers(24)
+    chat.lockstep(people, chat.rare(5), chat.turns(8), says=1, room=chat.any_room())
+    return [people]
+
+
+def two_turns_that_some_miss(chat):
+    people, turns = chat.chatters(30), chat.turns(2)
+    words = chat.rare(5)
+    chat.lockstep(people[:26], words, turns[:1], says=3)
+    chat.lockstep(people[4:], words, turns[1:], says=3)
+    return [people]
+
+
+def one_text_with_its_words_broken_anywhere(chat):
+    people, text = chat.newcomers(20), " ".join(["claim your free lantern tokens before midnight", *chat.rare(2)])
+    post(chat, people, lambda: ["".join(letter + " " * (chat.random.random() < 0.15) for letter in text)])
+    return [people]
+
+
+def a_link_from_half_of_the_network(chat):
+    people = chat.newcomers(1500)
+    post(chat, people, lambda: ["https://stall.example"], times=3)
+    return [people]
+
+
+@pytest.mark.parametrize(
+    "campaign",
+    [
+        one_advert_once_each_all_period,
+        a_role_for_each_account_and_one_name,
+        two_pitches_and_one_link_in_half_of_the_messages,
+        two_pitches_and_a_new_link_each_to_one_site,
+        one_asks_and_another_answers,
+        two_campaigns_with_a_few_words_in_common,
+        bots_that_copy_somebody,
+        a_name_in_ever_new_sentences,
+        each_sweeps_the_rooms_at_a_time_of_their_own,
+        one_rare_word_a_message_in_one_room,
+        two_turns_that_some_miss,
+        one_text_with_its_words_broken_anywhere,
+        a_link_from_half_of_the_network,
+    ],
+)
+def test_each_campaign_is_exactly_one_group(campaign):
+    chat = Chat(users=1200, seed=0)
+    crews = campaign(chat)
+    assert sorted(group.members for group in central(chat.table()).groups) == sorted(map(sorted, crews))
+
+
+def test_a_crowd_is_rejected_with_reasons_and_no_names_on_any_number_of_seats():
+    chat = Chat(users=1200, seed=0)
+    for person in chat.newcomers(20):
+        for room in chat.pick(chat.rooms, 4):
+            chat.say(person, chat.any_time(), [f"<@{person}>", "has joined the channel"], room)
+    a_role_for_each_account_and_one_name(chat)
+    table = chat.table()
+    findings = central(table)
+    [group] = findings.groups
+    assert group.probability > 0.9
+    assert group.reasons
+    [notices] = [one for one in findings.rejected if "joined" in one.keywords]
+    assert notices.size == 20
+    assert notices.probability < 0.1
+    assert any("name their own sender" in reason for reason in notices.reasons)
+    on_seats = spread(table, 21)[0]
+    assert (on_seats.groups, on_seats.rejected) == (findings.groups, findings.rejected)
