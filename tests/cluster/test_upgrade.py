@@ -2,35 +2,24 @@
 
 import asyncio
 import json
-import os
-import subprocess
-from pathlib import Path
 
 import pytest
 
 from shoal.client.cluster import Refused
-from shoal.deploy.etcd_config import etcd_program
 from shoal.deploy.local.ports import Ports
 from tests.support import site as sites
 from tests.support.cluster import call, json_lines, shoal, shoal_json, up, wait_for
-from tests.support.etcd import require_etcd
+from tests.support.release import release_environment, require_release
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
-
-RELEASE = "31b22f7"
 
 
 @pytest.fixture(scope="module")
 def released(tmp_path_factory):
     """The environment in which `python -m shoal` is the release."""
-    require_etcd()
-    folder = tmp_path_factory.mktemp("released")
-    archive = subprocess.run(["git", "archive", RELEASE, "src"], cwd=Path(__file__).parents[2], capture_output=True)
-    if archive.returncode:
-        (pytest.fail if os.environ.get("CI") else pytest.skip)(f"commit {RELEASE} is not in this checkout")
-    subprocess.run(["tar", "-x"], input=archive.stdout, cwd=folder, check=True)
-    environment = os.environ | {"PYTHONPATH": str(folder / "src")}
+    require_release()
+    environment = release_environment(tmp_path_factory.mktemp("released"))
     shoal("--version", env=environment, status=2)  # the release has no such flag
-    return environment | {"PATH": f"{Path(etcd_program()).parent}{os.pathsep}{os.environ['PATH']}"}
+    return environment
 
 
 def answer(manifest, method, path, body=None, token=None):

@@ -4,7 +4,7 @@ import gc
 from collections import Counter
 from typing import NamedTuple
 
-from tests.promises import counting, results
+from tests.promises import access, counting, gaps, results
 from tests.promises.history import has_gaps
 from tests.promises.oracle import Oracle
 
@@ -13,9 +13,11 @@ PROMISES = {
     2: [
         counting.messages_are_listed_once,
         counting.counts_are_exact,
-        counting.every_period_ends_complete,
+        counting.every_message_is_in_a_newest_version,
         counting.no_window_is_missing,
         results.seals_never_change,
+        gaps.a_failure_claims_nothing_new,
+        gaps.no_range_fails,
     ],
     3: [
         results.every_window_is_listed_once,
@@ -23,20 +25,28 @@ PROMISES = {
         results.a_version_never_changes,
         results.versions_only_move_forward,
         results.a_reissue_keeps_every_window,
+        gaps.outages_are_shown,
+        gaps.no_outage_is_invented,
     ],
     4: [results.groups_match_the_central_run],
-    5: [results.unsealed_ranges_are_refused, results.refusals_are_the_stated_ones],
+    5: [
+        results.unsealed_ranges_are_refused,
+        counting.queries_count_what_was_acknowledged,
+        results.refusals_are_the_stated_ones,
+    ],
+    "of access": [access.revoked_tokens_stop, access.new_groups_are_posted],
 }
+ONLY_FOR_SINGLE_FAULTS = [counting.no_window_is_missing, gaps.no_range_fails]
 
 
 class Violation(NamedTuple):
-    promise: int
+    promise: int | str
     check: str
     evidence: str
 
 
 def violations(history, single_faults=False):
-    """With `single_faults`, only one node failed at a time, so no window may ever be missing."""
+    """With `single_faults`, only one node failed at a time, so no window may be missing, nor range fail."""
     gc.disable()  # the checks make millions of small objects, and no cycles
     try:
         oracle = Oracle(history)
@@ -44,7 +54,7 @@ def violations(history, single_faults=False):
             Violation(promise, check.__name__, evidence)
             for promise, checks in PROMISES.items()
             for check in checks
-            if single_faults or check is not counting.no_window_is_missing
+            if single_faults or check not in ONLY_FOR_SINGLE_FAULTS
             for evidence in check(history, oracle)
         ]
     finally:
@@ -53,7 +63,7 @@ def violations(history, single_faults=False):
 
 def figures(history):
     """The waits are upper bounds: they include the recorder's own fail-over and polling."""
-    receipts = [call["answer"] for call in history.answered("send")]
+    receipts = [call["answer"] for call in history.receipts()]
     versions = [call for call in history.versions() if call["answer"]["to"] > history.header["origin"]]
     published = [call["answer"] for call in versions]
     first_seen = {}
@@ -69,7 +79,7 @@ def figures(history):
         "versions": len(versions),
         "with_missing": sum(has_gaps(result) for result in published),
         "with_groups": sum(bool(result["groups"]) for result in published),
-        "verified": len(history.of("verify")),
+        "verified": sum(audit["exit"] == 0 for audit in history.of("verify")),
         "queries_answered": len(history.answered("query", "messages")),
         "queries_refused": sum(call["status"] == 409 for call in history.of("query", "messages")),
         "longest_ack_s": round(max(_acknowledgement_waits(history), default=0), 2),

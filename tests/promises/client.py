@@ -7,7 +7,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from tests.promises.history import now
+from tests.promises.history import RECEIPTS, now
 
 
 class Client:
@@ -20,7 +20,7 @@ class Client:
         trust = ssl.create_default_context(cafile=self.directory / manifest["ca"]) if manifest.get("ca") else True
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=trust, limit=0),
-            headers={"Authorization": f"Bearer {manifest['token']}"},
+            headers=_bearing(manifest["token"]),
         )
 
     async def __aenter__(self):
@@ -50,6 +50,12 @@ class Client:
     async def status(self, node):
         return await self._call("status", node, None, "GET", "/v1/status", 10)
 
+    async def change(self, node, method, path, body=None):
+        return await self._call("change", node, path, method, path, 10, json=body)
+
+    async def with_token(self, node, token):
+        return await self._call("token", node, None, "GET", "/v1/allowlist", 60, headers=_bearing(token))
+
     async def _call(self, kind, node, request, method, path, timeout_s, **options):
         began, status, answer, retry_after = now(), None, "abandoned", None
         try:
@@ -68,7 +74,11 @@ class Client:
         return call
 
 
+def _bearing(token):
+    return {"Authorization": f"Bearer {token}"}
+
+
 def _decoded(kind, status, body):
-    if status != 200:
+    if status not in (RECEIPTS if kind == "send" else [200]):
         return body.decode()
     return msgspec.json.Decoder().decode_lines(body) if kind == "messages" else msgspec.json.decode(body)

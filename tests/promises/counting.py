@@ -1,9 +1,9 @@
-"""Promises 1 and 2: what is acknowledged is kept, and counted once. Each check yields a sentence per violation."""
+"""What is acknowledged is kept, and counted once. Each check yields a sentence per violation."""
 
 import math
 from collections import Counter, defaultdict
 
-from tests.promises.history import has_gaps, missing_windows, periods
+from tests.promises.history import has_gaps, missing_windows
 from tests.promises.oracle import count_bounds, message_key, parsed
 
 
@@ -15,15 +15,20 @@ def describe(call):
 
 def receipts_add_up(history, oracle):
     lines = {batch["number"]: batch["lines"] for batch in history.of("batch")}
-    for call in history.answered("send"):
-        receipt, sent = call["answer"], lines[call["request"]]
+    for call in history.receipts():
+        receipt, sent = call["answer"], [parsed(line) for line in lines[call["request"]]]
         rejected = {entry["line"] for entry in receipt["rejected"]}
-        bad = {number for number, line in enumerate(sent, 1) if not parsed(line)}
+        bad = {number for number, record in enumerate(sent, 1) if not record}
+        wronged = {line for line in rejected - bad if not oracle.may_have_expired(sent[line - 1]["ts"], call["ended"])}
         if receipt["saved"] + len(rejected) != len(sent) or receipt["late"] > receipt["saved"] or bad - rejected:
             yield f"{describe(call)}: {len(sent)} lines, of which {sorted(bad)} are bad, got {receipt}"
+        if wronged:
+            yield f"{describe(call)} rejects the good lines {sorted(wronged)}: {receipt}"
+        if (call["status"] == 200) != (receipt["saved"] > 0) and call["began"] > history.upgraded_at():
+            yield f"{describe(call)} got {call['status']} for {receipt}"
 
 
-def _listings(history, oracle):
+def _listings(history, oracle, when_asked=False):
     """Each answer from /v1/messages, with what is expected of it: it reads as far as any earlier answer did."""
     settled_at, results = history.settled_at(), history.results()
     for call in history.answered("messages"):
@@ -35,15 +40,20 @@ def _listings(history, oracle):
             for message in call["answer"]:
                 content = message["ts"], message["room"], message["text"]
                 listed[message_key(message["id"], content)].append((message["user"], content))
-            yield call, listed, oracle.expect(start, end, call["ended"], read_through)
+            asked = call["began"] if when_asked else -math.inf
+            yield call, listed, oracle.expect(start, end, call["ended"], read_through, asked=asked)
+
+
+def _omissions(call, listed, expected):
+    for id, message in expected.items():
+        people = {person for person, _ in listed.get(id, ())}
+        if len(people) < message.least or message.certain_people - people:
+            yield f"{describe(call)} lists {listed.get(id, 'nothing')} for {message.copies}"
 
 
 def acknowledged_messages_are_kept(history, oracle):
-    for call, listed, expected in _listings(history, oracle):
-        for id, message in expected.items():
-            people = {person for person, _ in listed.get(id, ())}
-            if len(people) < message.least or message.certain_people - people:
-                yield f"{describe(call)} lists {listed.get(id, 'nothing')} for {message.copies}"
+    for listing in _listings(history, oracle):
+        yield from _omissions(*listing)
 
 
 def everything_is_read_back(history, oracle):
@@ -51,8 +61,12 @@ def everything_is_read_back(history, oracle):
     if settled_at == math.inf:
         yield f"the cluster did not settle: {[event['problem'] for event in history.of('settled')]}"
         return
-    read = [call["request"] for call in history.answered("messages") if call["began"] >= settled_at]
-    for start, end in _periods_with_data(history, oracle):
+    read = [
+        call["request"]
+        for call in history.of("messages")
+        if call["began"] >= settled_at and call["status"] in (200, 410)
+    ]
+    for start, end in oracle.periods():
         if {"from": start, "to": end} not in read:
             yield f"no node listed the messages from {start} to {end}"
 
@@ -68,34 +82,45 @@ def messages_are_listed_once(history, oracle):
                 yield f"{describe(call)} lists {entries} for id {id}, not one of {expected[id].choices}"
 
 
-def counts_are_exact(history, oracle):
-    """A missing window excuses as many messages as it turned out to hold."""
-    sizes = {
+def _sizes(history):
+    """How many records each window turned out to hold."""
+    return {
         (window["lane"], window["start"]): window["records"]
         for call in history.results()
         for window in call["answer"]["coverage"]["windows"]
-        if window["state"] == "sealed"
+        if window["state"] != "missing"
     }
-    settled_at = history.settled_at()
+
+
+def counts_are_exact(history, oracle):
+    sizes, settled_at = _sizes(history), history.settled_at()
     for call in history.results():
-        result = call["answer"]
-        missing = [sizes.get((window["lane"], window["start"]), math.inf) for window in missing_windows(result)]
         final = call["kind"] == "query" and call["began"] >= settled_at
-        yield from _miscounts(history, oracle, call, math.inf if final else result["read_through"], missing)
+        yield from _miscounts(history, oracle, call, math.inf if final else call["answer"]["read_through"], sizes)
 
 
-def every_period_ends_complete(history, oracle):
-    """Once all has settled, each period's newest version counts every record, however late it came."""
-    if history.settled_at() == math.inf:
-        return
+def queries_count_what_was_acknowledged(history, oracle):
+    """Also the late records that wait in an open window. The release before this one did not."""
+    sizes, upgraded_at = _sizes(history), history.upgraded_at()
+    for call in history.answered("query"):
+        if call["began"] > upgraded_at:
+            yield from _miscounts(history, oracle, call, call["answer"]["read_through"], sizes, call["began"])
+    for call, *listing in _listings(history, oracle, when_asked=True):
+        if call["began"] > upgraded_at:
+            yield from _omissions(call, *listing)
+
+
+def every_message_is_in_a_newest_version(history, oracle):
+    """In the end, however late it came, and whether or not it has expired since."""
     newest = {(call["answer"]["from"], call["answer"]["to"]): call for call in history.versions()}
-    for period in _periods_with_data(history, oracle):
+    for period in oracle.periods():
         if period not in newest:
-            yield f"no result was published for {period}"
-        elif has_gaps(newest[period]["answer"]):
-            yield f"{describe(newest[period])} has missing windows, and was not reissued"
+            owed = sum(message.acknowledged < math.inf for message in oracle.between(*period))
+            yield f"no result was published for {period}, which holds {owed} acknowledged sightings"
+        elif has_gaps(result := newest[period]["answer"]) or result.get("failure"):
+            yield f"{describe(newest[period])} has missing windows or failed, and was not reissued"
         else:
-            yield from _miscounts(history, oracle, newest[period], math.inf, [])
+            yield from _miscounts(history, oracle, newest[period], math.inf, {})
 
 
 def no_window_is_missing(history, oracle):
@@ -106,11 +131,13 @@ def no_window_is_missing(history, oracle):
             yield f"{describe(call)} lacks {missing}, and for aliases {result['coverage']['alias_gaps']}"
 
 
-def _miscounts(history, oracle, call, read_through, missing):
+def _miscounts(history, oracle, call, read_through, sizes, asked=-math.inf):
+    """A missing window excuses as many messages as it turned out to hold."""
     result = call["answer"]
     if result["from"] < history.header["alone_since"]:
         return
-    expected = oracle.expect(result["from"], result["to"], call["ended"], read_through, has_gaps(result))
+    missing = [sizes.get((window["lane"], window["start"]), math.inf) for window in missing_windows(result)]
+    expected = oracle.expect(result["from"], result["to"], call["ended"], read_through, has_gaps(result), asked)
     rooms = call["request"].get("rooms") if call["kind"] == "query" else None
     for name, (least, most) in zip(("messages", "users"), count_bounds(expected, rooms), strict=True):
         if not least - sum(missing) <= result[name] <= most:
@@ -118,8 +145,3 @@ def _miscounts(history, oracle, call, read_through, missing):
     people = {person for message in expected.values() for person, _ in message.choices}
     if strangers := {member for group in result["groups"] for member in group["members"]} - people:
         yield f"{describe(call)} has members who did not speak: {sorted(strangers)}"
-
-
-def _periods_with_data(history, oracle):
-    spans = periods(history.settings, history.header["origin"], oracle.messages[-1].ts) if oracle.messages else []
-    return [span for span in spans if any(sighting.acknowledged < math.inf for sighting in oracle.between(*span))]

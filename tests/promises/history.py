@@ -5,19 +5,26 @@
 | header                          | format, seed, settings, origin, alone_since                                  |
 | batch                           | number, lines                                                                |
 | send, latest, version, query,   | node, began, ended, request, status (None when there was no answer), answer, |
-| messages, status                | retry_after                                                                  |
-| verify                          | version, exit, answer                                                        |
+| messages, status, token, change | retry_after                                                                  |
+| verify                          | at, version, exit, answer                                                    |
 | fault                           | at, what                                                                     |
+| outage                          | from, to: no node ran in between                                             |
+| upgraded                        | at; the release before this one answered until then                          |
+| revoked                         | at, for the token that `token` calls bear                                    |
+| webhook                         | at, when it was added; through, the last version that it has dealt with      |
+| posted                          | at, status, key and group, of a call that the webhook's receiver got         |
 | settled                         | at, problem (None when the cluster did settle); the read-back follows        |
 """
 
 import contextlib
+import math
 import time
 from pathlib import Path
 
 import msgspec
 
-FORMAT = 1
+FORMAT = 2
+RECEIPTS = (200, 422)
 _EPOCH_AT_ZERO = time.time() - time.monotonic()
 
 
@@ -66,8 +73,15 @@ class History:
         return [first[version] for version in sorted(first)]
 
     def results(self):
-        """Each version once, and every answered query."""
-        return self.versions() + self.answered("query")
+        """Each version once, but for those that failed, and every answered query."""
+        return [call for call in self.versions() + self.answered("query") if not call["answer"].get("failure")]
+
+    def receipts(self):
+        """The sends that were answered line by line."""
+        return [call for call in self.of("send") if call["status"] in RECEIPTS]
+
+    def upgraded_at(self):
+        return next((event["at"] for event in self.of("upgraded")), -math.inf)
 
     def settled_at(self):
         return next((event["at"] for event in self.of("settled") if not event["problem"]), float("inf"))
@@ -78,7 +92,8 @@ class History:
 
 
 def missing_windows(result):
-    return [window for window in result["coverage"]["windows"] if window["state"] == "missing"]
+    windows = result["coverage"]["windows"] + result["coverage"].get("open_windows", [])
+    return [window for window in windows if window["state"] == "missing"]
 
 
 def has_gaps(result):
@@ -91,3 +106,8 @@ def periods(settings, start, end):
     every, horizon = settings["every_s"], settings["horizon_s"]
     ends = range(int(start // every + 1) * every, int(end + horizon) + 1, every)
     return [(to - horizon, to) for to in ends if to - horizon <= end]
+
+
+def periods_with(settings, times):
+    """The range of each refresh that covers one of these times, in order."""
+    return sorted({period for second in set(map(int, times)) for period in periods(settings, second, second)})

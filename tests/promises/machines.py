@@ -11,8 +11,9 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.regions import far_apart
+from benchmarks.regions import ROUND_TRIPS_MS, far_apart
 from tests.promises.readback import SHOAL
+from tests.support.release import release_environment
 
 NODES = 5
 SETTINGS = ["--window", "2", "--every", "6", "--horizon", "6", "--grace", "0.5"]
@@ -127,32 +128,60 @@ class Site:
     etcd: list = field(default_factory=list)
 
 
+@dataclass
+class LocalSite(Site):
+    """What `shoal up` runs."""
+
+    command: subprocess.Popen | None = None
+
+    def up(self, flags=(), environment=None):
+        """Makes the cluster, or resumes it."""
+        listing, log_path = self.directory / "cluster.json", self.directory.parent / "up.log"
+        with log_path.open("wb") as log:
+            argv = [*SHOAL, "up", "--dir", str(self.directory), *flags]
+            self.command = subprocess.Popen(argv, stdout=log, stderr=log, env=environment)
+        wait_for(lambda: "Ready" in log_path.read_text() or self.command.poll() is not None, "the cluster to start")
+        assert self.command.poll() is None, log_path.read_text()
+        manifest = json.loads(listing.read_text())
+        self.nodes = [_listed(self.directory, entry, supervises=False) for entry in manifest["nodes"]]
+        self.etcd = [_listed(self.directory, entry, supervises=True) for entry in manifest.get("etcd", [])]
+
+    def down(self):
+        self.command.terminate()
+        self.command.wait()
+
+    def new_node(self, port):
+        """A node that is yet to be added and started, as `shoal nodes add` would set it up on a host of its own."""
+        first, name, configs = self.nodes[0], f"n{len(self.nodes)}", self.directory / "config"
+        config = json.loads((configs / f"{first.name}.json").read_text())
+        own = {"name": name, "port": port, "url": f"http://127.0.0.1:{port}", "dir": f"../{name}"}
+        (path := configs / f"{name}.json").write_text(json.dumps(config | own))
+        self.nodes.append(Machine(name, [*first.argv[:-1], path], self.directory / name, first.log.with_stem(name)))
+        return self.nodes[-1]
+
+
 @contextlib.contextmanager
-def local_site(folder, etcd, nodes=NODES):
-    directory = folder / "cluster"
-    argv = [*SHOAL, "up", "--nodes", str(nodes), "--dir", str(directory), *SETTINGS, *["--etcd"] * etcd]
-    with (folder / "up.log").open("wb") as log:
-        up = subprocess.Popen(argv, stdout=log, stderr=log)
-    site = Site(directory, [])
+def local_site(folder, etcd, nodes=NODES, flags=(), environment=None):
+    site = LocalSite(folder / "cluster", [])
     try:
-        wait_for(lambda: (directory / "cluster.json").exists() or up.poll() is not None, "the cluster to start")
-        assert up.poll() is None, (folder / "up.log").read_text()
-        manifest = json.loads((directory / "cluster.json").read_text())
-        site.nodes = [_listed(directory, entry, supervises=False) for entry in manifest["nodes"]]
-        site.etcd = [_listed(directory, entry, supervises=True) for entry in manifest.get("etcd", [])]
+        site.up(["--nodes", str(nodes), *SETTINGS, *flags, *["--etcd"] * etcd], environment)
         yield site
     finally:
         for machine in site.nodes + site.etcd:
             machine.kill()
-        up.terminate()
-        up.wait()
+        site.down()
+
+
+def released_site(folder, etcd, nodes):
+    """A local site that the last release runs."""
+    return local_site(folder, etcd, nodes, environment=release_environment(folder / "release"))
 
 
 @contextlib.contextmanager
-def three_regions(folder, etcd, nodes):
+def three_regions(folder, etcd, nodes, round_trips_ms=ROUND_TRIPS_MS):
     """A local site whose zones are far apart. The settings are those of `SETTINGS`."""
     times = {"window_s": 2, "every_s": 6, "horizon_s": 6, "grace_s": 0.5}
-    with far_apart(folder / "cluster", nodes, etcd, **times), local_site(folder, etcd, nodes) as site:
+    with far_apart(folder / "cluster", nodes, etcd, round_trips_ms, **times), local_site(folder, etcd, nodes) as site:
         yield site
 
 

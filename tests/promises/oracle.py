@@ -13,6 +13,8 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from itertools import combinations
 
+from tests.promises.history import RECEIPTS, periods_with
+
 
 def fold(name):
     return unicodedata.normalize("NFKC", str(name)).casefold()
@@ -93,6 +95,7 @@ class Expected:
 
 class Oracle:
     def __init__(self, history):
+        self.settings = history.settings
         self.window_s = history.settings["window_s"]
         self.horizon_s = history.settings["horizon_s"]
         self.life_s = history.settings.get("alias_s") or history.settings["retain_s"]
@@ -108,34 +111,51 @@ class Oracle:
         low, high = (bisect.bisect_left(self.messages, ts, key=lambda sighting: sighting.ts) for ts in (start, end))
         return self.messages[low:high]
 
-    def saved_by(self, sighting, read_through):
-        """Whether it is surely in a window before `read_through`, if its own ts is."""
-        if sighting.on_time or read_through == math.inf:
+    def periods(self):
+        """Every range that holds an acknowledged message, however old."""
+        return periods_with(self.settings, (each.ts for each in self.messages if each.acknowledged < math.inf))
+
+    def may_have_expired(self, ts, at):
+        return ts < at + self.clock_lead_s - self.settings["retain_s"]
+
+    def saved_by(self, sighting, read_through, asked=-math.inf):
+        """Whether it was acknowledged by `asked`, or is surely in a window before `read_through`, if its own ts is."""
+        if sighting.on_time or read_through == math.inf or sighting.acknowledged < asked:
             return sighting.acknowledged < math.inf
         open_slot = (sighting.acknowledged + self.clock_lead_s) // self.window_s
         return (open_slot + 2) * self.window_s <= read_through  # one slot of slack, for a clock that is a little ahead
 
-    def expect(self, start, end, answered, read_through, aliases_in_doubt=False):
-        """By `message_key`, for an answer that came at `answered` and read from `start` to `read_through`."""
+    def expect(self, start, end, answered, read_through, aliases_in_doubt=False, asked=-math.inf):
+        """By `message_key`, for an answer that came at `answered` and read from `start` to `read_through`.
+
+        With `asked`, it also read whatever had been acknowledged by then.
+        """
+
+        def is_saved(sighting):
+            return self.saved_by(sighting, read_through, asked)
+
+        def is_known(alias):
+            return is_saved(alias) and not aliases_in_doubt
+
         copies = defaultdict(list)
         ids = {sighting.id for sighting in self.between(start, end)}
         for sighting in self.between(start - self.horizon_s, end):
             if sighting.id not in ids:
                 continue
             unread = aliases_in_doubt and sighting.ts < start  # a gap may hide an earlier copy too
-            certain = self.saved_by(sighting, read_through) and not unread
+            certain = is_saved(sighting) and not unread
             if certain or sighting.sent <= answered:
-                people = self._people(sighting, end, answered, read_through, aliases_in_doubt)
+                people = self._people(sighting, start, end, answered, is_known)
                 copies[message_key(sighting.id, sighting.content)].append((sighting, people, certain))
         return {id: _expected(same_id, start) for id, same_id in copies.items()}
 
-    def _people(self, sighting, end, answered, read_through, aliases_in_doubt):
+    def _people(self, sighting, start, end, answered, is_known):
         """Whom its name may resolve to, over every choice of the aliases that are in doubt."""
         if sighting.name not in self.aliases:
             return {sighting.name}
         certain, doubtful = [], []
-        for alias in self._reachable(sighting.name, end):
-            if self.saved_by(alias, read_through) and not aliases_in_doubt:
+        for alias in self._reachable(sighting.name, start - self.horizon_s - self.life_s, end):
+            if is_known(alias):
                 certain.append(alias)
             elif alias.sent <= answered:
                 doubtful.append(alias)
@@ -148,11 +168,12 @@ class Oracle:
                 people.add(resolve(sighting.name, sighting.ts, known, self.life_s, end))
         return people
 
-    def _reachable(self, name, end):
+    def _reachable(self, name, since, end):
         """Later aliases too, since a freeing changes what the name's earlier holder is called."""
         found, pending = [], [name]
         while pending:
-            new = [alias for alias in self.aliases.get(pending.pop(), ()) if alias.ts < end and alias not in found]
+            its_own = self.aliases.get(pending.pop(), ())
+            new = [alias for alias in its_own if since <= alias.ts < end and alias not in found]
             found += new
             pending += [alias.same_as for alias in new]
         return found
@@ -196,7 +217,9 @@ def count_bounds(expected, rooms=None):
 def _sightings(history):
     batches = {batch["number"]: [_sighting(line) for line in batch["lines"]] for batch in history.of("batch")}
     for call in history.of("send"):
-        receipt = call["answer"] if call["status"] == 200 else None
+        if call["status"] is None and call["answer"].startswith("ClientConnectorError"):
+            continue  # nothing was sent
+        receipt = call["answer"] if call["status"] in RECEIPTS else None
         rejected = {entry["line"] for entry in receipt["rejected"]} if receipt else ()
         for line, sighting in enumerate(batches[call["request"]], 1):
             if sighting and line not in rejected:

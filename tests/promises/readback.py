@@ -3,36 +3,47 @@
 import asyncio
 import itertools
 import json
+import math
 import random
 import sys
 
-from tests.promises.history import has_gaps, now, periods
+from tests.promises.history import History, has_gaps, now, periods
+from tests.promises.oracle import Oracle, count_bounds
 
 SHOAL = [sys.executable, "-m", "shoal"]
 MOST_AUDITS = 16
 
 
+async def verify(client, version):
+    argv = [*SHOAL, "verify", "--cluster", str(client.directory), "--version", str(version), "--json"]
+    pipe = asyncio.subprocess.PIPE
+    process = await asyncio.create_subprocess_exec(*argv, stdout=pipe, stderr=pipe)
+    output, errors = await process.communicate()
+    answer = json.loads(output) if output else errors.decode()
+    client.write("verify", at=now(), version=version, exit=process.returncode, answer=answer)
+
+
 class Readback:
-    def __init__(self, client, settings, origin, seed, patience_s):
-        self.client, self.settings, self.origin, self.patience_s = client, settings, origin, patience_s
+    def __init__(self, recorder, path, seed, patience_s):
+        self.recorder, self.client, self.path, self.patience_s = recorder, recorder.client, path, patience_s
+        self.settings, self.origin = recorder.settings, recorder.origin
         self.random = random.Random(seed)
         self.versions = []
         self.periods = []
         self.waiting_for = "every batch to be acknowledged"
 
-    async def run(self, traffic_end):
+    async def run(self):
         problem = None
         try:
             async with asyncio.timeout(self.patience_s + 2 * self.settings["horizon_s"]):
-                self.periods = periods(self.settings, self.origin, await traffic_end)
-                await self._settle()
+                await self._settle(await self.recorder.finish())
         except TimeoutError:
             problem = f"gave up waiting for {self.waiting_for}"
         self.client.write("settled", at=now(), problem=problem)
         await self._read_back()
         await self._audit()
 
-    async def _ask(self, call, *arguments, final=(200,), tries=None):
+    async def _ask(self, call, *arguments, final=(200, 410), tries=None):
         """Asks random nodes until one gives a final answer."""
         for _ in itertools.islice(itertools.count(), tries):
             outcome = await call(self.random.choice(self.client.nodes), *arguments)
@@ -41,52 +52,62 @@ class Readback:
             await asyncio.sleep(0.2)
         return outcome
 
-    async def _settle(self):
-        window_s = self.settings["window_s"]
-        last = max(self.periods[-1][1], int(now() // window_s + 2) * window_s)
+    async def _settle(self, traffic_end):
+        oracle, window_s = Oracle(History.load(self.path)), self.settings["window_s"]
+        live = periods(self.settings, self.origin, traffic_end)
+        self.periods = sorted({*live, *oracle.periods()})
+        last = max(live[-1][1], int(now() // window_s + 2) * window_s)
         self.waiting_for = f"every window up to {last} to be sealed"
         await asyncio.sleep(last - now())
-        await self._ask(self.client.query, {"from": self.periods[0][0], "to": last})
+        await self._ask(self.client.query, {"from": live[0][0], "to": last})
         for start, end in self.periods:
             self.waiting_for = f"a complete result for {start} to {end} that agrees with a query"
-            query = (await self._ask(self.client.query, {"from": start, "to": end}))["answer"]
-            while query["messages"] and not self._published(query):
+            query = await self._ask(self.client.query, {"from": start, "to": end})
+            if query["status"] == 200:
+                messages, users = ((query["answer"][field],) * 2 for field in ("messages", "users"))
+            else:
+                messages, users = count_bounds(oracle.expect(start, end, now(), math.inf))
+            while messages[0] and not self._published(start, end, messages, users):
                 if not await self._next_version():
                     await asyncio.sleep(0.3)
 
-    def _published(self, query):
-        same = [result for result in self.versions if (result["from"], result["to"]) == (query["from"], query["to"])]
-        agrees = same and all(same[-1][field] == query[field] for field in ("messages", "users"))
-        return agrees and not has_gaps(same[-1])
+    def _published(self, start, end, messages, users):
+        """The counts are pairs of bounds, since a range that has expired cannot be asked for."""
+        same = [result for result in self.versions if (result["from"], result["to"]) == (start, end)]
+        if not same or has_gaps(newest := same[-1]) or newest.get("failure"):
+            return False
+        return messages[0] <= newest["messages"] <= messages[1] and users[0] <= newest["users"] <= users[1]
 
     async def _next_version(self, tries=None):
-        call = await self._ask(self.client.version, len(self.versions) + 1, final=(200, 404), tries=tries)
-        if call["status"] == 200:
-            self.versions.append(call["answer"])
-        return call["status"] == 200
+        """One that has expired is taken as the recorder saw it."""
+        number = len(self.versions) + 1
+        call = await self._ask(self.client.version, number, final=(200, 404), tries=tries)
+        seen = [result for result in self.recorder.results if result["version"] == number]
+        self.versions += [call["answer"]] if call["status"] == 200 else seen
+        return len(self.versions) == number
 
     async def _read_back(self):
         tries = 5 * len(self.client.nodes)
-        while await self._next_version(tries):
-            pass
         for start, end in self.periods:
             await self._ask(self.client.query, {"from": start, "to": end}, tries=tries)
             await self._ask(self.client.messages, {"from": start, "to": end}, tries=tries)
         await asyncio.gather(*map(self.client.latest, self.client.nodes))
+        while await self._next_version(tries):
+            pass
+        await self._ask(self.client.status, tries=tries)
 
     async def _audit(self):
-        """Every version of this run, or else those that a fault touched and a sample of the rest."""
-        ours = [result for result in self.versions if result["to"] > self.origin and result["messages"]]
+        """Every retained version of this run, or else those that a fault touched and a sample of the rest."""
+        since = max(self.periods[0][0] if self.periods else self.origin, now() - self.settings["retain_s"])
+        ours = [
+            each for each in self.versions if each["from"] >= since and each["messages"] and not each.get("failure")
+        ]
         self.random.shuffle(ours)
         ours.sort(key=lambda result: (not has_gaps(result), -result["cost"]["attempts"]))
         two_at_a_time = asyncio.Semaphore(2)
-        await asyncio.gather(*(self._verify(result["version"], two_at_a_time) for result in ours[:MOST_AUDITS]))
 
-    async def _verify(self, version, turn):
-        argv = [*SHOAL, "verify", "--cluster", str(self.client.directory), "--version", str(version), "--json"]
-        async with turn:
-            pipe = asyncio.subprocess.PIPE
-            process = await asyncio.create_subprocess_exec(*argv, stdout=pipe, stderr=pipe)
-            output, errors = await process.communicate()
-        answer = json.loads(output) if output else errors.decode()
-        self.client.write("verify", version=version, exit=process.returncode, answer=answer)
+        async def in_turn(version):
+            async with two_at_a_time:
+                await verify(self.client, version)
+
+        await asyncio.gather(*(in_turn(result["version"]) for result in ours[:MOST_AUDITS]))

@@ -5,7 +5,7 @@ import contextlib
 import random
 
 from tests.promises.client import Client
-from tests.promises.history import FORMAT, now, writing
+from tests.promises.history import FORMAT, RECEIPTS, now, writing
 from tests.promises.readback import Readback
 from tests.promises.traffic import DRIFT_S, ROOMS, TICK_S, Traffic
 
@@ -26,7 +26,7 @@ async def recording(directory, out, seed, rate=RATE, patience_s=PATIENCE_S):
             recorder = Recorder(client, settings, origin, seed, rate)
             try:
                 yield recorder
-                await Readback(client, settings, origin, seed, patience_s).run(recorder.finish())
+                await Readback(recorder, out, seed, patience_s).run()
             finally:
                 await recorder.cancel()
 
@@ -59,14 +59,16 @@ class Recorder:
         self.load = asyncio.create_task(self._load())
         polls = [(self._latest, 0.1), (self._next_version, 0.2), (self._version, 0.5), (self._status, 1)]
         polls += [(self._query, window_s / 2), (self._messages, window_s / 2)]
-        self.polls = [asyncio.create_task(self._poll(ask, gap_s)) for ask, gap_s in polls]
+        self.polls = []
+        for ask, gap_s in polls:
+            self.keep_asking(ask, gap_s)
 
     async def finish(self):
         """Stops making traffic, and waits until all of it is acknowledged. Returns a time past its last `ts`."""
         await _cancel(self.load)
         ended = now() + DRIFT_S
         held_back = [line for lines in self.traffic.held_back() for line in lines]
-        self._offer(held_back)
+        self.offer(held_back)
         while self.deliveries:
             await asyncio.wait(self.deliveries)
         return ended
@@ -84,13 +86,18 @@ class Recorder:
         while True:
             await asyncio.sleep(self.origin + (self.traffic.tick + 1) * TICK_S - now())
             for lines in self.traffic.next_batches():
-                self._offer(lines)
+                self.offer(lines)
 
-    def _offer(self, lines):
-        if lines:
-            self.client.write("batch", number=self.batches, lines=lines)
-            self._spawn(self._deliver(self.batches, lines), self.deliveries)
-            self.batches += 1
+    def offer(self, lines):
+        """Returns the task that delivers them."""
+        if not lines:
+            return None
+        self.client.write("batch", number=self.batches, lines=lines)
+        self.batches += 1
+        return self._spawn(self._deliver(self.batches - 1, lines), self.deliveries)
+
+    def keep_asking(self, ask, gap_s):
+        self.polls.append(asyncio.create_task(self._poll(ask, gap_s)))
 
     async def _deliver(self, number, lines):
         """Tries the nodes in a random order, over and over, with at most three calls open."""
@@ -102,7 +109,7 @@ class Recorder:
                 open_calls.add(self._spawn(self.client.send(node, number, lines), self.calls))
                 attempts += 1
             done, open_calls = await asyncio.wait(open_calls, timeout=HEDGE_S, return_when=asyncio.FIRST_COMPLETED)
-            if any(call.result()["status"] == 200 for call in done):
+            if any(call.result()["status"] in RECEIPTS for call in done):
                 return
             if done:
                 await asyncio.sleep(min(1, 0.05 * attempts**2))

@@ -2,18 +2,22 @@
 
 import bisect
 import itertools
+import math
 from collections import Counter, defaultdict
 
 from tests.promises.counting import describe
 from tests.promises.history import missing_windows
 
 ANSWERS = {  # every status that the contract allows a well-formed call
-    "send": {200, 503},
+    "send": {200, 422, 503},
     "latest": {200, 404, 503},
     "version": {200, 404, 503},
-    "query": {200, 409, 410, 503},
+    "query": {200, 409, 410, 422, 503},
     "messages": {200, 409, 410, 503},
+    "token": {200, 401, 503},
 }
+LISTED_IN_FULL_S = 3600  # after its range; from then on a result lists only the windows that it needs
+RESULTS_OUTLIVE_MESSAGES = 7
 
 
 def _sealed(result):
@@ -29,14 +33,28 @@ def _was_down(window):
     return window["state"] == "down" and window["records"] == 0
 
 
+def _layout(history):
+    """A function from slots to their windows. A cluster that grows has more lanes from some slot on."""
+    known = [history.settings, *(call["answer"]["settings"] for call in history.answered("status"))]
+    settings = max(known, key=lambda settings: settings["lanes"])
+
+    def lanes_in(slot):
+        earlier = (each["lanes"] for each in settings.get("earlier_lanes", ()) if slot < each["before"])
+        return next(earlier, settings["lanes"])
+
+    return lambda slots: ((lane, slot) for slot in slots for lane in range(lanes_in(slot)))
+
+
 def every_window_is_listed_once(history, oracle):
-    lanes, window_s = history.settings["lanes"], history.settings["window_s"]
+    window_s, windows_in = history.settings["window_s"], _layout(history)
     for call in history.results():
         result = call["answer"]
-        slots = _slots(result["from"], result["read_through"], window_s)
+        in_full = min(result["read_through"], result["to"] + LISTED_IN_FULL_S)
         windows = result["coverage"]["windows"]
         listed = Counter((window["lane"], window["start"]) for window in windows)
-        owed = Counter(itertools.product(range(lanes), slots))
+        later = {start for _, start in listed if in_full <= start < result["read_through"]}
+        owed = Counter(windows_in(_slots(result["from"], in_full, window_s)))
+        owed.update(window for window in windows_in(later) if window in listed)
         if listed != owed or result["read_through"] < result["to"]:
             yield f"{describe(call)} omits {list(owed - listed)} and adds {list(listed - owed)}"
         if call["kind"] == "query" and any(result[edge] != call["request"][edge] for edge in ("from", "to")):
@@ -96,8 +114,11 @@ def versions_only_move_forward(history, oracle):
     times = [call["ended"] for call in shown]
     newest = list(itertools.accumulate((_rank(call["answer"]) for call in shown), max))
     highest = list(itertools.accumulate((call["answer"]["version"] for call in shown), max))
+    ends = {call["answer"]["version"]: call["answer"]["to"] for call in shown}
+    kept_s = RESULTS_OUTLIVE_MESSAGES * history.settings["retain_s"] - oracle.clock_lead_s
     for call in history.of("latest", "version"):
-        if not (earlier := bisect.bisect_left(times, call["began"])):
+        has_expired = ends.get(call["request"], math.inf) + kept_s < call["ended"]
+        if has_expired or not (earlier := bisect.bisect_left(times, call["began"])):
             continue
         if call["status"] == 404 and (call["kind"] == "latest" or call["request"] <= highest[earlier - 1]):
             yield f"{describe(call)} is 404, after version {highest[earlier - 1]} was shown"
@@ -126,18 +147,22 @@ def groups_match_the_central_run(history, oracle):
     published = {call["answer"]["version"]: call["answer"] for call in history.versions()}
     for audit in history.of("verify"):
         report, result = audit["answer"], published[audit["version"]]
+        if isinstance(report, str) and oracle.may_have_expired(result["from"], audit["at"]) and "retained" in report:
+            continue
         if audit["exit"] != 0:
             yield f"verify of version {audit['version']} exited with {audit['exit']}: {report}"
             continue
         central = report["central"]
-        counts = (result["messages"], result["users"], len(result["groups"]))
-        if (
-            counts != (central["messages"], central["users"], central["groups"])
-            or abs(result["fit"] - central["fit"]) > 1e-4 * central["fit"]
-            or report["agreement"]["worst_f1"] < 0.99
-        ):
-            yield f"version {audit['version']} has {counts} and fit {result['fit']}, against {report}"
-    if oracle.messages and not history.of("verify"):
+        groups_agree = (
+            len(result["groups"]) == central["groups"]
+            and abs(result["fit"] - central["fit"]) <= 1e-4 * central["fit"]
+            and report["agreement"]["worst_f1"] >= 0.99
+        )
+        had_another_detector = bool(history.of("upgraded")) and "release" not in result
+        counts = (result["messages"], result["users"])
+        if counts != (central["messages"], central["users"]) or not (groups_agree or had_another_detector):
+            yield f"version {audit['version']} has {counts}, {len(result['groups'])}, {result['fit']}, against {report}"
+    if oracle.messages and not any(audit["exit"] == 0 for audit in history.of("verify")):
         yield "no version was verified"
 
 
@@ -151,10 +176,8 @@ def unsealed_ranges_are_refused(history, oracle):
             if sighting.on_time and sighting.sent > call["ended"]:
                 yield f"{describe(call)} was answered, and then its window took {sighting}"
                 break
-        if call["kind"] == "query" and not question.get("allow_missing"):
-            slots = _slots(question["from"], question["to"], oracle.window_s)
-            if any(window["start"] in slots for window in missing_windows(call["answer"])):
-                yield f"{describe(call)} was answered with missing windows"
+        if call["kind"] == "query" and not question.get("allow_missing") and missing_windows(call["answer"]):
+            yield f"{describe(call)} was answered with missing windows"
 
 
 def refusals_are_the_stated_ones(history, oracle):
@@ -164,3 +187,5 @@ def refusals_are_the_stated_ones(history, oracle):
         asks_to_wait = call["status"] == 409 or (call["kind"], call["status"]) == ("send", 503)
         if call["status"] not in ANSWERS[call["kind"]] or (asks_to_wait and not call["retry_after"]):
             yield f"{describe(call)} got {call['status']} with Retry-After {call['retry_after']}: {call['answer']}"
+        if call["status"] == 410 and not oracle.may_have_expired(call["request"]["from"], call["ended"]):
+            yield f"{describe(call)} is refused as expired, within the time that messages are kept"

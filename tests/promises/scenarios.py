@@ -4,11 +4,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from tests.promises import hub_faults, joint_faults, single_faults
-from tests.promises.machines import NODES, local_site, small_disks, three_regions
+from tests.promises import changes, hub_faults, joint_faults, outages, single_faults
+from tests.promises.machines import NODES, local_site, released_site, small_disks, three_regions
 from tests.promises.network import networked_site
 
-ETCD = ("etcd",)
+SQLITE, ETCD = ("sqlite",), ("etcd",)
+BOTH = SQLITE + ETCD
 
 
 @dataclass(frozen=True)
@@ -16,30 +17,48 @@ class Scenario:
     play: Callable
     one_at_a_time: bool = True  # so no window may ever be missing
     site: Callable = local_site
-    ledgers: tuple = ("sqlite", "etcd")
+    ledgers: tuple = BOTH
     nodes: int = NODES
-    soak_only: bool = False
+    soak_only: tuple = ()  # the ledgers on which the tests leave it out
     on_one_core: bool = False  # for each five nodes, so that queries compete with the refresh
 
     @property
     def needs_root(self):
-        return self.site not in (local_site, three_regions)
+        return self.site in (small_disks, networked_site)
+
+
+def _with_short_retain(folder, etcd, nodes):
+    return local_site(folder, etcd, nodes, ["--retain", str(outages.SHORT_RETAIN_S)])
+
+
+def _with_a_lane_a_node(folder, etcd, nodes):
+    return local_site(folder, etcd, nodes, ["--lanes", str(nodes)])
 
 
 SCENARIOS = {
-    "random-single-faults": Scenario(single_faults.at_random, soak_only=True),
-    "random-joint-faults": Scenario(joint_faults.at_random, one_at_a_time=False, soak_only=True),
+    "random-single-faults": Scenario(single_faults.at_random, soak_only=BOTH),
+    "random-joint-faults": Scenario(joint_faults.at_random, one_at_a_time=False, soak_only=BOTH),
+    "outage-longer-than-retain": Scenario(
+        outages.longer_than_retain, one_at_a_time=False, site=_with_short_retain, soak_only=ETCD
+    ),
+    "outage-with-backlogs": Scenario(outages.with_backlogs, one_at_a_time=False, soak_only=SQLITE),
+    "upgrade": Scenario(outages.upgrade, one_at_a_time=False, site=released_site, soak_only=ETCD),
+    "growth": Scenario(changes.growth, site=_with_a_lane_a_node, nodes=changes.FOUNDERS, soak_only=SQLITE),
+    "webhook": Scenario(changes.webhook_through_restarts, soak_only=BOTH),
+    "far-region": Scenario(
+        single_faults.disk_lost_then_owner_killed,
+        site=partial(three_regions, round_trips_ms=(20, 500, 500)),
+        nodes=6,
+        soak_only=BOTH,
+    ),
     "hubs-fail": Scenario(
         hub_faults.killed_paused_and_cut_off, site=networked_site, ledgers=ETCD, nodes=hub_faults.NODES
     ),
-    "hubs-killed-and-paused": Scenario(hub_faults.killed_and_paused, nodes=hub_faults.NODES, soak_only=True),
+    "hubs-killed-and-paused": Scenario(hub_faults.killed_and_paused, nodes=hub_faults.NODES, soak_only=BOTH),
     "lead-killed-1": Scenario(partial(single_faults.lead_killed, third=0)),
     "lead-killed-2": Scenario(partial(single_faults.lead_killed, third=1)),
     "lead-killed-3": Scenario(partial(single_faults.lead_killed, third=2)),
-    "region-lost": Scenario(joint_faults.region_lost, site=three_regions, ledgers=("sqlite",), nodes=6),
-    "region-and-etcd-member-lost": Scenario(
-        joint_faults.region_lost, site=three_regions, ledgers=ETCD, nodes=6, soak_only=True
-    ),
+    "region-lost": Scenario(joint_faults.region_lost, site=three_regions, nodes=6, soak_only=ETCD),
     "netsplit": Scenario(joint_faults.netsplit, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-link-cut": Scenario(joint_faults.one_link_cut, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-way-cuts": Scenario(single_faults.one_way_cuts, site=networked_site, ledgers=ETCD),
@@ -48,19 +67,21 @@ SCENARIOS = {
     "only-copy-away": Scenario(joint_faults.only_copy_away, one_at_a_time=False),
     "every-disk-full": Scenario(joint_faults.every_disk_full, one_at_a_time=False, site=small_disks),
     "everything-killed": Scenario(joint_faults.everything_killed, one_at_a_time=False),
-    "etcd-members-paused": Scenario(single_faults.etcd_members_paused, ledgers=ETCD, soak_only=True),
+    "etcd-members-paused": Scenario(single_faults.etcd_members_paused, ledgers=ETCD, soak_only=BOTH),
     "etcd-member-wiped": Scenario(single_faults.etcd_member_wiped, ledgers=ETCD),
     "full-disk": Scenario(single_faults.full_disk, site=small_disks),
     "short-of-cpu": Scenario(single_faults.full_disk, site=small_disks, ledgers=ETCD, on_one_core=True),
     "long-pause": Scenario(single_faults.long_pause),
-    "stutter": Scenario(single_faults.stutter, soak_only=True),
-    "crash-loop": Scenario(single_faults.crash_loop, soak_only=True),
-    "drain": Scenario(single_faults.drain, soak_only=True),
-    "lead-paused": Scenario(single_faults.lead_paused, soak_only=True),
+    "stutter": Scenario(single_faults.stutter, soak_only=BOTH),
+    "crash-loop": Scenario(single_faults.crash_loop, soak_only=BOTH),
+    "drain": Scenario(single_faults.drain, soak_only=BOTH),
+    "lead-paused": Scenario(single_faults.lead_paused, soak_only=BOTH),
     "one-after-another": Scenario(single_faults.one_after_another),
     "owner-killed-mid-window": Scenario(single_faults.owner_killed_mid_window),
     "owner-killed-during-a-seal": Scenario(single_faults.owner_killed_during_a_seal),
     "owner-killed-at-the-periods-end": Scenario(single_faults.owner_killed_at_the_periods_end),
+    "loud-senders": Scenario(changes.loud_senders, soak_only=ETCD),
+    "token-revoked": Scenario(changes.token_revoked_in_a_pause, soak_only=SQLITE),
     "empty-disk": Scenario(single_faults.empty_disk),
     "old-disk": Scenario(single_faults.old_disk),
     "corrupt-files": Scenario(single_faults.corrupt_files),

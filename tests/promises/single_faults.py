@@ -109,6 +109,12 @@ async def old_disk(stage, node=None):
     await _comes_back(stage, node, node.restore, "on an old disk")
 
 
+async def disk_lost_then_owner_killed(stage):
+    await empty_disk(stage)
+    await stage.healthy()
+    await owner_killed_at_the_periods_end(stage)
+
+
 async def corrupt_files(stage):
     first, second = stage.random.sample(stage.nodes, 2)
     await _comes_back(stage, first, partial(first.corrupt, stage.random), "with every file corrupt")

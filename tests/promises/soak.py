@@ -14,13 +14,13 @@ from tests.promises.scenarios import SCENARIOS
 SHOWN = ["acknowledged", "straddling", "versions", "with_missing", "verified", "longest_ack_s", "longest_refresh_s"]
 
 
-def _attempt(name, ledger, seed, rate, nodes):
+def _attempt(name, ledger, seed, rate, nodes, released):
     label = f"{name} {ledger} seed {seed}"
     if SCENARIOS[name].needs_root and (reason := trial.cannot_isolate()):
         print(f"skipped {label}: {reason}", flush=True)
         return True
     folder = Path(tempfile.mkdtemp(prefix=f"promises-{name}-{ledger}-{seed}-"))
-    outcome = trial.run(name, ledger, seed, folder, rate, nodes)
+    outcome = trial.run(name, ledger, seed, folder, rate, nodes, released)
     if outcome.passed:
         print(f"held {label}: " + ", ".join(f"{figure} {outcome.figures[figure]}" for figure in SHOWN), flush=True)
         shutil.rmtree(folder)
@@ -37,9 +37,10 @@ def main():
     parser.add_argument("--rate", type=float, default=RATE, help="messages a second, each sighted about twice")
     parser.add_argument("--nodes", type=int, default=0, help="at least this many in each cluster; over 16 have hubs")
     parser.add_argument("--jobs", type=int, default=1, help="clusters at a time; each keeps about 1.5 cores busy")
+    parser.add_argument("--released", action="store_true", help="try the last release, to see its faults caught")
     arguments = parser.parse_args()
     trials = [
-        (name, ledger, seed, arguments.rate, arguments.nodes)
+        (name, ledger, seed, arguments.rate, arguments.nodes, arguments.released)
         for seed in arguments.seeds
         for name in arguments.only
         for ledger in SCENARIOS[name].ledgers

@@ -10,12 +10,20 @@ from tests.promises.machines import PATIENCE_S
 
 class Stage:
     def __init__(self, site, recorder, seed):
-        self.nodes, self.etcd = site.nodes, site.etcd
+        self.site = site
         self.recorder, self.client = recorder, recorder.client
         self.random = random.Random(seed)
         self.window_s, self.every_s, self.grace_s = (
             recorder.settings[name] for name in ("window_s", "every_s", "grace_s")
         )
+
+    @property
+    def nodes(self):
+        return self.site.nodes
+
+    @property
+    def etcd(self):
+        return self.site.etcd
 
     def note(self, what):
         self.client.write("fault", at=now(), what=what)
@@ -52,6 +60,21 @@ class Stage:
                 await asyncio.wait(self.recorder.deliveries)
         return result
 
+    async def change(self, method, path, body=None, through=None):
+        """Every call is safe to repeat, on any node."""
+        async with _patiently(f"{method} {path}"):
+            while True:
+                node = self.random.choice(through or self.nodes)
+                if (call := await self.client.change(node.name, method, path, body))["status"] == 200:
+                    return call["answer"]
+                assert call["status"] in (None, 503), call
+                await asyncio.sleep(0.3)
+
+    async def until(self, condition, what):
+        async with _patiently(what):
+            while not condition():
+                await asyncio.sleep(0.1)
+
     async def healthy(self):
         """Waits as an operator would between two repairs: etcd members serve, and every node says "healthy"."""
         for member in self.etcd:
@@ -60,7 +83,7 @@ class Stage:
                     await asyncio.sleep(0.1)
         for node in self.nodes:
             async with _patiently(f"{node.name} to call the cluster healthy"):
-                while (call := await self.client.status(node.name))["status"] != 200 or not call["answer"]["healthy"]:
+                while (call := await self.client.status(node.name))["status"] != 200 or not _is_well(call["answer"]):
                     await asyncio.sleep(0.3)
         self.note("healthy")
 
@@ -80,6 +103,11 @@ class Stage:
                 if call["status"] == 200 and not call["answer"]["healthy"] and reason in call["answer"]["summary"]:
                     return
                 await asyncio.sleep(0.3)
+
+
+def _is_well(status):
+    """Lines that were too old to be taken are a trouble for five minutes, and nothing that the cluster can repair."""
+    return status["healthy"] or [trouble["cause"] for trouble in status.get("troubles", ())] == ["relays_untimely"]
 
 
 @contextlib.asynccontextmanager

@@ -8,8 +8,9 @@ import pytest
 from tests.promises.checker import PROMISES, violations
 from tests.promises.history import FORMAT, History
 
-SETTINGS = {"lanes": 2, "window_s": 10, "every_s": 20, "horizon_s": 20, "retain_s": 1000}
+SETTINGS = {"lanes": 2, "window_s": 10, "every_s": 20, "horizon_s": 20, "grace_s": 2, "retain_s": 1000}
 PERIOD = {"from": 100, "to": 120}
+FEWER_LANES = {"before": 140, "lanes": 2}
 
 
 def line(id, ts, user, relay="r0", room="#a", text="hi"):
@@ -31,7 +32,7 @@ def result(version, read_through, messages, users):
         for lane in (0, 1)
     ]
     relays = [{"start": 100, "heard": ["r0", "r1"], "silent": []}, {"start": 110, "heard": ["r0"], "silent": ["r1"]}]
-    counts = {"messages": messages, "users": users, "fit": 0.5, "groups": [{"members": ["alice", "bob"]}]}
+    counts = {"messages": messages, "users": users, "fit": 0.5, "groups": [{"id": "g", "members": ["alice", "bob"]}]}
     coverage = {"windows": windows, "relays": relays, "alias_gaps": []}
     return {"version": version, **PERIOD, "read_through": read_through, **counts, "coverage": coverage}
 
@@ -66,14 +67,22 @@ def honest():
         "v1": call("latest", 123, None, result(1, 120, 3, 2)),
         "rooms": call("query", 124, PERIOD | {"rooms": ["#b"]}, result(None, 120, 0, 0) | {"groups": []}),
         "late": call("send", 125, 2, {"saved": 1, "late": 1, "rejected": []}),
+        "at once": call("query", 126, dict(PERIOD), result(None, 120, 4, 3)),
         "v2": call("latest", 143, None, result(2, 140, 4, 3)),
         "settled": {"kind": "settled", "at": 150, "problem": None},
         "v1 again": call("version", 151, 1, result(1, 120, 3, 2)),
         "v2 again": call("latest", 152, None, result(2, 140, 4, 3)),
         "query": call("query", 153, dict(PERIOD), result(None, 150, 4, 3)),
         "messages": call("messages", 154, dict(PERIOD), messages),
+        "status": call("status", 154, None, {"now": 154, "settings": SETTINGS, "outages": []}),
+        "revoked": {"kind": "revoked", "at": 130},
+        "in time": call("token", 131, None, {}),
+        "too late": call("token", 136, None, "revoked", status=401),
+        "webhook": {"kind": "webhook", "at": 99, "through": 2},
+        "posted": {"kind": "posted", "at": 124, "status": 200, "key": "g", "group": "g"},
         "verify": {
             "kind": "verify",
+            "at": 155,
             "version": 2,
             "exit": 0,
             "answer": {"central": central, "agreement": {"worst_f1": 1}},
@@ -108,10 +117,39 @@ def never_reissue(events):
         del events[name]
 
 
+def add_backlog(events):
+    events["old batch"] = {"kind": "batch", "number": 4, "lines": [line(6, 45, "erin")]}
+    events["old"] = call("send", 127, 4, {"saved": 1, "late": 1, "rejected": []})
+
+
+def add_outage(events):
+    """No node ran in the slot from 130, which every answer shows."""
+    events["outage"] = {"kind": "outage", "from": 127, "to": 149}
+    answer(events, "status")["outages"] = [{"from": 130, "to": 149}]
+    for name in ("v2", "v2 again", "query"):
+        for window in windows(events, name)[6:8]:
+            window.update(state="down", records=0)
+    return events
+
+
+def fail_first_version(events):
+    for name in ("v1", "v1 again"):
+        answer(events, name).update(failure="out of memory", messages=0, users=0, groups=[])
+        for window in windows(events, name):
+            window.update(state="missing", digest=None)
+    return events
+
+
+def acknowledge_all_through(events):
+    answer(events, "status")["outages"] = [{"from": 111, "to": 118}]
+
+
 DOCTORINGS = {
     "receipts_add_up": [
         lambda e: answer(e, "second").update(saved=2),
         lambda e: answer(e, "first").update(saved=4, rejected=[]),
+        lambda e: answer(e, "second").update(saved=2, rejected=[{"line": 1}]),
+        lambda e: e["second"].update(status=422),
     ],
     "acknowledged_messages_are_kept": [
         lambda e: answer(e, "messages").pop(0),
@@ -140,7 +178,39 @@ DOCTORINGS = {
         lambda e: answer(e, "query")["groups"][0]["members"].append("guest"),
         lambda e: lose_window(e, "v1", "v1 again", messages=1),
     ],
-    "every_period_ends_complete": [never_reissue, lambda e: lose_window(e, "v2", "v2 again")],
+    "every_message_is_in_a_newest_version": [
+        never_reissue,
+        add_backlog,
+        lambda e: lose_window(e, "v2", "v2 again"),
+        lambda e: answer(e, "v2").update(failure="out of memory"),
+        lambda e: (never_reissue(e), e.pop("settled")),
+    ],
+    "queries_count_what_was_acknowledged": [
+        lambda e: answer(e, "at once").update(messages=3, users=2),
+        lambda e: e.update(early=call("messages", 126, PERIOD, answer(e, "messages")[:-1])),
+    ],
+    "a_failure_claims_nothing_new": [
+        lambda e: answer(e, "v2").update(failure="out of memory"),
+        lambda e: windows(fail_first_version(e), "v1")[0].update(state="sealed"),
+    ],
+    "no_range_fails": [fail_first_version, lambda e: e["too soon"].update(status=422)],
+    "outages_are_shown": [
+        lambda e: answer(add_outage(e), "status").update(outages=[]),
+        lambda e: windows(add_outage(e), "query")[6].update(state="sealed"),
+        lambda e: (
+            add_outage(e)["outage"].update({"from": 105}),
+            answer(e, "status")["outages"][0].update({"from": 110}),
+        ),
+    ],
+    "no_outage_is_invented": [
+        acknowledge_all_through,
+        lambda e: windows(e, "query")[0].update(state="down", records=0),
+    ],
+    "revoked_tokens_stop": [lambda e: e["too late"].update(status=200)],
+    "new_groups_are_posted": [
+        lambda e: e["posted"].update(status=500),
+        lambda e: e["posted"].update(key="another"),
+    ],
     "no_window_is_missing": [
         lambda e: lose_window(e, "v1", "v1 again"),
         lambda e: answer(e, "query")["coverage"]["alias_gaps"].append({"lane": 0, "start": 90}),
@@ -153,6 +223,8 @@ DOCTORINGS = {
         lambda e: windows(e, "query").pop(),
         lambda e: windows(e, "query").append(windows(e, "query")[0]),
         lambda e: windows(e, "query")[0].update(state="open"),
+        lambda e: windows(e, "query")[0].update(state="down"),
+        lambda e: answer(e, "status").update(settings=SETTINGS | {"lanes": 3, "earlier_lanes": [FEWER_LANES]}),
         lambda e: windows(e, "query")[0].update(holders=["n0", "n0"]),
         lambda e: e["query"]["request"].update(to=110),
     ],
@@ -183,10 +255,12 @@ DOCTORINGS = {
         lambda e: e["too soon"].update(status=200, answer=result(None, 120, 3, 2)),
         lambda e: answer(e, "late").update(late=0),
         lambda e: lose_window(e, "query"),
+        lambda e: answer(e, "at once")["coverage"].update(open_windows=[{"lane": 0, "start": 120, "state": "missing"}]),
     ],
     "refusals_are_the_stated_ones": [
         lambda e: e["too soon"].update(retry_after=None),
         lambda e: e["unknown"].update(status=500),
+        lambda e: e["too soon"].update(status=410),
     ],
 }
 
@@ -206,6 +280,10 @@ def test_a_listed_missing_window_excuses_its_own_messages():
     events = honest()
     lose_window(events, "v1", "v1 again", messages=2)
     assert caught(events) == set()
+
+
+def test_an_outage_and_a_failure_may_be_shown_as_such():
+    assert caught(fail_first_version(add_outage(honest()))) == set()
 
 
 def test_overlapping_calls_may_see_either_version():

@@ -11,14 +11,13 @@ import psutil
 import pytest
 
 from tests.promises import trial
-from tests.promises.machines import local_site
+from tests.promises.machines import local_site, released_site
 from tests.promises.scenarios import SCENARIOS
 from tests.support.etcd import require_etcd
+from tests.support.release import require_release
 
 SEED = 1
-TRIALS = [
-    (name, ledger) for name, scenario in SCENARIOS.items() if not scenario.soak_only for ledger in scenario.ledgers
-]
+TRIALS = [(name, ledger) for name, each in SCENARIOS.items() for ledger in each.ledgers if ledger not in each.soak_only]
 
 
 @pytest.fixture(autouse=True)
@@ -35,6 +34,8 @@ def two_cores(tmp_path_factory):
 def test_the_promises_hold(name, ledger, tmp_path):
     if ledger == "etcd":
         require_etcd()
+    if SCENARIOS[name].site is released_site:
+        require_release()
     if SCENARIOS[name].needs_root and (reason := trial.cannot_isolate()):
         pytest.skip(reason)
 

@@ -31,12 +31,33 @@ class Traffic:
         self.users = [f"{stems[number % 4]}{self.tag}x{number}" for number in range(600)]
         self.user_weights, self.word_weights = _zipf(len(self.users)), _zipf(2000)
         self.words = [f"w{number}" for number in range(2000)]
-        self.groups = [[f"bot{self.tag}g{group}m{n}" for n in range(size)] for group, size in enumerate((12, 18, 25))]
+        self.groups, self.planted = {}, itertools.count()
+        self.plant_groups()
+        self.as_released = False  # no edits and no freed names, which release 0.1.0 counted in another way
         self.guests = []  # (a name with an alias, the name that it points to)
         self.ids = itertools.count(int(origin) * 10**8)
         self.due = defaultdict(lambda: defaultdict(list))  # tick -> stream -> lines
         self.echoes = defaultdict(list)  # tick -> messages that are sighted again then, with that time
         self.horizon_s, self.tick = settings["horizon_s"], 0
+
+    def plant_groups(self):
+        """Three new ones take the place of those so far."""
+        sizes = {next(self.planted): size for size in (12, 18, 25)}
+        self.groups = {group: [f"bot{self.tag}g{group}m{n}" for n in range(size)] for group, size in sizes.items()}
+
+    def backlog(self, start, end, count):
+        """Lines that a relay has kept since then."""
+        times = (round(self.random.uniform(start, end), 3) for _ in range(count))
+        return [json.dumps(self._message(ts) | {"relay": "spool"}) for ts in times]
+
+    def flood(self, user, start, end, count, words):
+        """One user's lines of that many words, through many relays."""
+        lines = []
+        for number in range(count):
+            text = " ".join(self.random.choices(self.words, k=words))
+            message = self._message(round(self.random.uniform(start, end), 3))
+            lines.append(json.dumps(message | {"user": user, "text": text, "relay": f"loud{number % 200}"}))
+        return lines
 
     def next_batches(self):
         """What is to be sent one tick after this tick's start."""
@@ -47,7 +68,7 @@ class Traffic:
             self._rename(self._moment(start))
         if self.random.random() < 0.05:
             self._bad_line(start)
-        for number, members in enumerate(self.groups):
+        for number, members in self.groups.items():
             if self.random.random() < 3 * TICK_S / self.every_s:
                 self._turn(number, members, start)
         for _ in range(ECHOES_A_TICK):
@@ -66,12 +87,14 @@ class Traffic:
         on_edge = edge < start + TICK_S and self.random.random() < 0.2
         return edge if on_edge else round(start + 0.001 + self.random.random() * (TICK_S - 0.002), 3)
 
-    def _chat(self, ts):
-        chance = self.random.random
+    def _message(self, ts):
         [user] = self.random.choices(self.users, cum_weights=self.user_weights)
         words = self.random.choices(self.words, cum_weights=self.word_weights, k=self.random.randint(1, 9))
-        room = ROOMS[int(len(ROOMS) * chance() ** 2)]
-        message = {"id": next(self.ids), "ts": ts, "room": room, "user": user, "text": " ".join(words)}
+        room = ROOMS[int(len(ROOMS) * self.random.random() ** 2)]
+        return {"id": next(self.ids), "ts": ts, "room": room, "user": user, "text": " ".join(words)}
+
+    def _chat(self, ts):
+        chance, message = self.random.random, self._message(ts)
         if self.guests and chance() < 0.1:
             guest, known_as = self.random.choice(self.guests[-30:])
             message["user"] = guest
@@ -95,7 +118,7 @@ class Traffic:
         shifted = max(self.origin, round(message["ts"] + self.random.uniform(-DRIFT_S, 0.4 * DRIFT_S), 3))
         other_user = self.random.choice(self.users)  # the same id from another person is another message
         changes = [{"ts": shifted}, {"room": self.random.choice(ROOMS)}, {"text": "edited"}, {"user": other_user}]
-        return self.random.choice(changes)
+        return self.random.choice(changes[::3] if self.as_released else changes)
 
     def _rename(self, ts):
         guest, user = f"Guest{self.tag}x{len(self.guests)}", self.random.choice(self.users)
@@ -104,7 +127,7 @@ class Traffic:
             *[[(guest, user)]] * 4,
             [(guest, earlier)],  # a chain
             [(earlier, user)],  # a name changes hands
-            [(earlier, earlier)],  # a name is given back
+            [] if self.as_released else [(earlier, earlier)],  # a name is given back
             [(guest, user), (guest, self.random.choice(self.users))],  # a tie
             [(guest, guest + "b"), (guest + "b", guest)],  # a loop
         ]

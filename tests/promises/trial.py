@@ -14,10 +14,11 @@ import psutil
 
 from tests.promises.checker import figures, report, violations
 from tests.promises.history import History
-from tests.promises.machines import NODES
+from tests.promises.machines import NODES, released_site
 from tests.promises.recorder import RATE, recording
 from tests.promises.scenarios import SCENARIOS
 from tests.promises.stage import Stage
+from tests.support.release import release_environment
 
 ROOT = Path(__file__).parents[2]
 ISOLATED = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -40,11 +41,11 @@ class Outcome:
     figures: dict
 
 
-def run(name, ledger, seed, folder, rate=RATE, least_nodes=0):
-    """Leaves the history, the nodes' logs and their disks in `folder`."""
+def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released=False):
+    """Leaves the history, the nodes' logs and their disks in `folder`. `released` tries the last release."""
     scenario = SCENARIOS[name]
     nodes = max(scenario.nodes, least_nodes)
-    argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate, nodes))]
+    argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate, nodes, int(released)))]
     with (folder / "trial.log").open("w+") as log:
         status = subprocess.run(ISOLATED * scenario.needs_root + argv, cwd=ROOT, stdout=log, stderr=log).returncode
         log.seek(0)
@@ -57,8 +58,9 @@ def run(name, ledger, seed, folder, rate=RATE, least_nodes=0):
     return Outcome(not found and not status, f"{report(history, found)}\n{trouble}", figures(history))
 
 
-async def _play(scenario, site, seed, folder, rate):
+async def _play(scenario, site, seed, folder, rate, released):
     async with recording(site.directory, folder / "history.jsonl", seed, rate) as recorder:
+        recorder.traffic.as_released = released or scenario.site is released_site
         stage = Stage(site, recorder, seed)
         await stage.healthy()
         await stage.result()
@@ -67,7 +69,7 @@ async def _play(scenario, site, seed, folder, rate):
         await asyncio.sleep(stage.window_s)  # those who came back serve a whole window of traffic
 
 
-def _main(name, ledger, seed, folder, rate, nodes):
+def _main(name, ledger, seed, folder, rate, nodes, released):
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     scenario = SCENARIOS[name]
     if scenario.needs_root:
@@ -75,8 +77,10 @@ def _main(name, ledger, seed, folder, rate, nodes):
         subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
     if scenario.on_one_core and psutil.LINUX:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-(int(nodes) // NODES) :])
+    if int(released):
+        os.environ.update(release_environment(Path(folder, "release")))
     with scenario.site(Path(folder), ledger == "etcd", int(nodes)) as site:
-        asyncio.run(_play(scenario, site, int(seed), Path(folder), float(rate)))
+        asyncio.run(_play(scenario, site, int(seed), Path(folder), float(rate), bool(int(released))))
 
 
 if __name__ == "__main__":

@@ -38,7 +38,7 @@ class Promises:
     def __init__(self, world):
         self.history, self.faulty, self.spoiled, self.unlinked = History(world.settings), set(), set(), set()
         self._world, self._settings = world, world.settings
-        self.may_fail, self._ever_faulty = False, set()
+        self.may_fail = False
 
     def _check(self, holds, promise, *details):
         if not holds:
@@ -150,7 +150,6 @@ class Promises:
             uncounted = history.uncounted(page.floor)
             self._check(not uncounted or self._has_waited(), UNCOUNTED, uncounted, "and has expired")
         history.page = page
-        self._ever_faulty |= self.faulty
         history.opened |= opened
 
     def _has_waited(self):
@@ -195,8 +194,9 @@ class Promises:
     def _published(self, result):
         history = self.history
         self._check(result.version == len(history.results) + 1, WENT_BACK, "version", result.version)
+        self._check(not result.coverage.open_windows, UNSEALED, "version", result.version)
         if result.failure:
-            by_deaths = "went down" in result.failure and len(self._ever_faulty | self.faulty) > 1
+            by_deaths = "went down" in result.failure and len(self.faulty) > 1
             self._check(self.may_fail or by_deaths, FAILED, result.failure)
         else:
             self._check_coverage(result, may_miss=len(self.faulty) > 1)
@@ -235,6 +235,7 @@ class Promises:
         expected = set(history.page.settings.windows_in(in_full))
         self._check(
             sorted(listed) == sorted(expected.union(listed))
+            and all(window.slot in slots for window in listed)
             and all(window.lane in history.page.settings.lanes_in(window.slot).all for window in listed)
             and result.read_through >= result.end,
             MISCOUNTED,

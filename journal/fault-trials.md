@@ -1,0 +1,121 @@
+# Checking the promises from outside
+
+## What the checker lacked
+
+Release 0.1.0 passed 106 trials and still lost backlogs and answered queries from partial data. Both faults lay in what
+the checker never asked.
+
+| It assumed | So it missed |
+|---|---|
+| Every message is dated after the recorder's start, in a period that also has live traffic. | A backlog for a period that was empty, or older than the cluster |
+| An outage lasts 6 s at most, and `--retain` never runs out. | Empty periods, and expiry before a count |
+| A late record may go either way until its window has sealed. That was the code's rule, and not the promise. | Queries that left out acknowledged records |
+| A rejection is the node's business. | Nothing yet, but a node could have rejected every line and passed |
+
+An expired range cannot be queried, so the read-back has no answer to wait for. Waiting a fixed number of refreshes would
+be a timed test. It waits for the oracle's own count, and gives up after three minutes.
+
+The release and today's code disagree on edits and on freed names. A second oracle would be code for an old program, so
+the traffic leaves those two out for as long as the release runs.
+
+## Trials of release 0.1.0
+
+Clusters of 5 and of 21 nodes on one machine, with 2 s windows and a refresh every 6 s. The hub scenarios have 18 nodes
+in place of 5. Each scenario ran on both ledgers, except that those with etcd members or network cuts need etcd. Cuts use
+`shoal init`, `shoal host` and TLS between network namespaces.
+
+The figures are from 106 trials at commit 8d3b3d6: `soak --seeds 9301 --jobs 4` on 8 AMD EPYC cores, and
+`soak --seeds 9302 --nodes 21 --jobs 4` on 14. Other clusters shared those cores for part of the time. The trials
+acknowledged 1,876,654 records and published 2,131 versions, of which 1,175 were verified. Versions left out a message
+for an earlier copy 28,793 times.
+
+An acknowledgement is timed from a batch's first sending, and a refresh from the period's end until a client has its
+result. Each pair is the worst in the small clusters, then in the large. The tests do not assert them.
+
+| Scenario | Fault | Promises 1-5 | Windows missing | Longest acknowledgement, s | Longest refresh, s |
+|---|---|---|---|---|---|
+| `owner-killed-mid-window` | An owner is killed and stays down. | Held | None | 0.2 / 1.4 | 1.4 / 3.2 |
+| `owner-killed-during-a-seal` | The same, as its first sealed file appears. | Held | None | 0.2 / 1.4 | 1.7 / 2.9 |
+| `owner-killed-at-the-periods-end` | The same, 20 ms before the period ends. | Held | None | 0.2 / 1.0 | 1.5 / 2.4 |
+| `lead-killed-1` to `-3` | The lead is killed at its claim, in each phase, and as it publishes. The moments come from the last refresh's timings, so some miss. | Held | None | 3.1 / 1.6 | 5.8 / 5.9 |
+| `long-pause` | A node is paused for 15 s or more. | Held | None | 2.1 / 2.5 | 1.5 / 3.7 |
+| `lead-paused` (soak) | The lead is paused in mid-refresh, and wakes after another has published. | Held | None | 2.2 / 2.5 | 3.7 / 5.1 |
+| `stutter` (soak) | Six pauses of 0.3 to 3 s. | Held | None | 2.8 / 3.0 | 2.3 / 3.8 |
+| `empty-disk` | A node restarts mid-window on an empty disk. | Held | None | 0.2 / 1.2 | 1.6 / 2.8 |
+| `old-disk` | The same, on an earlier copy of its disk. | Held | None | 0.2 / 1.2 | 2.0 / 2.5 |
+| `corrupt-files` | Bytes flip in every file of a stopped node, then of a running one. | Held | None | 0.2 / 1.3 | 1.6 / 3.0 |
+| `crash-loop` (soak) | A node is killed six times while it starts or catches up, on any disk. | Held | None | 0.2 / 1.0 | 1.3 / 3.2 |
+| `one-after-another` | One old disk and three empty ones, along the ring, each once the cluster is healthy. | Held | None | 0.3 / 1.5 | 2.3 / 3.2 |
+| `full-disk` | One disk is full for two refreshes. | Held | None | 0.4 / 3.0 | 1.6 / 1.9 |
+| `short-of-cpu` | The same on etcd, with the cluster and its clients on one shared core for each five nodes. | Held | None | 0.4 / 5.2 | 1.8 / 5.5 |
+| `drain` (soak) | A node is drained while another loses its disk. | Held | None | 0.2 / 0.9 | 1.3 / 2.6 |
+| `etcd-member-wiped` | A member returns on an empty disk, then another is killed. | Held | None | 0.2 / 1.2 | 1.2 / 3.2 |
+| `etcd-members-paused` (soak) | Each member is paused in turn. | Held | None | 0.8 / 1.3 | 1.3 / 3.4 |
+| `one-way-cuts` | Packets from one host are dropped, then packets to one. | Held | None | 2.2 / 2.6 | 2.3 / 3.2 |
+| `hubs-killed-and-paused` (soak) | A hub is killed as it passes on its row's records, and returns on an empty disk. Then one is paused. | Held | None | 5.2 / 3.2 | 9.4 / 4.8 |
+| `hubs-fail` | The same, and then one is cut off. | Held | None | 5.4 / 2.7 | 9.6 / 5.9 |
+| `random-single-faults` (soak) | Eight kills, pauses and lost disks, one at a time. | Held | None | 2.3 / 4.9 | 5.8 / 11.5 |
+| `one-link-cut` | Two hosts lose only each other. | Held | None | 1.3 / 2.8 | 1.5 / 6.3 |
+| `two-of-a-crew-down` | Two nodes are killed, and stay down until the result is out. | Held | Until healed | 5.5 / 6.7 | 6.7 / 8.4 |
+| `only-copy-away` | One of a crew misses records, one loses them, and the third is down. | Held | Until healed | 1.9 / 4.1 | 7.1 / 8.3 |
+| `netsplit` | Two hosts of a crew are cut off, one with an etcd member. | Held | Until healed | 6.2 / 7.3 | 7.1 / 14.5 |
+| `everything-killed` | Every node and etcd member is killed at once, for up to 6 s. | Held | None | 9.1 / 9.3 | 7.0 / 9.8 |
+| `every-disk-full` | Every disk is full for 9 s, then every node is killed. | Held | None | 14.6 / 18.7 | 8.5 / 7.6 |
+| `random-joint-faults` (soak) | Six rounds in which two to four nodes or members are killed or paused, and one may lose its disk. | Held | Until healed | 7.9 / 7.3 | 10.8 / 14.1 |
+
+With one node failing, the targets are 5 s and 30 s. Three trials missed the first: `short-of-cpu` at 21 nodes, and two
+hub trials at 18, whose cores also ran a cluster of 100,000 users. With the cores to themselves, the hub trials at 18
+nodes took at most 3.3 s and 7.7 s. At `--rate 2500`, with one of 5 or 21 nodes killed or paused, the longest
+acknowledgement took 2.6 s and the longest refresh 2.7 s in eight trials on seed 9303.
+
+These scenarios do not add a node or run long enough for `--retain` to expire. `tests/cluster/` and the simulator do.
+Their ranges do not overlap, and their waves are too small to bypass a working hub. They set no verdicts, and in
+`short-of-cpu` no refresh was late enough for a node to shed work.
+
+## While nodes shed work
+
+At the same commit and settings, `record` ran on other cores while all the nodes were held to one core for 95 s. In that
+time one node was killed, and came back on an empty disk. One run of each.
+
+| On the one core | Acknowledged | Promises 1-5 | Windows missing | Longest acknowledgement | Longest refresh |
+|---|---|---|---|---|---|
+| 5 nodes on etcd, and ten busy loops | 129,142 | Held | None | 11.7 s | 20.8 s |
+| 18 nodes on SQLite | 135,637 | Held | None | 24.3 s | 52.0 s |
+
+Status and metrics showed the [shedding](../docs/architecture.md#a-node-short-of-cpu). Queries and listings got 503 with
+`Retry-After`, and results and evidence stayed readable. Shedding stopped within 14 s of the shortage's end.
+
+## Generated traffic
+
+At the same commit, on a replay clock. In each run the counts equalled the generator's truth, no window was missing, and
+`shoal verify` paired every group at member F1 1.000 while a node was down.
+
+| Client | Users | Nodes | Faults | Messages | Groups |
+|---|---|---|---|---|---|
+| `shoal generate` | 100,000 | 7 | One node killed in mid-feed | 2,259,132 | 36 |
+| The same, with groups that share words or turns, or have no rare words | 100,000 | 5 | The same | 2,276,940 | 35 of the 36 planted |
+| `shoal send` | 30,000 | 6 | One killed and back on an empty disk; one paused for 8 s; a third killed | 692,012 | 36 |
+
+## Pauses in turn
+
+52 nodes on SQLite, with 12 s windows. Every 16 s another node was paused, for 3 to 13 s. One long-lived client, as
+`shoal send` uses at commit 2fd960f, sent each node two small batches a second. Two runs of 11 pauses each counted every
+acknowledged message.
+
+| Batches sent to | Longest acknowledgement in a pause |
+|---|---|
+| The paused node | 2.9 to 4.9 s, and once 5.5 s |
+| The other nodes | 2.1 to 4.5 s |
+
+A client waits longer, up to 10 s, for a node that was itself paused moments before, and for any node once two have been.
+
+## On separate machines
+
+Ten one-core virtual machines, set up by `shoal init`, three of them with an etcd member. Windows were 5 s, with a
+refresh every 15 s. An eleventh machine ran `record --rate 400`, and the faults came from outside. One run of each,
+at a commit from before nodes could shed work.
+
+| Faults, in order | Acknowledged | Promises 1-5 | Windows missing | Longest acknowledgement | Longest refresh |
+|---|---|---|---|---|---|
+| Power loss; a one-way partition; power loss on an etcd host; a disk at 10 operations a second; 200-300 ms of delay with 2% loss; a clock 90 s ahead, then 90 s behind; an etcd host's disk lost; an etcd host paused | 203,783 | Held | None | 2.5 s | 11.4 s |
+| A 60/40 split for 35 s; power loss, and back on an old disk; power loss on every machine at once | 128,112 | Held | In 3 versions, until healed | 12.6 s | 15.8 s |

@@ -1,0 +1,73 @@
+"""Where the cluster has no answer, it says so: outages, and ranges that could not be analysed."""
+
+import itertools
+
+from tests.promises.counting import describe
+
+DOWN_AFTER_S = 10  # a slot that closes this late had nobody to close it
+
+
+def _covers(outages, start, end):
+    return any(outage["from"] <= start and end <= outage["to"] for outage in outages)
+
+
+def outages_are_shown(history, oracle):
+    """In status, and in every answer about a slot that began and ended while no node ran."""
+    window_s = oracle.window_s
+    for outage in history.of("outage"):
+        if outage["to"] - outage["from"] < window_s + history.settings["grace_s"] + DOWN_AFTER_S:
+            continue
+        slots = range(int(outage["from"] // window_s + 1) * window_s, int(outage["to"] - window_s) + 1, window_s)
+        status = history.answered("status")[-1]
+        if not _covers(status["answer"].get("outages", ()), slots[0], slots[-1] + window_s):
+            yield f"{describe(status)} lists no outage from {slots[0]} to {slots[-1] + window_s}"
+        for call in history.results():
+            result, coverage = call["answer"], call["answer"]["coverage"]
+            for slot in slots:
+                start, end = max(slot, result["from"]), min(slot + window_s, result["to"])
+                if start < end and not _covers(coverage.get("outages", ()), start, end):
+                    yield f"{describe(call)} lists no outage from {start} to {end}"
+            quiet = [each for each in coverage["windows"] if each["state"] == "sealed" and not each["records"]]
+            if hidden := sorted({each["start"] for each in quiet if each["start"] in slots}):
+                yield f"{describe(call)} has the slots {hidden} as sealed and empty, though no node ran"
+
+
+def no_outage_is_invented(history, oracle):
+    """A window is down only in an outage, and an outage has a stretch in which nothing was acknowledged."""
+    statuses = history.answered("status")
+    outages = statuses[-1]["answer"].get("outages", ()) if statuses else ()
+    acknowledged = sorted(call["ended"] for call in history.answered("send"))
+    for outage in outages:
+        times = [outage["from"], *(at for at in acknowledged if outage["from"] < at < outage["to"]), outage["to"]]
+        if max(later - earlier for earlier, later in itertools.pairwise(times)) < DOWN_AFTER_S / 2:
+            yield f"{outage} is listed as an outage, and records were acknowledged all through it"
+    for call in history.results():
+        for slot in {each["start"] for each in call["answer"]["coverage"]["windows"] if each["state"] == "down"}:
+            if not _covers(outages, slot, slot + 1):
+                yield f"{describe(call)} has the slot {slot} as down, outside every outage"
+
+
+def a_failure_claims_nothing_new(history, oracle):
+    """It repeats the range's last version, or else has every window missing."""
+    previous = {}
+    for call in history.versions():
+        result = call["answer"]
+        span = result["from"], result["to"]
+        if result.get("failure"):
+            last = previous.get(span, {"messages": 0, "users": 0, "groups": []})
+            states = {window["state"] for window in result["coverage"]["windows"]}
+            if any(result[field] != last[field] for field in ("messages", "users", "groups")):
+                yield f"{describe(call)} failed, and differs from the range's last version"
+            if span not in previous and states != {"missing"}:
+                yield f"{describe(call)} failed, and lists windows as {sorted(states)}"
+        previous[span] = result
+
+
+def no_range_fails(history, oracle):
+    """Holds only while one node fails at a time."""
+    for call in history.versions():
+        if failure := call["answer"].get("failure"):
+            yield f"{describe(call)} failed: {failure}"
+    for call in history.of("query"):
+        if call["status"] == 422:
+            yield f"{describe(call)} failed: {call['answer']}"
