@@ -83,9 +83,8 @@ class Node(Process):
         """`other_names` carries what was counted, for the checker."""
         settings, start, end = self.calendar.settings, job.question.start, job.question.end
         scope, load = job.looking_back(self.calendar.page).scope, self._load
-        await self.calendar.until_closed(job.read_through)
         drafts = not job.is_query and job.unless is None
-        await self.calendar.until_closed(job.read_through)
+        await self._reader.until_readable(scope, drafts)
         numbers = range(self.calendar.settings.lanes)
         lanes = await together(self._reader.lane(lane, scope, load, load, drafts) for lane in numbers)
         messages = [decode(record) for lane in lanes for part in lane.parts for record in part]

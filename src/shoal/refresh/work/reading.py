@@ -103,6 +103,12 @@ class Reader:
         self._keeper = keeper
         self._aliases: dict[tuple[int, str], list[Alias]] = {}  # by slot and digest
 
+    async def until_readable(self, scope: Scope, from_drafts: bool) -> None:
+        """Once its last slot is open, a range's lanes are fixed, and the rest of it can be read before that closes."""
+        calendar = self._keeper.calendar
+        is_early = from_drafts and calendar.page.span(calendar.settings.slot(scope.read_through - 1))
+        await calendar.until_closed(scope.read_through - (calendar.settings.window_s if is_early else 0))
+
     async def lane(
         self,
         lane: int,
@@ -118,7 +124,10 @@ class Reader:
         listed = listed_in_full(scope.start, scope.end, scope.read_through, settings)
         before = range(settings.slot(scope.since), own.start)
         around = settings.slots(scope.since, look_ahead(scope.end, scope.read_through, settings))
-        await calendar.require(lambda page: page.closed >= closed[-1], "the range is not closed")
+        if from_drafts:
+            await self.until_readable(scope, from_drafts)
+        else:
+            await calendar.require(lambda page: page.closed >= closed[-1], "the range is not closed")
         await calendar.require(lambda page: page.roster >= scope.open.roster, "the roster is not known")
 
         def with_lane(slots: Iterable[int]) -> list[int]:
@@ -131,8 +140,10 @@ class Reader:
         reading, room = Reading[T, E](), asyncio.Semaphore(MOST_AT_ONCE)
 
         async def read(slot: int) -> Seal:
+            sealer, is_draft = self._keeper.sealer, from_drafts and slot == closed[-1]
+            if is_draft:
+                await calendar.until_closed(scope.read_through)
             async with room:
-                sealer, is_draft = self._keeper.sealer, from_drafts and slot == closed[-1]
                 seal = await (sealer.drafted if is_draft else sealer.settled)(Window(lane, slot))
                 aliases = await self.aliases(seal) if slot < own.stop or seal.has_late_for(own) else []
                 if seal.records and (slot in own or (slot in closed and seal.has_late_for(own))):

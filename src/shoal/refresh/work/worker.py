@@ -113,19 +113,19 @@ class Worker:
     async def _run_seat(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
         job, calendar = plan.job, self._keeper.calendar
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
-        warming = asyncio.ensure_future(warm_up(self._sealed_records(lanes, job.scope)))
-        try:
-            await calendar.until_closed(job.read_through)
-        finally:
-            warming.cancel()
-        await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
-        started, settings = time.perf_counter(), calendar.settings
-        team = Handover(post, seat, plan, settings)
         is_awaited = not job.is_query and job.unless is None
+        await self._reader.until_readable(job.scope, is_awaited)
+        await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
+        settings = calendar.settings
+        team = Handover(post, seat, plan, settings)
         load, load_nearby = team.dealing(self._tables.load, self._fetch), team.dealing(self._tables.stubs, self._fetch)
         load = within_memory(load) if job.is_query else load
-        readings = await together(self._reader.lane(lane, job.scope, load, load_nearby, is_awaited) for lane in lanes)
-        team.seconds["seal and read"] = time.perf_counter() - started
+        closing = asyncio.ensure_future(self._await_close(lanes, job.scope))
+        reading = asyncio.ensure_future(
+            together(self._reader.lane(lane, job.scope, load, load_nearby, is_awaited) for lane in lanes)
+        )
+        await together([closing, reading])
+        team.seconds["seal and read"], readings = time.perf_counter() - closing.result(), reading.result()
         thread = ThreadPoolExecutor(1, "seat")  # its own, because seats block on each other
         try:
             on_thread = partial(asyncio.get_running_loop().run_in_executor, thread)
@@ -151,6 +151,15 @@ class Worker:
         known, settings = self._keeper.seals.known, self._keeper.calendar.settings
         slots = settings.slots(max(scope.start, scope.end - settings.horizon_s), scope.end)
         return sum(seal.records for lane in lanes for slot in slots if (seal := known.get(Window(lane, slot))))
+
+    async def _await_close(self, lanes: list[int], scope: Scope) -> float:
+        """Returns the time of the close, from which a result's seconds count."""
+        warming = asyncio.ensure_future(warm_up(self._sealed_records(lanes, scope)))
+        try:
+            await self._keeper.calendar.until_closed(scope.read_through)
+        finally:
+            warming.cancel()
+        return time.perf_counter()
 
     async def _fetch(self, seal: Seal) -> bytes:
         return await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
