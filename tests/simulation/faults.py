@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import functools
 
+from shoal.runtime.tasks import PASSING
 from shoal.windows.placement import Roster
 from shoal.windows.settings import CREW_SIZE, Member
 from tests.simulation.disk import Platter
@@ -178,9 +179,12 @@ class Faults:
         machine.full -= 1
 
     async def slow_disk(self, machine):
+        """If it is very slow, the node also sets itself aside, so owners and leads change while windows are open."""
         machine.sync_s = self._random.choice([0.3, 3.0])
+        _list_as_slow(machine, machine.sync_s > 1)
         await self._while()
         machine.sync_s = 0.01
+        _list_as_slow(machine, False)
 
     async def spoil_disk(self, machine):
         """It comes back with an empty disk, or one from any earlier moment."""
@@ -252,6 +256,16 @@ class Faults:
             await self._change_roster(
                 lambda roster: roster.drained_of(machine.name) if machine.name in _names(roster) else roster
             )
+
+
+def _list_as_slow(machine, is_slow):
+    async def change(calendar):
+        if is_slow != (machine.name in calendar.page.slow):
+            with contextlib.suppress(*PASSING):
+                await calendar.update(lambda page: page.listing_slow(machine.name, is_slow, len(calendar.urls)))
+
+    if (node := machine.node) and node.handlers:
+        node.start(change(node.calendar))
 
 
 def _names(roster):

@@ -7,6 +7,7 @@ import math
 import statistics
 from collections.abc import Callable
 from functools import partial
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -77,10 +78,12 @@ class Liveness:
     def _mates(self) -> list[str]:
         """The two present nodes on either side in the ring, and one more in case all of those are silent."""
         layout, away = self._calendar.placement(), self._calendar.page.away
-        ring = list(layout.ring_from(self._name))[1:] if self._name in layout.seats else []
-        present = [name for name in ring if name not in away]
-        answering = [name for name in present if not self._network.is_down(name)]
-        return list(dict.fromkeys([*present[:2], *present[-2:], *answering[:1], *ring[:1]]))
+        if (seat := layout.seats.get(self._name)) is None:
+            return []
+        ring = layout.names[seat + 1 :] + layout.names[:seat]
+        after, before = (list(islice((name for name in way if name not in away), 2)) for way in (ring, ring[::-1]))
+        answering = (name for name in ring if name not in away and not self._network.is_down(name))
+        return list(dict.fromkeys([*after, *before[::-1], *islice(answering, 1), *ring[:1]]))
 
     async def watch_mates(self) -> None:
         while True:
@@ -152,6 +155,7 @@ class Liveness:
         """How long this node leaves a slot's opening or closing to others."""
         page, names = self._calendar.page, self._calendar.placement().names
         first = slot % len(names)
-        order = page.best_first((*names[first:], *names[:first]))
+        order = names[first:] + names[:first]
+        order = page.best_first(order) if page.avoided else order
         turn = order.index(self._name) if self._name in order else len(order)
         return CLOSING_TURN_S * min(turn, MOST_CLOSING_TURNS + turn / 20)
