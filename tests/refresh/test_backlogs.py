@@ -87,6 +87,24 @@ def test_reissues_get_their_turn_when_refreshes_leave_no_time(monkeypatch):
     perform(script, retain_s=20)
 
 
+def test_a_slot_that_was_opened_before_an_outage_is_down_too():
+    async def script(world):
+        machines = list(world.machines.values())
+        await asyncio.sleep(31)
+        await world.ask(node := machines[0].node, lambda: node.calendar.open([world.settings.slot(EPOCH + 40)]))
+        world.promises.faulty.update(machine.name for machine in machines)
+        for machine in machines:
+            world.stop(machine)
+        await asyncio.sleep(100)
+        for machine in machines:
+            world.start(machine)
+        await converge(world)
+        answer = await Clients(world).query(machines[1].node, EPOCH + 40, EPOCH + 60, allow_missing=False)
+        assert {each.state for each in answer.coverage.windows if each.start < answer.end} == {"down"}
+
+    World(0, Settings(lanes=2, window_s=10, every_s=20, horizon_s=20, grace_s=0), 3).run(script)
+
+
 def test_an_outage_shows_and_its_backlog_is_counted():
     async def script(world):
         clients, machines = Clients(world), list(world.machines.values())

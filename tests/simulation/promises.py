@@ -247,8 +247,11 @@ class Promises:
         missing = gaps.union(result.coverage.unread_windows(settings))
         self._check(may_miss or not missing, MISSING, name, sorted(missing), "with", sorted(self.faulty), "faulty")
         for window, each in zip(listed, result.coverage.windows, strict=True):
-            self._check(each.state != "down" or window.slot not in history.opened, MISCOUNTED, name, window, "was up")
-            if each.state == "sealed" and window.slot in history.opened:
+            if each.state == "down" and window.slot in history.opened:
+                end = each.start + settings.window_s
+                all_through = any(outage.start <= each.start and end <= outage.end for outage in history.page.outages)
+                self._check(all_through and not each.records, MISCOUNTED, name, window, "was up")
+            if each.state in ("sealed", "down") and window.slot in history.opened:
                 seal = history.seals.get(window)
                 self._check(seal and (seal.digest, seal.records) == (each.digest, each.records), UNSEALED, name, window)
         read = [window for window in history.acknowledged if window.slot < slots.stop and window not in missing]

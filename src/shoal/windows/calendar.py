@@ -126,6 +126,12 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         overlapping = (each for each in self.outages if each.start < end and start < each.end)
         return [Outage(max(each.start, start), min(each.end, end)) for each in overlapping]
 
+    def was_down_in(self, slot: int) -> bool:
+        """In some of a slot that never opened; or in all of one that was opened ahead, or by a backlog."""
+        whole = Outage(slot * self.settings.window_s, (slot + 1) * self.settings.window_s)
+        outages = self.outages_in(whole.start, whole.end)
+        return outages == [whole] if self.span(slot) else bool(outages)
+
     def span(self, slot: int) -> Span | None:
         index = bisect.bisect_left(self.opened, slot, key=lambda span: span.last)
         return self.opened[index] if index < len(self.opened) and self.opened[index].first <= slot else None

@@ -241,9 +241,7 @@ class Reader:
             return CoveredWindow(
                 window.lane, start, "missing", calendar.placement(window.slot).owners(window)[0], [], 0, None
             )
-        was_down = not calendar.page.span(window.slot) and calendar.page.outages_in(
-            start, start + calendar.settings.window_s
-        )
+        was_down = not seal.records and calendar.page.was_down_in(window.slot)
         return CoveredWindow(
             window.lane,
             start,
