@@ -11,9 +11,10 @@ from shoal.detector.index.loud import MOST_LISTED, CappedUser, capped_in, merged
 from shoal.detector.index.tokens import Index
 from shoal.detector.screen.entries import screen
 from shoal.detector.screen.strongest import WORDS_A_MESSAGE, WORDS_A_USER
+from shoal.identity.people import counted
 from shoal.records.caps import BYTES_A_SECOND, KEYWORDS_A_QUARTER, MESSAGES_A_QUARTER
 from shoal.records.keywords import MOST_KEYWORDS
-from shoal.records.record import Message, encode
+from shoal.records.record import Alias, Message, encode
 from shoal.records.table import Table
 from tests.support import scripted
 from tests.support.chat import PERIOD, START, Chat, central
@@ -65,6 +66,26 @@ def test_the_sample_is_the_same_in_any_order_and_any_windows():
     shuffled = [records[at] for at in np.random.default_rng(0).permutation(len(records))]
     parts = [Table.of(shuffled[:100]), Table.of(shuffled[100:4000]), Table.of(shuffled[4000:])]
     assert analysed(Table.concat(parts)) == analysed(Table.of(records))
+
+
+def counted_from(parts, aliases=()):
+    return counted([Table.of(part) for part in parts], aliases, PERIOD, 86_400, Team.solo())
+
+
+def test_the_sample_is_the_same_however_late_or_often_the_records_came():
+    records = said("loud", 240, "word " * 20, seconds=4) + said("guest", 40, "more " * 20, seconds=2, first=1)
+    aliases = [Alias("guest", START + 2, "loud")]
+    whole = counted_from([records], aliases)
+    assert 0 < capped_in(whole.table).left_out < 200
+    for parts in ([records[::2], records[1::2]], [records, records[::3]], [records * 20, records[:100]]):
+        windows = counted_from(parts, aliases)
+        assert (analysed(windows.table), windows.fingerprint) == (analysed(whole.table), whole.fingerprint)
+        assert sorted(windows.table.words.tolist()) == sorted(whole.table.words.tolist())
+
+
+def test_a_copy_beyond_the_rate_is_still_a_copy():
+    calm, torrent = (said("loud", 100, "word " * 20, *when) for when in ((100, 0), (1, 500)))
+    assert counted_from([calm + torrent]).messages == 100
 
 
 def test_the_list_is_bounded_and_the_same_on_any_seats():

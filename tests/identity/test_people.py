@@ -1,5 +1,6 @@
 """Counting, held against a plain reading of the rules on many splits of the same records."""
 
+import itertools
 import math
 import random
 
@@ -246,6 +247,7 @@ def test_the_fingerprint_follows_what_counts():
 
 
 def test_texts_under_one_id_are_told_apart_beyond_their_names_rate():
-    messages = [said("a", 150 + n / 1000, text=f"{n} " + "flood " * 2000) for n in range(300)]
+    words = list(map("".join, itertools.permutations("bcdghjkp", 3)))
+    messages = [said("a", 150 + n / 1000, text=f"{words[n]} " + "flood " * 2000) for n in range(300)]
     (part,) = count(messages + messages[::7], [])
     assert (part.messages, UNREAD in part.table.text) == (300, True)

@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.identity.clocks import AGREE_S, ClockErrors, all_errors, matches
-from shoal.records.record import decode_message, mixed, stable_hashes
-from shoal.records.table import UNREAD, Stack
+from shoal.records.record import decode_message, mixed
+from shoal.records.table import Stack
 
 MOST_LONGER = 8  # texts tried as the whole of one that may be cut, so that one id on everything stays cheap
 _UNSEEN = re.compile(r"\x03[0-9]{0,2}(,[0-9]{1,2})?|\x04[0-9a-fA-F]{6}|\x1b\[[0-9;]*m|[\x00-\x20]")
@@ -46,9 +46,7 @@ def copies_among(stack: Stack, inside: NDArray[np.bool_], nearby: NDArray[np.boo
         return Copies(rows, 0, rows)
     errors, ts = all_errors(clocks), stack.at("ts", rows)
     under_id = mixed(mixed(keys[rows]) + stack.at("room", rows)) + mixed(stack.user[rows].astype(np.uint64))
-    text = stack.at("text", rows)
-    unread = np.flatnonzero(text == UNREAD)
-    text[unread] = stable_hashes(decode_message(record).text for record in stack.records(rows[unread]))
+    text = stack.texts(rows)
     order = np.lexsort((ts, text, under_id))
     rows, ts = rows[order], ts[order]
     message, is_cut = _messages(stack, rows, under_id[order], text[order], np.unique(np.abs(errors)))
@@ -129,9 +127,9 @@ def _fullest(stack: Stack, rows: Rows, message: Rows, ts: NDArray[np.float64], i
     return best
 
 
-def _wording(record: bytes) -> tuple[bool, str, str, str]:
+def _wording(record: bytes) -> tuple[bool, str, str, str, int]:
     message = decode_message(record)
-    return not message.nick, message.text, message.user, message.nick
+    return not message.nick, message.text, message.user, message.nick, len(record)
 
 
 def _records(stack: Stack, rows: Rows) -> list[bytes]:

@@ -84,7 +84,7 @@ def counted(
         if question.rooms is not None:
             rooms = stable_hashes(question.rooms)
             seat.inside &= stack.each(lambda part: np.isin(part.room, rooms))
-        table = stack.take(seat.inside)
+        table = stack.take(seat.inside).within_rate()
         totals = len(table), len(table.names), counted_earlier, _hash(table)
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
     return Counted(table, {person: names for person, names in others.items() if names}, *totals)

@@ -12,17 +12,19 @@ from shoal.arrays import Array
 from shoal.arrays.runs import firsts, runs
 
 BYTES_A_SECOND = 4096
-"""Of one name's records, that are read into keywords: a line in each of 20 rooms. A second lies in one window."""
+"""Of one person's messages, that are read into keywords: a line in each of 20 rooms. Until then, of one name's."""
 COPIES_FOR_ONE = 32
 """Relays that stamp their own times each add a record for one message, so a copy costs this much less."""
 QUARTER_S = 900
 MESSAGES_A_QUARTER, KEYWORDS_A_QUARTER = 300, 4096
 """Of one person, that the detector sees: a line of usual length every 3 s, which nobody who types keeps up."""
+_SCATTER = np.int64(2_654_435_761)  # a large odd number, so that users' seconds seldom share a bucket
 
 
 def beyond_rate(user: Array, ts: Array, id_: Array, size: Array, record: Callable[[int], bytes]) -> Array:
     """The rows whose name has spent its bytes for their second. Adding rows never brings one back within it."""
-    rows = np.flatnonzero(np.bincount(user, size)[user] > BYTES_A_SECOND)
+    bucket = (user * _SCATTER + ts.astype(np.int64)) & (1 << len(user).bit_length()) - 1
+    rows = np.flatnonzero(np.bincount(bucket, size)[bucket] > BYTES_A_SECOND)
     rows = rows[np.lexsort((ts[rows], user[rows]))]
     second = np.cumsum(firsts(user[rows]) | firsts(ts[rows] // 1))
     crowded = np.bincount(second, size[rows])[second] > BYTES_A_SECOND

@@ -16,6 +16,7 @@ from shoal.records.record import Message, decode_message
 
 UNREAD = np.uint64(1)
 _NAME_BYTES = 72  # a short string and its place in a list
+_READ_AT_ONCE = 256  # of a loud sender's texts, which may each have 512 kB
 _STORE = 1 << 32  # a row's place is its store's number times this, plus its record's number in that store
 
 
@@ -101,18 +102,23 @@ class Table:
         if len(tables) == 1:
             return tables[0]
         stack = Stack(tables)
-        return stack.take(np.ones(len(stack.user), np.bool_))._within_rate()
+        return stack.take(np.ones(len(stack.user), np.bool_)).within_rate()
 
-    def _within_rate(self) -> "Table":
+    def within_rate(self) -> "Table":
+        """With keywords for just the rows within their user's rate here, whatever tables the rows came from."""
         sizes = [np.diff(store.starts) for store in self.stores]
-        stores, numbers = np.divmod(self.places, _STORE)
-        size = np.concatenate(sizes)[_offsets(list(map(len, sizes)))[stores] + numbers]
-        if not len(beyond := beyond_rate(self.user, self.ts, self.id, size, self.record)):
+        size = np.concatenate(sizes)[_offsets(list(map(len, sizes)))[self.places // _STORE] + self.places % _STORE]
+        beyond, was_beyond = np.zeros(len(self), np.bool_), self.text == UNREAD
+        beyond[beyond_rate(self.user, self.ts, self.id, size, self.record)] = True
+        if np.array_equal(beyond, was_beyond):
             return self
-        lengths, read = np.diff(self.word_starts), np.ones(len(self), np.bool_)
-        read[beyond] = False
-        text, words = np.where(read, self.text, UNREAD), self.words[np.repeat(read, lengths)]
-        return replace(self, text=text, word_starts=_offsets(lengths * read), words=words)
+        lengths, text, back = np.diff(self.word_starts), np.where(beyond, UNREAD, self.text), was_beyond & ~beyond
+        kept = self.words[np.repeat(~beyond, lengths)]
+        gained, starts, text[back] = _read(self.records(np.flatnonzero(back)))
+        lengths[beyond], lengths[back] = 0, np.diff(starts)
+        words, is_gained = np.empty(lengths.sum(), np.uint64), np.repeat(back, lengths)
+        words[is_gained], words[~is_gained] = gained, kept
+        return replace(self, text=text, word_starts=_offsets(lengths), words=words)
 
     def take(self, rows: NDArray[Any] | Sequence[int]) -> "Table":
         """The rows with these numbers, or where this mask is true. Names that are left with no row are dropped."""
@@ -197,6 +203,15 @@ class Stack:
         """The saved records of these rows, which must ascend."""
         return list(chain.from_iterable(table.records(own) for table, own in self._split(rows)))
 
+    def texts(self, rows: NDArray[np.intp]) -> NDArray[np.uint64]:
+        """The `text` of these rows, which must ascend, as if none were beyond its rate."""
+        text = self.at("text", rows)
+        unread = np.flatnonzero(text == UNREAD)
+        for first in range(0, len(unread), _READ_AT_ONCE):
+            some = unread[first : first + _READ_AT_ONCE]
+            text[some] = _read(self.records(rows[some]))[2]
+        return text
+
     def _split(self, rows: NDArray[np.intp]) -> Iterator[tuple[Table, NDArray[np.intp]]]:
         cuts = pairwise(np.searchsorted(rows, self._bounds).tolist())
         for table, first, (begin, end) in zip(self._tables, self._bounds, cuts, strict=False):
@@ -222,6 +237,11 @@ class Stack:
             words[first : word_starts[here.stop]] = table.words[np.repeat(mask, lengths)]
         names, user = _in_use(list(self.numbers), self.user[keep])
         return Table(names, user, id_, ts, room, text, word_starts, words, places, stores)
+
+
+def _read(records: Sequence[bytes]) -> tuple[NDArray[np.uint64], NDArray[np.int64], NDArray[np.uint64]]:
+    """`words`, `word_starts` and `text` for these messages, at any rate."""
+    return keyword_hashes(b"".join(records), _offsets(list(map(len, records)))[:-1])
 
 
 def _in_use(names: list[str], user: NDArray[np.int32]) -> tuple[list[str], NDArray[np.int32]]:
