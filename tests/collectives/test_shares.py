@@ -1,3 +1,5 @@
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
@@ -5,14 +7,19 @@ from shoal.collectives.team import add
 from shoal.collectives.threads import run_team
 
 
-@pytest.mark.parametrize("size", [1, 2, 16, 17, 23, 36])
+def split(part, edges, shares):
+    share = np.arange(len(part)) * shares // len(part)
+    return [part * (low <= share) * (share < high) for low, high in pairwise(edges)]
+
+
+@pytest.mark.parametrize("size", [1, 2, 16, 17, 23, 36, 53])
 def test_several_seats_finish_a_sum_and_all_get_every_share_in_four_hops(size):
     def work(team):
-        shares = team.shared(np.arange(50) * (team.seat + 1), add, np.array_split, lambda part: (team.seat, part))
-        return [seat for seat, _ in shares], np.concatenate([part for _, part in shares]).tolist(), team.hops
+        shares = team.shared(np.arange(50) * (team.seat + 1), add, split, lambda part: (team.seat, part))
+        return [seat for seat, _ in shares], add([part for _, part in shares]).tolist(), team.hops
 
     for root in {0, size - 1}:
         for finishers, whole, hops in run_team(size, work, root=root):
             assert whole == [number * size * (size + 1) // 2 for number in range(50)]
-            assert len(set(finishers)) == len(finishers) >= min(size, 4)
+            assert len(set(finishers)) == len(finishers) >= min(size, 15)
             assert hops <= 4

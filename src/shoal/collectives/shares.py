@@ -1,37 +1,35 @@
-"""A sum whose finishing is too much work for one seat. The seats of the tree's trunk each finish a share of it."""
+"""A sum whose finishing is too much work for one seat. The seats of a few rows each finish a share of it."""
 
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from shoal.collectives import codec
 from shoal.collectives.packing import squeezed, unsqueezed
-from shoal.collectives.tree import Branch
 from shoal.collectives.wire import Wire
+from shoal.runtime.grid import Grid
 
 T = TypeVar("T")
 R = TypeVar("R")
 
+Split = Callable[[T, Sequence[int], int], list[T]]
+"""`split(part, edges, shares)`: of a whole in that many shares, the part's piece between each edge and the next."""
+
+MOST_ROWS = 5
+"""Each further row thins the work, but gives every seat more payloads to send and more answers to open."""
+
 
 def shared(
-    wire: Wire,
-    trunk: Sequence[int],
-    branch: Branch,
-    part: T,
-    merge: Callable[[list[T]], T],
-    split: Callable[[T, int], list[T]],
-    finish: Callable[[T], R],
+    wire: Wire, grid: Grid, part: T, merge: Callable[[list[T]], T], split: Split[T], finish: Callable[[T], R]
 ) -> list[R]:
-    """Four hops: to the trunk, along it with the shares, along it with the answers, and back down."""
-    on_trunk = wire.seat in trunk
-    head = [] if on_trunk or branch.parent is None else [branch.parent]
-    line, peers = [child for child in branch.children if child not in trunk], trunk if on_trunk else ()
-    below = wire.swap(head, [part] * len(head), line)
-    shares = split(merge([part, *below]) if below else part, len(peers)) if on_trunk else []
-    ours = wire.swap(peers, shares, peers)
-    if len(trunk) == 1 and not line and on_trunk:
-        return [finish(merge(ours))]
-    answer = [codec.encode(finish(merge(ours)))] if on_trunk else []
-    answers = wire.swap(peers, answer * len(peers), peers)
-    for passed in wire.swap(line, [squeezed(answers) if line else b""] * len(line), head):
-        answers = unsqueezed(passed)
-    return list(map(codec.decode, answers))
+    """Four hops: along the columns to those rows, along them with the shares and with the answers, and back."""
+    if grid.size == 1:
+        return [finish(merge([part]))]
+    column, rows = grid.column(wire.seat), min(MOST_ROWS, grid.size // grid.width)
+    heads, shares = column[:rows], rows * grid.width
+    line, peers = (column, grid.row(wire.seat)) if wire.seat in heads else (range(0), range(0))
+    below = wire.swap(heads, split(part, range(0, shares + 1, grid.width), shares), line)
+    pieces = split(merge(below), range(peers.start, peers.stop + 1), shares) if peers else []
+    ours = wire.swap(peers, pieces, peers)
+    answer = [codec.encode(finish(merge(ours)))] if peers else []
+    of_row = squeezed(wire.swap(peers, answer * len(peers), peers))
+    return [codec.decode(one) for row in wire.swap(line, [of_row] * len(line), heads) for one in unsqueezed(row)]

@@ -13,8 +13,8 @@ from shoal.arrays.ordering import Keys
 from shoal.collectives import codec
 from shoal.collectives.all_to_all import AllToAll
 from shoal.collectives.keyed_sum import Answer, Ask
-from shoal.collectives.shares import shared
-from shoal.collectives.tree import Branch, trunk_of
+from shoal.collectives.shares import Split, shared
+from shoal.collectives.tree import Branch
 from shoal.collectives.wire import Kind, Post, Wire
 from shoal.runtime.grid import Grid
 
@@ -45,7 +45,7 @@ class Team:
         self.seconds: dict[str, float] = {}
         grid = Grid.of(size)
         self._wire = Wire(post, seat)
-        self._branch, self._trunk = Branch.of(grid, root, seat), trunk_of(grid, root)
+        self._grid, self._branch = grid, Branch.of(grid, root, seat)
         self._hops = AllToAll(self._wire, grid)
         self._own_lanes = np.flatnonzero(np.array(self.lanes) == seat).astype(np.int32)
 
@@ -136,11 +136,9 @@ class Team:
         self._wire.swap([self.root] * is_helper, map(work, given), ())
         return []
 
-    def shared(
-        self, part: T, merge: Callable[[list[T]], T], split: Callable[[T, int], list[T]], finish: Callable[[T], R]
-    ) -> list[R]:
+    def shared(self, part: T, merge: Callable[[list[T]], T], split: Split[T], finish: Callable[[T], R]) -> list[R]:
         """Like `combine`, but the whole is `split` among several seats to finish. Everyone gets each one's answer."""
-        return shared(self._wire, self._trunk, self._branch, part, merge, split, finish)
+        return shared(self._wire, self._grid, part, merge, split, finish)
 
     def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> Array:
         """Add values up by key, and return the row that `answer(distinct sorted keys, totals)` gives each of ours.

@@ -18,7 +18,7 @@ class Branch:
 
         A short row misses some columns, so for a root in it the rows come first and then its column.
         """
-        trunk = trunk_of(grid, root)
+        trunk = _trunk_of(grid, root)
         line = grid.column(seat) if trunk == grid.row(root) and len(trunk) == grid.width else grid.row(seat)
         head = next(member for member in line if member in trunk)
         if seat != head:
@@ -29,6 +29,6 @@ class Branch:
         return cls(None, on_line + tuple(member for member in trunk if member != seat))
 
 
-def trunk_of(grid: Grid, root: int) -> range:
+def _trunk_of(grid: Grid, root: int) -> range:
     """The root, and the seats that gather a line for it."""
     return grid.row(root) if len(grid.row(root)) == grid.width else grid.column(root)

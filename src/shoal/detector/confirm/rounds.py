@@ -3,7 +3,7 @@
 A round is one trip through the team, in which each of several seats adds up and learns a share of the candidates.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
@@ -80,10 +80,11 @@ def _shared(
     def merge(parts: list[_Part]) -> _Part:
         return Tallies.merged([part[0] for part in parts]), add([part[1] for part in parts])
 
-    def split(part: _Part, seats: int) -> list[_Part]:
-        shares = max(1, seats - (len(rider.counts) > 0))
-        bounds = np.minimum(np.arange(seats + 1), shares) * len(signatures.key) // shares
-        return list(zip(part[0].split(bounds), [part[1][:0]] * (seats - 1) + [part[1]], strict=True))
+    def split(part: _Part, edges: Sequence[int], shares: int) -> list[_Part]:
+        for_candidates = max(1, shares - (len(rider.counts) > 0))
+        bounds = np.minimum(edges, for_candidates) * len(signatures.key) // for_candidates
+        ridden = [part[1] if edge == shares else part[1][:0] for edge in edges[1:]]
+        return list(zip(part[0].split(bounds), ridden, strict=True))
 
     def finished(part: _Part) -> R:
         return finish(tally.each(part[0], signatures, FEWEST_FOLLOWED), part[1])
