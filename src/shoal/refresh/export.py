@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Sequence
+from functools import partial
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -21,6 +22,9 @@ from shoal.windows.keeper import Keeper
 from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.seals import Seal
 from shoal.windows.seal.shares import shares_of
+
+LANES_AT_ONCE = 4  # compressed, these take less memory than the one that is being listed
+FETCHES_AT_ONCE = 32
 
 
 async def survey(keeper: Keeper, reader: Reader, scope: Scope) -> list[Reading[Seal, Seal]]:
@@ -60,15 +64,16 @@ async def lines(
         for number, share in shares_of(late, cut.of).items():
             late_of[number].append(share)
 
-    async def read(lane: int) -> list[Contents]:
-        blobs = [await keeper.objects.fetch(seal.digest, seal.holders, seal.lane) for seal in seals_of[lane]]
+    def windows_of(lane: int, blobs: list[bytes]) -> list[Contents]:
         windows = (shares_of(unpack(blob), cut.of) for blob in blobs)
-        return await asyncio.to_thread(lambda: [*(each[lane] for each in windows if lane in each), *late_of[lane]])
+        return [*(each[lane] for each in windows if lane in each), *late_of[lane]]
 
-    async def outvoted(lane: int) -> clocks.ClockErrors:
-        return clocks.outvoted((stamp for each in await read(lane) for stamp in each.stamps), scope.since, until)
+    def outvoted(lane: int, blobs: list[bytes]) -> clocks.ClockErrors:
+        stamps = (stamp for each in windows_of(lane, blobs) for stamp in each.stamps)
+        return clocks.outvoted(stamps, scope.since, until)
 
-    wrong_clocks = clocks.joined([await outvoted(lane) for lane in cut.all])
+    in_turn = partial(_lane_by_lane, keeper, {lane: seals_of[lane] for lane in cut.all})
+    wrong_clocks = clocks.joined([await asyncio.to_thread(outvoted, *each) async for each in in_turn()])
 
     def count(messages: list[Message], known: list[Alias]) -> list[Message]:
         inside = Table.of([encode(each) for each in messages if scope.start <= each.ts < scope.end])
@@ -81,15 +86,29 @@ async def lines(
     def written(messages: list[Message]) -> bytes:
         return msgspec.json.Encoder().encode_lines(_listed(each) for each in messages if start <= each.ts < end)
 
-    def of_lane(windows: list[Contents]) -> bytes:
-        messages = [decode_message(record) for each in windows for record in each.messages]
+    def of_lane(lane: int, blobs: list[bytes]) -> bytes:
+        messages = [decode_message(record) for each in windows_of(lane, blobs) for record in each.messages]
         waiting.extend(each for each in messages if each.user in aliased)
         alone, rivals = _by_rivalry([each for each in messages if each.user not in aliased])
         return written(alone + count(rivals, []))
 
-    for lane in cut.all:
-        yield await asyncio.to_thread(of_lane, await read(lane))
+    async for each in in_turn():
+        yield await asyncio.to_thread(of_lane, *each)
     yield await asyncio.to_thread(lambda: written(count(waiting, aliases)))
+
+
+async def _lane_by_lane(keeper: Keeper, seals_of: dict[int, list[Seal]]) -> AsyncIterator[tuple[int, list[bytes]]]:
+    """Each lane's sealed objects. One by one, they would each cost a round trip, which may be to another region."""
+    room, lanes = asyncio.Semaphore(FETCHES_AT_ONCE), list(seals_of)
+
+    async def fetch(seal: Seal) -> bytes:
+        async with room:
+            return await keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+
+    for first in range(0, len(lanes), LANES_AT_ONCE):
+        some = lanes[first : first + LANES_AT_ONCE]
+        for each in zip(some, await together(together(map(fetch, seals_of[lane])) for lane in some), strict=True):
+            yield each
 
 
 def _listed(message: Message) -> dict[str, object]:
