@@ -19,6 +19,7 @@ from shoal.records.stubs import Stubs
 from shoal.records.table import Stack, Table
 
 _BLOCK = 8192  # rows hashed at once: few enough that the temporaries reuse their memory
+_HALF = np.uint64(32)
 
 
 @dataclass(frozen=True)
@@ -96,7 +97,9 @@ def _drop_copies(seat: _Seat, nearby: Nearby) -> int:
     keys = message_keys(stack.user, stack.each(lambda part: part.id))[seat.inside]
     theirs = message_keys(outside.user, outside.id)
     likely = roughly_among(theirs, keys)
-    rivals = likely[np.isin(theirs[likely], keys[roughly_among(keys, theirs[likely])])]
+    keys = keys[roughly_among(keys >> _HALF, theirs[likely] >> _HALF)]  # other bits, so other strays get through
+    likely = likely[roughly_among(theirs[likely], keys)]
+    rivals = likely[np.isin(theirs[likely], keys)]
     first_rival = len(seat.inside)
     seat.add(outside.records(rivals), outside.user[rivals], inside=False)
 
