@@ -2,7 +2,10 @@
 
 import functools
 from collections.abc import Sequence
+from itertools import chain
+from typing import NewType
 
+import msgspec
 import numpy as np
 
 from shoal.arrays import Array
@@ -11,13 +14,21 @@ from shoal.records.keywords import keywords, usual_spelling
 
 SAMPLED_USES = 8
 
-Spellings = list[list[tuple[int, str]]]
-"""For each word, the uses that come first by a hash of their message, so that any split of people gives the same."""
+Spellings = NewType("Spellings", bytes)
+"""For each word, the uses that come first by a hash of their message, so that any split of people gives the same.
+
+They are kept encoded, since the codec is slow with so many small tuples.
+"""
+_decode = msgspec.msgpack.Decoder(list[list[tuple[int, str]]]).decode
+
+
+def _encoded(uses: list[list[tuple[int, str]]]) -> Spellings:
+    return Spellings(msgspec.msgpack.encode(uses))
 
 
 def spellings(index: Index, acts: Array, words: Array) -> Spellings:
     if not len(acts):
-        return [[] for _ in words]
+        return _encoded([[] for _ in words])
     table, tokens = index.table, index.tokens_in(acts)
     said, rows = word_of(tokens), index.row[acts[message_of(tokens)]]
     spelt = functools.cache(lambda row: keywords(table.message(row).text))
@@ -32,15 +43,13 @@ def spellings(index: Index, acts: Array, words: Array) -> Spellings:
         last = np.sort(ids)[:SAMPLED_USES].max(initial=0)
         return sorted(use(row, word) for row in own[ids <= last].tolist())[:SAMPLED_USES]
 
-    return list(map(sample, words))
+    return _encoded(list(map(sample, words)))
 
 
 def merged_spellings(parts: Sequence[Spellings]) -> Spellings:
-    return [
-        sorted((id_, text) for uses in word for id_, text in uses)[:SAMPLED_USES] for word in zip(*parts, strict=True)
-    ]
+    return _encoded([sorted(chain(*word))[:SAMPLED_USES] for word in zip(*map(_decode, parts), strict=True)])
 
 
 def shown_spellings(whole: Spellings) -> dict[int, str]:
     """By their place among the words. One that no act holds is left out."""
-    return {place: usual_spelling(text for _, text in uses) for place, uses in enumerate(whole) if uses}
+    return {place: usual_spelling(text for _, text in uses) for place, uses in enumerate(_decode(whole)) if uses}
