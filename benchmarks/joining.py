@@ -7,6 +7,7 @@ The nodes join after the first refresh, while the relays go on sending.
 
 import argparse
 import asyncio
+import json
 import os
 import sys
 import time
@@ -17,7 +18,8 @@ from benchmarks.refresh_figures import Refresh, print_answers, print_refresh
 from shoal.client.cluster import Cluster
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
-from tests.support.cluster import rig
+from shoal.windows.settings import CREW_SIZE
+from tests.support.cluster import rig, wait_for
 
 MOST_UNEVEN = 0.25
 
@@ -59,12 +61,17 @@ def lanes_by_slot(result):
     return list(Counter(window.start for window in result.coverage.windows).values())
 
 
-def shares_in(result, names):
-    """Of the records in the range's last slot, as multiples of an even share."""
-    held, last = Counter(), max(window.start for window in result.coverage.windows)
-    for window in (window for window in result.coverage.windows if window.start == last):
-        held.update(dict.fromkeys(window.holders, window.records))
-    return [held[name] * len(names) / held.total() for name in names]
+def shares_in(result, cluster):
+    """Of the range's records, as multiples of an even share, once repair has made up for any slow holder."""
+
+    def with_three_holders():
+        seals = json.loads(cluster.request("GET", f"/v1/seals?from={result.start}&to={result.end}"))
+        return all(len(seal["holders"]) == CREW_SIZE for seal in seals) and seals
+
+    held, records = Counter(), {window.digest: window.records for window in result.coverage.windows}
+    for seal in wait_for(with_three_holders, "repair"):
+        held.update(dict.fromkeys(seal["holders"], records[seal["digest"]]))
+    return [held[name] * len(cluster.names) / held.total() for name in cluster.names]
 
 
 def main():
@@ -75,7 +82,7 @@ def main():
     with rig(arguments.nodes, lanes=arguments.nodes, **times) as cluster:
         with relays_feeding(arguments, cluster.directory):
             refreshes = asyncio.run(watch(cluster, arguments))
-        shares = shares_in(refreshes[-1].result, cluster.names)
+        shares = shares_in(refreshes[-1].result, cluster)
         print(f"each of {len(shares)} nodes holds {min(shares):.2f} to {max(shares):.2f} of an even share")
         network = Network(Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed))
         right = print_answers(refreshes, network) and all(abs(share - 1) <= MOST_UNEVEN for share in shares)
