@@ -18,6 +18,7 @@ from benchmarks.refresh_figures import Refresh, print_answers, print_refresh
 from shoal.client.cluster import Cluster
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
+from shoal.traffic.truth import truth
 from shoal.windows.settings import CREW_SIZE
 from tests.support.cluster import rig, wait_for
 
@@ -87,8 +88,13 @@ def main():
         network = Network(Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed))
         right = print_answers(refreshes, network) and all(abs(share - 1) <= MOST_UNEVEN for share in shares)
         spanning = [each for each in refreshes if len(set(lanes_by_slot(each.result))) > 1]
-        for refresh in (spanning[len(spanning) // 2], refreshes[-1]):
-            right &= verified(cluster.directory, refresh.result.version)
+        across = spanning[len(spanning) // 2].result
+        counted = cluster.query(across.start, across.end)["messages"]
+        sighted = truth(network, across.start, across.end, workers=4).unique_messages
+        print(f"with its late records, a range across the change has {counted:,} of {sighted:,} sighted messages")
+        right &= counted == sighted
+        for result in (across, refreshes[-1].result):
+            right &= verified(cluster.directory, result.version)
     print(f"shares, counts and central checks right: {right}")
     sys.exit(not right)
 
