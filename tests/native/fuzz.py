@@ -8,14 +8,15 @@ import contextlib
 import json
 import random
 from collections import defaultdict
+from itertools import groupby
 
 import msgspec
 import numpy as np
 
-from shoal.native import blobs
+from shoal.native import blobs, speakers
 from shoal.native.copies import RecordSet, distinct
 from shoal.native.lines import count_line_feeds
-from shoal.records.parse import parse
+from shoal.records.parse import ROW, parse
 from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
 from shoal.records.table import Table
 from tests.native import reference
@@ -139,6 +140,15 @@ def check_tables(rng, records):
         Table.of_blob(damaged(rng, damaged(rng, b"".join(records))))
 
 
+def check_speakers(rng, records):
+    messages = [record for record in records for _ in range(rng.randint(1, 3)) if isinstance(decode(record), Message)]
+    blob, runs = b"".join(messages), groupby(messages, lambda record: stable_hash(decode(record).user))
+    rows = np.frombuffer(speakers.runs(blob), ROW)[["name_hash", "start", "size"]].tolist()
+    assert [(name, blob[at : at + size]) for name, at, size in rows] == [(name, b"".join(run)) for name, run in runs]
+    with contextlib.suppress(ValueError):
+        speakers.runs(damaged(rng, blob))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=1000)
@@ -149,6 +159,7 @@ def main():
         parsed = check_parsing(b"\n".join(some_line(rng) for _ in range(rng.choice((1, 1, 3, 60)))))
         check_dealing(parsed, rng.choice((1, 12, 400)))
         check_blobs(rng, parsed.records)
+        check_speakers(rng, parsed.records)
         check_tables(rng, parsed.records)
         if rng.random() < 0.1:
             check_counting(rng.randrange(2**32))
