@@ -2,10 +2,14 @@
 
 OPENBLAS_NUM_THREADS=1 python -m benchmarks.accuracy presets
 OPENBLAS_NUM_THREADS=1 python -m benchmarks.accuracy floor
+OPENBLAS_NUM_THREADS=1 python -m benchmarks.accuracy styles
+
+Kinds that the judge never saw are in `training.validate`.
 """
 
 import argparse
 import itertools
+import random
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
@@ -13,15 +17,17 @@ from statistics import fmean
 
 from shoal.records.question import Question
 from shoal.records.table import Table
-from shoal.traffic.scenario import PRESETS
+from shoal.traffic.scenario import PRESETS, Scenario
 from shoal.traffic.score import score
 from tests.support.chat import START, Chat, best_f1, central, generated, spread
+from training.scenes import plain_style
 
 NAMES = ("default", "no-groups", "many-groups", "one-room", "slow-campaign", "bots-only")
 SIZES = (4, 5, 6, 8, 12, 20, 40)
 FOUND_F1 = 0.8
 MOST_PLANTED = 0.8
 FEWEST_USERS = 100
+STYLES_A_RUN, PLAIN_SIZES = 12, (24, 10, 50, 16, 12)
 
 
 def run_preset(name: str, seed: int, seats: int) -> tuple[float, float, int, int, int, bool]:
@@ -129,13 +135,27 @@ def floor(pool: ProcessPoolExecutor, seeds: range, users: int) -> None:
     print(f"False groups in all runs: {sum(false for size in sizes for _, false in runs[size])}")
 
 
+def run_styles(seed: int, users: int) -> tuple[int, int]:
+    """The groups found, and the false ones."""
+    rng = random.Random(seed)
+    kinds = tuple(plain_style(rng) for _ in range(STYLES_A_RUN))
+    records, truth = generated(Scenario(users=users, seed=seed, groups=len(kinds), kinds=kinds, sizes=PLAIN_SIZES))
+    outcome = score(truth, [group.members for group in central(Table.of(records)).groups])
+    return sum(match.f1 >= FOUND_F1 for match in outcome.matches), len(outcome.false_groups)
+
+
+def styles(pool: ProcessPoolExecutor, seeds: range, users: int) -> None:
+    found, false = map(sum, zip(*pool.map(run_styles, seeds, itertools.repeat(users)), strict=True))
+    print(f"Found {found} of {STYLES_A_RUN * len(seeds)} groups in plain styles drawn at random; {false} false groups.")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("suite", choices=("presets", "floor"))
+    parser.add_argument("suite", choices=("presets", "floor", "styles"))
     parser.add_argument("--first-seed", type=int, default=200)
     parser.add_argument("--seeds", type=int, default=10)
     parser.add_argument("--seats", type=int, default=7, help="the team that must agree with the central run")
-    parser.add_argument("--users", type=int, default=10_000, help="the network's size, for the floor")
+    parser.add_argument("--users", type=int, default=10_000, help="the network's size, for the floor and the styles")
     parser.add_argument("--workers", type=int, default=4)
     args = parser.parse_args()
     if args.users < FEWEST_USERS:
@@ -145,7 +165,7 @@ def main() -> None:
         if args.suite == "presets":
             presets(pool, seeds, args.seats)
         else:
-            floor(pool, seeds, args.users)
+            {"floor": floor, "styles": styles}[args.suite](pool, seeds, args.users)
 
 
 if __name__ == "__main__":

@@ -12,8 +12,8 @@ SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
 STRENGTH_POWER, AMPLE = 0.3, 16.0
 """Beyond so many nats in an act, a longer script is no better."""
-FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE = 6, 100, 0.3
-"""A set of rooms is telling if they are several, and hold less than this share of all messages."""
+FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE, LARGE_ROOM = 6, 100, 0.3, 0.02
+"""Anyone goes to a large room. Small ones are telling if they are several, and hold under this share of the rest."""
 
 
 class Verdict(NamedTuple):
@@ -82,9 +82,10 @@ class Verdict(NamedTuple):
 
 
 def _route(profile: Profile) -> Array:
-    rooms = profile.tally.rooms
-    telling = len(rooms.room) >= FEWEST_ON_ROUTE and rooms.size.sum() < ROUTE_SHARE * profile.index.totals.messages
-    return rooms.room[: MOST_ON_ROUTE * int(telling)].astype(np.uint32)
+    share = profile.tally.rooms.size / profile.index.totals.messages
+    small = share < LARGE_ROOM
+    telling = small.sum() >= FEWEST_ON_ROUTE and share[small].sum() < ROUTE_SHARE * (1 - share[~small].sum())
+    return np.asarray(profile.tally.rooms.room[small][: MOST_ON_ROUTE * int(telling)], np.uint32)
 
 
 def _strength(profile: Profile) -> float:
