@@ -42,6 +42,25 @@ def test_letters_that_the_terminal_lacks_are_spelled_out(monkeypatch):
     assert r"zo\xeb0" in shoal("analyze", "-", "--central", "--full", stdin=json_lines(talk + flood)).stdout
 
 
+@pytest.mark.parametrize("where", ["--central", "--nodes=2"])
+def test_a_group_says_why_and_a_crowd_can_be_asked_why_not(where):
+    def said(user, second, room, text):
+        return sighting(f"{user}-{second}", START + second) | {"user": user, "room": room, "text": text}
+
+    lines = [said(f"user{at % 50}", 2 * at, "#talk", f"word{at % 97}") for at in range(400)]
+    for at in range(48):
+        lines.append(said(f"bot{at % 12}", 200 * (at // 12), "#talk", "buy lantern coin at https://coin.example"))
+        lines.append(said(f"new{at // 4}", 17 * at, f"#r{at % 5}", f"new{at // 4} has joined the channel"))
+
+    def shown(*flags):
+        return shoal("analyze", "-", where, *flags, stdin=json_lines(lines)).stdout
+
+    assert "likely to be a campaign. Why:" in shown("--full")
+    why_not = shown("--why-not", "Joined")
+    assert "12 accounts in #r" in why_not and "name their own sender" in why_not
+    assert "new1" not in why_not and "lantern" not in why_not
+
+
 def test_no_text_stays_on_disk_after_a_kill(tmp_path):
     argv, environment = [*SHOAL, "analyze", "-", "--central"], os.environ | {"TMPDIR": str(tmp_path)}
     with subprocess.Popen(argv, stdin=subprocess.PIPE, env=environment) as process:

@@ -25,6 +25,8 @@ from shoal.detector.screen.entries import Entries, screen
 from shoal.detector.timing.moments import FEWEST_WAVES
 from shoal.detector.timing.rhythm import Rhythms
 
+LEAST_TIMING_SCORE = 20.0
+"""Moments are chosen to fit their people, and the score does not pay for that."""
 SHOWN_REJECTIONS = 20
 """So many of the likeliest rejected candidates are kept, and so many of the most conspicuous."""
 
@@ -73,7 +75,7 @@ class Campaigns:
 
     def verdicts(self, tallies: list[Tally]) -> list[Verdict]:
         large = (one for one in tallies if one.sums.members >= FEWEST_MEMBERS and one.sums.sampled_members)
-        profiles = [one for one in map(self._profile, large) if len(one.words) or one.tally.by_ticks]
+        profiles = [one for one in map(self._profile, large) if _beats_chance(one)]
         features = np.array([measure(one) for one in profiles], np.float32).reshape(len(profiles), len(FEATURES))
         probabilities = self._judge.probabilities(features).tolist()
         return list(map(self._verdict, profiles, probabilities, features))
@@ -86,6 +88,14 @@ class Campaigns:
 
     def _profile(self, counts: Tally) -> Profile:
         return Profile.of(counts, self.index, FEWEST_SAYERS, LEAST_SIGMAS)
+
+
+def _beats_chance(profile: Profile) -> bool:
+    return (
+        profile.score >= LEAST_TIMING_SCORE
+        if profile.tally.by_ticks
+        else bool(len(profile.words) and profile.score > 0)
+    )
 
 
 def _pattern(profile: Profile) -> str:

@@ -10,7 +10,8 @@ from shoal.detector.confirm.profile import Profile
 
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
-STRENGTH_POWER, AMPLE = 0.3, 16.0
+LIKENESS_POWER, DEVOTION_POWER = 0.3, 0.6
+AMPLE = 16.0
 """Beyond so many nats in an act, a longer script is no better."""
 FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE, LARGE_ROOM = 6, 100, 0.3, 0.02
 """Anyone goes to a large room. Small ones are telling if they are several, and hold under this share of the rest."""
@@ -89,8 +90,9 @@ def _route(profile: Profile) -> Array:
 
 
 def _strength(profile: Profile) -> float:
-    """A version with more acts is better, unless they are a few from each of many more people, or less alike."""
-    return float(profile.tally.sums.acts * (min(profile.information.sum(), AMPLE) / profile.size) ** STRENGTH_POWER)
+    """A version with more acts is better, unless they are less alike, or are stray remarks of people who talk a lot."""
+    likeness, tally = min(float(profile.information.sum()), AMPLE), profile.tally
+    return float(tally.sums.acts * likeness**LIKENESS_POWER * tally.devotion**DEVOTION_POWER)
 
 
 @dataclass(frozen=True)
