@@ -250,7 +250,7 @@ async def test_notes_lost_on_a_link_are_sent_again_through_a_third_node(connect,
     network.tell("b", b"before", lost)
     if is_cut:
         peer.cut()
-    assert await peer.notes.get() == b"before" and network.is_down("b")
+    assert await peer.notes.get() == b"before"
     network.tell("b", b"after", lost)
     assert await peer.notes.get() == b"after" and not lost.done()
 

@@ -76,7 +76,7 @@ class Link:
     def tell(self, note: bytes, lost: asyncio.Future[str]) -> None:
         self.unused_ticks = 0
         self._notes.append(_Note(note, lost))
-        if self.down:
+        if self.down or self._heard_of_at:
             self._send_round()
         else:
             self._channel.send(Kind.NOTE, next(self._numbers), note)
@@ -120,6 +120,7 @@ class Link:
     async def _ask_others(self, tick: int, channel: Channel, arrivals: int) -> None:
         if await or_none(self._detour(self.name, [])) and channel is self._channel and channel.arrivals == arrivals:
             self._heard_of_at = max(self._heard_of_at, tick)
+            self._send_round()
 
     def _judge_silence(self) -> None:
         is_alive = self._quiet_ticks - self._heard_of_at < DOWN_AFTER_TICKS
