@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import contextlib
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -26,7 +27,9 @@ from tests.promises.machines import wait_for
 from tests.promises.trial import ISOLATED
 
 RUNS_S, STOPPED_S = 0.025, 0.075
+NEWS = re.compile("aside|silent|attempt|avoid|stands back")
 RIVALS = 3
+ETCD_HOSTS = 3
 BLACKOUT_FROM_S, BLACKOUT_S = 2.2, 2.8
 
 
@@ -65,11 +68,11 @@ def crowded(host):
 
 
 def blacking_out(hosts, every_s):
-    """As each refresh starts, the last host's links to every third host fall silent for a while."""
+    """As each refresh starts, the last host's links to half of the hosts that have no etcd fall silent for a while."""
 
     def black_out(over):
         while not over.wait(-(time.time() - BLACKOUT_FROM_S) % every_s):
-            network.isolate(hosts[-1], hosts[:-1:3])
+            network.isolate(hosts[-1], hosts[ETCD_HOSTS:-1:2])
             time.sleep(BLACKOUT_S)
             network.heal(hosts[-1:])
 
@@ -122,7 +125,7 @@ def main():
             refreshes, counts = asyncio.run(watch(arguments, site.directory, None))
         print(counts[-1][1].summary)
         for host in site.nodes:
-            print(*(line for line in host.log.read_text().splitlines(True) if "aside" in line), sep="", end="")
+            print(*(line for line in host.log.read_text().splitlines(True) if NEWS.search(line)), sep="", end="")
         print_costs(counts)
         print_acknowledgements(reports(arguments), counts[0][0], counts[1][0], refreshes)
     right = print_answers(refreshes, Network(Scenario(users=arguments.users, relays=arguments.relays, seed=0)))
