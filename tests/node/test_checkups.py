@@ -155,6 +155,18 @@ def test_a_starved_node_is_found_before_the_period_ends():
     assert cluster.page.slow == ("n1",)
 
 
+def test_a_starved_node_stays_aside_when_its_peers_are_busy_too():
+    cluster = Cluster(9)
+
+    async def story():
+        for peers_share in (1.0, 0.4):
+            cluster.shares = dict.fromkeys(cluster.urls, peers_share) | {"n1": 0.25}
+            await asyncio.sleep(150)
+
+    cluster.play(story)
+    assert cluster.lists == [("n1",)]
+
+
 def test_a_node_that_keeps_relapsing_stays_aside():
     cluster = Cluster(9)
 

@@ -70,6 +70,10 @@ class Checkups:
     def is_set_aside(self) -> bool:
         return self._name in self._calendar.page.slow
 
+    @property
+    def _strictness(self) -> float:
+        return STRICTNESS_WHEN_SLOW if self.is_set_aside else 1.0
+
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [self._watch_link(), self._watch_core()]
 
@@ -105,8 +109,7 @@ class Checkups:
                 await self._time_trip(panel[turn % len(panel)])
             if not turn % COUNT_EVERY_TRIPS:
                 self._chart.count(self._network.new_segments())
-            strictness = STRICTNESS_WHEN_SLOW if self.is_set_aside else 1.0
-            ailment = self._chart.ailment(self._has_neighbours(panel), strictness)
+            ailment = self._chart.ailment(self._has_neighbours(panel), self._strictness)
             await self._report("cpu" if self._is_starved else ailment)
 
     async def _time_trip(self, peer: str) -> None:
@@ -139,13 +142,13 @@ class Checkups:
     async def _test_core(self) -> bool:
         """Peers take the same test at the same moment, since a refresh or a shared machine makes all of them busy."""
         self._chart.core, usual = await self._core_share(), self._chart.usual
-        if not is_starved(self._chart.core, [usual.core if usual else 1.0] * FEWEST_PEERS):
+        if not is_starved(self._chart.core, [usual.core if usual else 1.0] * FEWEST_PEERS, self._strictness):
             return False
         for _ in range(CORE_TESTS_IN_A_ROW):
             await asyncio.sleep(TRIP_EVERY_S)
             names = self._name, *random.sample(panel := self._panel(), min(len(panel), CORE_WITNESSES))
             own, *theirs = await together(or_none(self._network.call(name, AskCoreShare())) for name in names)
-            if own is None or not is_starved(own, [share for share in theirs if share is not None]):
+            if own is None or not is_starved(own, [share for share in theirs if share is not None], self._strictness):
                 return False
             if self._is_starved:
                 break

@@ -104,7 +104,7 @@ class Chart:
         theirs = {trip.peer: astuple(trip.vitals) for trip in self._recent() if trip.vitals}.values()
         return Vitals(*map(statistics.median, zip(*theirs, strict=True))) if len(theirs) >= FEWEST_PEERS else None
 
-    def ailment(self, has_neighbours: bool, strictness: float = 1.0) -> Ailment | None:
+    def ailment(self, has_neighbours: bool, strictness: float) -> Ailment | None:
         """A node in a region is near to somebody, and one with a slow link to nobody.
 
         `has_neighbours` is false if the zones say that the node is by itself, and so may be far from all.
@@ -127,6 +127,8 @@ def core_share() -> float:
     return min(used_s / (time.perf_counter() - started), 1.0)
 
 
-def is_starved(share: float, peers_shares: Sequence[float]) -> bool:
+def is_starved(share: float, peers_shares: Sequence[float], strictness: float) -> bool:
     """When all are starved, none is better."""
-    return share < LEAST_CORE and len(peers_shares) >= FEWEST_PEERS and statistics.median_low(peers_shares) > 2 * share
+    if share >= LEAST_CORE or len(peers_shares) < FEWEST_PEERS:
+        return False
+    return statistics.median_low(peers_shares) > 2 * share / strictness

@@ -38,6 +38,7 @@ Fate = Literal["leading", "stood back", "restarted"]
 
 
 class IsLeading(Call[Fate]):
+    is_patient = True  # or a stand-in behind a silent link would take over from a lead that is at work
     term: int
 
 
