@@ -65,6 +65,16 @@ started a wave every 18 ms. These runs were on a machine with one to five times 
 
 Each is one run. In the last two the relays fell 11 s behind, which makes their requests larger and flatters the figure.
 
+`python -m benchmarks.capacity --nodes 6` then gave these, with both builds at once on a machine with three to five times
+as many busy processes as cores. Each is one run, and each result matched its build's central run.
+
+| Sightings a core-second | Release 0.1.0 | Now | Relays behind by at most, s |
+|---|---|---|---|
+| ASCII | 114,100 | 290,300 | 16 and 6 |
+| Other scripts | 79,100 | 215,800 | 29 and 5 |
+
+In the second row the old build fell so far behind that its result held only 98% of the messages.
+
 A longer gap costs nothing but latency to a relay that sends on its own clock. It costs throughput to a loader that waits
 for each answer. I considered three ways to tell them apart, and built only the last:
 
