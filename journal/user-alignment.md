@@ -26,7 +26,7 @@ per alias, not per message. Each link of a chain is at another seat, and costs t
 | Give every seat all aliases | Not built. If 2% of lines are renames, a day holds 86 million. |
 | Only the aliases that are asked about walk | Cheap, but one link a round: anyone who renames 1,000 times makes every refresh take 2,001 exchanges. |
 | Every alias walks, with pointer doubling | log(length) rounds, but every refresh pays for a day of aliases that nobody spoke under. |
-| The first for four rounds, then the second | Chosen. |
+| The first for four rounds, then the second | Chosen. The root has since taken over the last rounds: see [depth.md](depth.md). |
 
 My first guess was that doubling among the aliases that are asked about would be enough. It is not: the front of the
 walk only ever meets aliases that have not started, so it still gains one link a round.
