@@ -1,5 +1,7 @@
 # A dead, paused or slow worker: restart, or hedge
 
+Slow nodes are now found before the plan: [bad-nodes.md](bad-nodes.md). `pace.py` and these trials are at 31b22f7.
+
 A refresh is several hundred collective steps, and each waits for every seat. So one bad node sets the pace for all.
 The first design restarted the attempt when a node died or fell silent, with a crew mate in its seat. A node that was
 slow but still answered was never replaced.

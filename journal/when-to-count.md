@@ -7,7 +7,7 @@ record changes whose row a message is in, and the screen's levels are those of t
 Five of a period's six windows seal minutes before its end. `Tables.keep_ready` makes each one's table then, on the
 first node of the lane's crew. The other way, at 1d7ef21, has no such duty, and makes tables when a refresh asks.
 
-`python -m benchmarks.stragglers --trials none`: 25 nodes pinned to a core each on a quiet AMD EPYC machine, 5,000
+`python -m benchmarks.stragglers --trials none`, at 31b22f7: 25 nodes pinned to a core each on a quiet AMD EPYC machine, 5,000
 users a node, 2.8 million messages, on a replay clock. Three runs of each in turn, all shown, all with the same answer.
 
 | Tables are made | Close to result, s | Sealing and reading on the lead, s | Largest node's peak, MiB |

@@ -1,4 +1,4 @@
-"""What a node measures of itself, and whether that makes it slow beside its peers. See journal/slow-workers.md.
+"""What a node measures of itself, and whether that makes it slow beside its peers. See journal/bad-nodes.md.
 
 Every rule compares it with its peers, so that nothing that they share, such as distance or a refresh, is an illness.
 """
