@@ -25,6 +25,7 @@ TINY = {
     "ledger": "sqlite --nodes 4 --repeats 1",
     "other_scripts": "generate --out chat --users 200 --seconds 30",
     "period_cost": "--nodes 3 --users 2000",
+    "proposals": "--seats 2 --cores 1 --repeats 1",
     "reading": "chat.jsonl",
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
