@@ -58,6 +58,21 @@ def test_a_reissue_that_fails_keeps_what_the_range_had():
     perform(script)
 
 
+def test_a_failed_range_is_made_again_though_refreshes_leave_no_time_for_it():
+    async def script(stage):
+        raising(stage, "r0")
+        await period(stage, 1, 1)
+        stage.world.poison = lambda *_: asyncio.sleep(7)
+        for slots in range(2, 8):
+            assert await stage.clients.send(stage.a.node, [stage.clients.line(EPOCH + 10 * slots - 5.0)])
+            await stage.close(slots)
+            await asyncio.sleep(10)
+        assert not stage.history.head.failed
+        cure(stage)
+
+    perform(script)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_range_that_kills_its_leads_is_given_up_and_refuses_queries(restarts):
     async def script(stage):

@@ -115,7 +115,7 @@ class Lead:
             await self._any_change(until - loop.time())
         if self._duty(self._archive.head) != duty or self._duty(head := await self._archive.fresh_head()) != duty:
             return None
-        must_ask = head.claimed_for == duty or retention.is_starved(head, self._calendar.page)
+        must_ask = head.claimed_for == duty or self._must_reissue(head)
         fate = await or_none(keeper.network.call(head.lead, IsLeading(head.term))) if must_ask else "stood back"
         if fate == "leading" or not keeper.liveness.has_company:
             await asyncio.sleep(TURN_S)
@@ -156,11 +156,11 @@ class Lead:
     async def _lead(self, head: Head, casualties: Casualties | None) -> None:
         """A newer refresh has a lead of its own, which takes over whatever is left here.
 
-        If reissues are starved, each lead makes one before it gives way.
+        If a reissue cannot wait, each lead makes one before it gives way.
         """
         if head.claimed_for > head.done:
             head, casualties = await self._ranges.refresh(head, head.claimed_for, casualties), None
-        must_reissue = retention.is_starved(head, self._calendar.page)
+        must_reissue = self._must_reissue(head)
         while self._duty(head) == head.claimed_for or (must_reissue and (head.reviewed < head.done or head.stale)):
             if head.reviewed < head.done:
                 head = await self._let_go(await self._archive.advance(head, await self._review.after_refresh(head)))
@@ -169,6 +169,11 @@ class Lead:
                 must_reissue, casualties = False, None
             else:
                 head = await self._await_recovery(head)
+
+    def _must_reissue(self, head: Head) -> bool:
+        """When reissues are starved; or to try a failed range again, since it holds up queries and health."""
+        is_retrying = any(failure.end in head.stale[:1] for failure in head.failed)
+        return is_retrying or retention.is_starved(head, self._calendar.page)
 
     async def _let_go(self, head: Head) -> Head:
         """Expires the messages that no range needs any more, and the results that have outlived theirs."""

@@ -57,12 +57,12 @@ class Review:
         )
 
     async def _queue(self, head: Head, page: Page, touched: Iterable[int]) -> list[int]:
-        """A gap matters more than late records. The rest are served as they came, so that none can be starved."""
+        """A failure or a gap matters more than late records. The rest are served as they came, so none is starved."""
         mending = [end for end in reversed(head.gapped) if any(await self.recovered(end))]
         overflow = range(head.overflow[0], head.overflow[1] + 1, page.settings.every_s) if head.overflow else ()
         retries = [failure.end for failure in head.failed if await self._may_retry(failure, head)]
         resting = {failure.end for failure in head.failed}.difference(retries)
-        queue = dict.fromkeys([*mending, *head.stale, *head.deferred, *overflow, *touched, *retries])
+        queue = dict.fromkeys([*retries, *mending, *head.stale, *head.deferred, *overflow, *touched])
         return [end for end in queue if page.retains(end) and end not in resting]
 
     async def _may_retry(self, failure: Failure, head: Head) -> bool:
