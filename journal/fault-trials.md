@@ -18,6 +18,24 @@ be a timed test. It waits for the oracle's own count, and gives up after three m
 The release and today's code disagree on edits and on freed names. A second oracle would be code for an old program, so
 the traffic leaves those two out for as long as the release runs.
 
+On the release, with `soak --seeds 5104 --released --ledger sqlite`, the new checks fail and the counts of everything
+that it did publish hold:
+
+| Violations of | `outage-with-backlogs` | `outage-longer-than-retain` |
+|---|---|---|
+| `every_message_is_in_a_newest_version` | 3 | 27 |
+| `queries_count_what_was_acknowledged` | 125 | 70 |
+| `outages_are_shown` | 50 | 20 |
+
+## What they found in the new code
+
+| Scenario | Seen | Cause |
+|---|---|---|
+| `upgrade` | A fit 0.0014 from the central run's | A loud sender was [capped in each window](loud-senders.md#a-second-does-not-lie-in-one-window). The first guess, rounding in the summary, was wrong: the same messages gave one fit on any seats. |
+| `outage-longer-than-retain` | Sealed and empty windows inside an outage | A backlog opened the overdue slots before they closed, and only a slot that never opened could be `down`. |
+| `far-region` | A listing of six seconds took 50 s | It fetched each window in turn, and twice. |
+| `random-joint-faults`, on a machine with four times too much work | Unhealthy for two minutes after every node was back | A failed range's next try stood last in the queue, and each refresh cut the first reissue short. |
+
 ## Trials of release 0.1.0
 
 Clusters of 5 and of 21 nodes on one machine, with 2 s windows and a refresh every 6 s. The hub scenarios have 18 nodes
