@@ -23,7 +23,7 @@ typedef struct {
     Points keywords[MOST_KEYWORDS];
 } Scanner;
 
-typedef enum { NOTHING, LINK, SPACED_OUT, WORD, EMPHASISED, PAIRS, TRIPLES, EMOJI } Token;
+typedef enum { NOTHING, LINK, SPACED_OUT, WHOLE, EMPHASISED, PAIRS, TRIPLES } Token;
 
 static inline Shape after_spaced_out(Shape at) {
     uint8_t gap = at[1];
@@ -39,7 +39,7 @@ static inline size_t emphasis_size(Shape at) {
 }
 
 static inline Shape after_spaced_word(Shape at, Token *token) {
-    for (*token = WORD;;) {
+    for (*token = WHOLE;;) {
         Shape end = at = after_all(at, SPACED | MARKS);
         if (*at == ' ') return at;
         for (int left = MOST_EMPHASES; left && emphasis_size(end); left--) end += emphasis_size(end);
@@ -65,14 +65,14 @@ static inline Shape after_token(const Seen *text, Shape at, Token *token) {
         if (is(at[1], SPACED)) return after_spaced_word(at + 1, token);
         if (is(at[1], UNSPACED)) return *token = EMPHASISED, after_all(at + 1, SPACED | UNSPACED | MARKS | UNDERSCORE);
         break;
-    case KATAKANA: return *token = WORD, after_script(at);
+    case KATAKANA: return *token = WHOLE, after_script(at);
     case IDEOGRAPH: return *token = PAIRS, after_script(at);
     case SYLLABLE: return *token = TRIPLES, after_script(at);
     case PICTURE:
         end = after_run(at + 1, TAG);
-        return *token = EMOJI, end > at + 1 && *end == TAG_END ? end + 1 : after_pictures(at);
+        return *token = WHOLE, end > at + 1 && *end == TAG_END ? end + 1 : after_pictures(at);
     case REGION:
-        if (at[1] == REGION) return *token = EMOJI, at + 2;
+        if (at[1] == REGION) return *token = WHOLE, at + 2;
     }
     return *token = NOTHING, at + 1;
 }
@@ -103,27 +103,25 @@ static void add_overlapping(Scanner *scanner, Shape at, Shape end, int length) {
 static inline void add_token(Scanner *scanner, Token token, Shape at, Shape end) {
     Point *first = points_at(scanner, at), *last = first + (end - at), *out = first;
     switch (token) {
-    case WORD:
-        for (; out < last; out++) *out = lower(*out);
-        return add_keyword(scanner, first, last);
+    case WHOLE: return add_keyword(scanner, first, last);
     case EMPHASISED:
         for (Point *point = first; point < last;) {
             size_t hidden = emphasis_size(at + (point - first));
             if (hidden) point += hidden;
-            else *out++ = lower(*point++);
+            else *out++ = *point++;
         }
         return add_keyword(scanner, first, out);
     case SPACED_OUT:
-        for (ptrdiff_t i = 0; i < end - at; i += 2) *out++ = lower(first[i]);
+        for (ptrdiff_t i = 0; i < end - at; i += 2) *out++ = first[i];
         return add_pieces(scanner, first, out);
     case LINK:
+        for (; at < end; at++, out++) *out = *at < 0x80 ? *at : *out;
         out = scanner->links_end;
         scanner->links_end = write_link(out, (Points){first, last}, scanner->pairs);
         if (scanner->links_end > out) add_keyword(scanner, out, scanner->links_end);
         return;
     case PAIRS: return add_overlapping(scanner, at, end, 2);
     case TRIPLES: return add_overlapping(scanner, at, end, 3);
-    case EMOJI: return add_keyword(scanner, first, last);
     case NOTHING: return;
     }
 }

@@ -11,7 +11,7 @@
 typedef const uint8_t *Shape;
 
 typedef struct {
-    Point *points;
+    Point *points; /* in lower case. The shape keeps the case of ASCII, which links need */
     uint8_t *shape;
     size_t size;
     bool may_link; /* has what ends a bare host's name */
@@ -157,15 +157,16 @@ static inline void see(Span utf8, Seen *text) {
     for (const uint8_t *at = utf8.at, *end = at + utf8.size; at < end;) {
         if (!is(*at, RESPELT)) {
             sets |= sets_of[*at];
-            points[size] = shape[size] = *at++, size++;
+            shape[size] = *at, points[size++] = lower(*at++);
             continue;
         }
         Point point = next_point(&at, end);
         const Character *row = character(point);
         bool is_itself = row->spelling_size == ITSELF;
         for (int i = 0; i < (is_itself ? 1 : row->spelling_size); i++, size++) {
-            points[size] = is_itself ? point : listed[row->spelling + i];
-            sets |= sets_of[shape[size] = kind_of(points[size])];
+            Point spelt = is_itself ? point : listed[row->spelling + i];
+            points[size] = lower(spelt);
+            sets |= sets_of[shape[size] = kind_of(spelt)];
         }
     }
     shape[size] = END;

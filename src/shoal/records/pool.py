@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from shoal.native import blobs
-from shoal.native.copies import RecordSet, distinct
+from shoal.native.copies import distinct
 from shoal.records.files import Chunk, chunks
 from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.parse import Rejected, parse
@@ -29,6 +29,7 @@ OnProgress = Callable[[int], object]  # how many more bytes of JSON Lines have b
 
 CHUNK_BYTES = 1 << 20
 _LENGTH_BYTES = 8
+_WAITING_BYTES = 64 << 20  # of a lane's sightings, before their copies are dropped
 _SLOT_SIGHTINGS = 1000  # about what a chunk adds to each of its slots
 
 _decode_alias = msgspec.msgpack.Decoder(Alias).decode
@@ -73,7 +74,8 @@ def pooled(
             partial(_deal, lanes, window_s), enumerate(every_chunk), lambda each: len(each[1].body)
         ):
             for file, hand in zip(files, dealt.hands, strict=True):
-                file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
+                if hand:
+                    file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
             for rejected in dealt.rejected:
                 on_rejected(dealt.source, rejected.line, rejected.reason)
             pool.heard.update(dealt.heard)
@@ -116,14 +118,15 @@ def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
 
 
 def _tabulate(period_s: int, pile: Path) -> Lane:
-    seen, fresh = RecordSet(), list[bytes]()
+    records, hands, waiting_bytes = b"", list[bytes](), 0
     with pile.open("rb") as file:
-        while length := file.read(_LENGTH_BYTES):
-            fresh.append(seen.lacking(file.read(int.from_bytes(length))))
-            seen.add(fresh[-1])
+        while length := int.from_bytes(file.read(_LENGTH_BYTES)):
+            hands.append(file.read(length))
+            if (waiting_bytes := waiting_bytes + length) > max(_WAITING_BYTES, len(records)):
+                records, hands, waiting_bytes = blobs.ordered(b"".join([records, *hands])), [], 0
     pile.unlink()
-    records = blobs.ordered(b"".join(fresh))
-    del seen, fresh
+    records = blobs.ordered(b"".join([records, *hands]))
+    del hands
     table = Table.of_blob(records)
     aliases = list(map(_decode_alias, blobs.split(blobs.starting_with(records, ALIAS_PREFIX))))
     return Lane(Parcel.of(table, pile.with_suffix(".table")), aliases, by_period(table.ts, period_s), len(records))

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 
 import msgspec
 
-from shoal.central.replay import replayed_result
 from shoal.cli import files, options, render
 from shoal.client.rejects import Rejects
 from shoal.deploy.local import cluster as local
@@ -37,6 +36,8 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.central:
         result, rejected = _centrally(arguments.files, layout)
     else:
+        from shoal.central.replay import replayed_result  # as below, but for HTTP and certificates
+
         result, rejected = replayed_result(arguments.files, layout, arguments.nodes)
     if rejected:
         note(f"{counted(rejected, 'line')} rejected")
