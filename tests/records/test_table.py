@@ -48,6 +48,9 @@ def test_take_by_number_or_mask():
     assert_holds(table.take([699, 5, 5, 1]), [MESSAGES[row] for row in (699, 5, 5, 1)])
     assert_holds(table.take(np.arange(2500) % 5 == 2), MESSAGES[2::5])
     assert_holds(table.take([]), [])
+    for size in (0, 3, 2000):
+        assert_holds(table.take(np.arange(2500) < size), MESSAGES[:size])
+    assert np.shares_memory(table.take(np.arange(2500) < 3).words, table.words)
     assert_holds(table, MESSAGES)
 
 

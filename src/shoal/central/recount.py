@@ -5,13 +5,14 @@ from dataclasses import replace
 from functools import partial
 from itertools import compress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.central.shelf import shelved
+from shoal.central.shelf import mapped, shelved
 from shoal.collectives.team import Team
+from shoal.detector.index.loud import within_caps
 from shoal.identity import clocks
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
@@ -19,7 +20,7 @@ from shoal.native import blobs
 from shoal.records.question import Question
 from shoal.records.record import Alias, Stamp, encode
 from shoal.records.stubs import Stubs
-from shoal.records.table import Table
+from shoal.records.table import Store, Table
 from shoal.records.workers import Parcel, Workers
 from shoal.refresh.result import Result
 from shoal.refresh.work.reading import look_ahead
@@ -84,9 +85,22 @@ def _placed(scope: Scope, files: list[Path]) -> list[tuple[int, Path]]:
 def recounted(lanes: Sequence[list[Path]], scope: Scope, team: Team) -> Counted:
     """Each seat passes the files of its own lanes, which are used up. A collective operation."""
     people = _counted(lanes, scope, team)
-    names, stores = people.table.names, people.table.stores
-    columns = Parcel.of(replace(people.table, names=[], stores=[]), scope.folder / f"{team.seat}.counted").open()
-    return replace(people, table=replace(columns, names=names, stores=stores))
+    return replace(people, table=_on_disk(people.table, scope.folder))
+
+
+def _on_disk(table: Table, folder: Path) -> Table:
+    """With the rows that the detector will leave out last, so that it can take the others without a copy."""
+    keep, lengths = within_caps(table), np.diff(table.word_starts)
+    columns: dict[str, Any] = {
+        name: mapped(getattr(table, name), folder, keep) for name in ("user", "id", "ts", "room", "text", "places")
+    }
+    word_starts = np.cumsum(np.concatenate([[0], lengths[keep], lengths[~keep]]))
+    return replace(
+        table,
+        word_starts=mapped(word_starts, folder),
+        words=mapped(table.words, folder, np.repeat(keep, lengths)),
+        **columns,
+    )
 
 
 def _counted(lanes: Sequence[list[Path]], scope: Scope, team: Team) -> Counted:
@@ -118,7 +132,8 @@ def _read_lane(files: list[Path], scope: Scope, seat: int) -> _Lane:
     # A late copy repeats a record of an earlier window, and putting them in order drops it.
     table, stubs = Table.of_blob(blobs.ordered(b"".join(inside))), Stubs.of_blob(b"".join(outside))
     shelf = scope.folder / f"{seat}.shelf"
-    stores = shelved(table.stores, shelf)  # only these outlive the counting, so they are not in the parcel
+    # Only the table's stores outlive the counting, so they are not in the parcel.
+    stores = [Store(data, mapped(starts, scope.folder)) for data, starts in shelved(table.stores, shelf)]
     parts = replace(table, stores=[]), stubs._replace(stores=shelved(stubs.stores, shelf))
     table, stubs = Parcel.of(parts, scope.folder / f"{seat}.table").open()
     return _Lane(replace(table, stores=stores), stubs._replace(stamps=stamps), aliases)

@@ -1,16 +1,32 @@
-"""Saved records kept on disk, compressed. They are half of a table, and the analysis reads few of them."""
+"""A table's parts kept on disk. Its saved records are half of it, and few are read again, so those are compressed."""
 
+import tempfile
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import accumulate
 from pathlib import Path
 from typing import cast
 
+import numpy as np
 import zstandard
 
+from shoal.arrays import Array
 from shoal.records.table import Store
 
-BLOCK_BYTES = 1 << 14  # read back in about 20 microseconds; a quarter of this would take a sixth more disk
+BLOCK_BYTES = 1 << 14  # read back in about 20 microseconds
+_ITEMS_AT_ONCE = 1 << 18
+
+
+def mapped(column: Array, folder: Path, first: Array | None = None) -> Array:
+    """In a file, so that the system can drop it from memory. The items where the mask is true come `first`."""
+    first = np.ones(len(column), np.bool_) if first is None else first
+    with tempfile.TemporaryFile(dir=folder) as file:
+        for wanted in (True, False):
+            for start in range(0, len(column), _ITEMS_AT_ONCE):
+                at = slice(start, start + _ITEMS_AT_ONCE)
+                file.write(column[at][first[at] == wanted].data)
+        file.flush()
+        return np.asarray(np.memmap(file, column.dtype, "r")) if len(column) else column
 
 
 def shelved(stores: list[Store], path: Path) -> list[Store]:

@@ -123,8 +123,8 @@ class Table:
     def take(self, rows: NDArray[Any] | Sequence[int]) -> "Table":
         """The rows with these numbers, or where this mask is true. Names that are left with no row are dropped."""
         rows = np.asarray(rows) if len(rows) else np.empty(0, np.intp)
-        if rows.dtype == np.bool_ and rows.all():
-            return self
+        if rows.dtype == np.bool_ and rows[: (size := int(np.count_nonzero(rows)))].all():
+            return self if size == len(self) else self._first(size)
         lengths = np.diff(self.word_starts)
         word_starts = _offsets(lengths[rows])
         if rows.dtype == np.bool_:
@@ -145,6 +145,19 @@ class Table:
             places=self.places[rows],
             stores=self.stores,
         )
+
+    def _first(self, size: int) -> "Table":
+        """Copies nothing, so a table that is mapped from a file stays there."""
+        names, user = _in_use(self.names, self.user[:size])
+        id_, ts, room, text, places = (
+            self.id[:size],
+            self.ts[:size],
+            self.room[:size],
+            self.text[:size],
+            self.places[:size],
+        )
+        word_starts, words = self.word_starts[: size + 1], self.words[: self.word_starts[size]]
+        return Table(names, user, id_, ts, room, text, word_starts, words, places, self.stores)
 
     def record(self, row: int) -> bytes:
         store, number = divmod(int(self.places[row]), _STORE)

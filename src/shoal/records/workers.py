@@ -76,6 +76,7 @@ class Workers:
             return [jobs[0]()]
         with _explaining_deaths():
             running = [self._started().submit(job) for job in jobs]
+            self._started().submit(int)  # the pool notices the death of its newest process only after a further job
             for each in as_completed(running):
                 each.result()
         return [each.result() for each in running]

@@ -30,7 +30,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
-    raise_open_file_limit()  # each lane keeps one open
+    raise_open_file_limit()  # each lane keeps two open
     with scratch_folder() as folder, Workers(folder) as workers:
         result, settings, lanes = asyncio.run(_fetch(arguments.cluster, arguments.version, folder))
         central = central_run(result, settings, lanes, workers)

@@ -74,7 +74,7 @@ class Entries:
 def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     """The entries, and for each of the index's tokens, whether it is its room's own talk."""
     at, mark, talk = _wanted(index, team)
-    word, message = word_of(index.tokens.take(at)), message_of(index.tokens.take(at))
+    message, word = message_of(index.tokens.take(at)).astype(np.int32), word_of(index.tokens.take(at))
 
     habit = _has(mark, _HABIT) & _has(mark, Mark.SHARED_HABIT)
     burst = _has(mark, Mark.BURST)
@@ -84,13 +84,13 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     )
     scripted |= _on_errand(index, message, _has(mark, Mark.CLEAR_ANY_BURST))
     talk[at[scripted]] = False
-    company = np.bincount(message[burst], minlength=len(index.row)).take(message) >= 2
+    company = (np.bincount(message[burst], minlength=len(index.row)) >= 2)[message]
     clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST | _FIXED)
     kept = np.flatnonzero(habit | clear | _has(mark, _COPY) | (phrase > Phrase.NONE) | scripted | (burst & company))
     prominence = _prominence(index, message[kept], clear[kept])
     prominence[_has(mark[kept], _FIXED) & is_address(word[kept])] = 1  # padding does not dilute a link
     kept, prominence = kept[prominence > FAINT], prominence[prominence > FAINT]
-    word, message, timed = word[kept], message[kept], (burst | scripted)[kept]
+    word, message, timed = word[kept], message[kept].astype(np.int64), (burst | scripted)[kept]
     timed[timed] = ~_swept(index, word[timed], message[timed])
     weight = prominence * _beyond_room(index, word, message, timed, team)
     phrased = (phrase[kept] == Phrase.CLEAR) & ~timed
@@ -103,8 +103,10 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
 def _on_errand(index: Index, message: Array, bursting: Array) -> Array:
     """Tokens of bursts, from someone who is in the room for nothing else. Its regulars take up a topic among others."""
     visit = np.cumsum(firsts(index.user) | firsts(index.room), dtype=np.int32)
-    errands = np.bincount(visit[distinct(message[bursting])], minlength=len(visit) + 1)[visit[message]]
-    return np.asarray(bursting & (errands >= 2) & (errands >= ERRAND * index.in_room[message]))
+    said, on_errand = message[bursting], np.zeros(len(message), bool)
+    errands = np.bincount(visit[distinct(said)])[visit[said]]
+    on_errand[bursting] = (errands >= 2) & (errands >= ERRAND * index.in_room[said])
+    return on_errand
 
 
 def _swept(index: Index, word: Array, message: Array) -> Array:
@@ -164,7 +166,7 @@ def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
         wanted = np.flatnonzero(
             _is_own_repeat(marked) | _has(marked, int(Mark.BURST | Mark.ANY_BURST) | _COPY | _FIXED)
         )
-        at.append(before + wanted)
+        at.append((before + wanted).astype(np.min_scalar_type(len(index.tokens))))
         mark.append(marked.take(wanted))
         talk.append(_has(marked, Mark.TALK))
         before += len(tokens)

@@ -6,7 +6,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import blocks, firsts, runs
+from shoal.arrays.runs import IN_CACHE, blocks, firsts, runs
 from shoal.collectives.keyed_sum import Ask
 from shoal.detector.chance import sigmas
 from shoal.detector.index.tokens import Index
@@ -31,25 +31,35 @@ class Phrase(IntEnum):
 
 def in_shared_phrases(index: Index, word: Array, message: Array, repeated: Array) -> Ask:
     """For tokens in order of word: the `Phrase` that each is in."""
-    at = np.flatnonzero(repeated)
-    at = np.sort(message.take(at) << 32 | at) & 0xFFFFFFFF
-    user = index.user.take(message.take(at)).astype(np.uint64)
-    parts = [_repeated_pairs(at[block], word, message, user[block]) for block in blocks(user, 0)]
-    pair, new_user, halves = (np.concatenate(column, axis=-1) for column in zip(*parts, strict=True))
+    pair, new_user, halves = _all_pairs(index, word, message, repeated)
 
     def by_token(users: Array) -> Array:
-        some, totals = np.flatnonzero(users >= 2), index.totals
-        starts, lengths = runs(word)
-        uses = np.repeat(index.uses_of(word.take(starts)), lengths).take(halves[:, some])
-        together = uses[0] / totals.messages * uses[1] / totals.users
-        chance = np.minimum(np.square(4 * together), 0.25)
-        surprise = sigmas(users[some] - 1, totals.users, chance + 0.002 / totals.users)
-        result = np.zeros(len(word), np.uint8)
-        result[halves[:, some[surprise > PHRASE_SIGMAS]]] = Phrase.SHARED
-        result[halves[:, some][(surprise > CLEAR_SIGMAS) & (uses > ORDINARY * users[some])]] = Phrase.CLEAR
+        totals, (starts, lengths), result = index.totals, runs(word), np.zeros(len(word), np.uint8)
+        all_uses, shared = np.repeat(index.uses_of(word.take(starts)), lengths), np.flatnonzero(users >= 2)
+        clear = []
+        for some in np.array_split(shared, len(shared) // IN_CACHE + 1):
+            uses = all_uses.take(halves[:, some])
+            together = uses[0] / totals.messages * uses[1] / totals.users
+            chance = np.minimum(np.square(4 * together), 0.25)
+            surprise = sigmas(users[some] - 1, totals.users, chance + 0.002 / totals.users)
+            result[halves[:, some[surprise > PHRASE_SIGMAS]]] = Phrase.SHARED
+            clear.append(halves[:, some][(surprise > CLEAR_SIGMAS) & (uses > ORDINARY * users[some])])
+        result[np.concatenate(clear)] = Phrase.CLEAR
         return result
 
     return Ask.of(pair, new_user, lambda _, users: users).then(by_token)
+
+
+def _all_pairs(index: Index, word: Array, message: Array, repeated: Array) -> list[Array]:
+    """A central run has millions of pairs, so they are made a few users at a time."""
+    at = np.flatnonzero(repeated)
+    at |= np.left_shift(message[repeated], 32, dtype=np.int64)
+    at.sort()
+    at = at.astype(np.uint32)
+    user = index.user[message[at]].astype(np.uint64)
+    parts = [_repeated_pairs(at[block], word, message, user[block]) for block in blocks(user, 0)]
+    del at, user
+    return [np.concatenate(column, axis=-1) for column in zip(*parts, strict=True)]
 
 
 def _repeated_pairs(at: Array, word: Array, message: Array, user: Array) -> tuple[Array, Array, Array]:
