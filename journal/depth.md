@@ -62,8 +62,18 @@ cells, and a sort to merge keys that are already in order. The rules that read t
 
 **We expected more of C.** A leaf gained only 15%, because its profile was already flat.
 
-At 400 seats and 2,000,000 users, one run at dfecdd2 moved 1,772 MB, of which 464 were for confirming. The busiest seat
-received 15 MB, and the path was 2.3 s.
+At 400 seats and 2,000,000 users, one run each, with the same 35 groups:
+
+| | dfecdd2 | 7259631 |
+|---|---|---|
+| Hops | 62 | 58 |
+| Path, s | 2.26 | 1.44 |
+| Of it confirming | 1.11 | 0.52 |
+| CPU of the median and the busiest seat, ms | 763, 1,397 | 518, 760 |
+| MB in all, and at the busiest seat | 1,772, 15 | **1,457**, 12 |
+| Of those: index, screen, scale, confirming | 294, 830, 132, 464 | 267, 825, 79, 248 |
+
+**The bytes miss their limit by 4%.** The ways to close that are in the last section.
 
 ## Chains of renames
 
