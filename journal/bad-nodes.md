@@ -27,7 +27,7 @@ its lanes' whole past. A slow node is a good third copy, since saving and sealin
 | Its share of a core while it spins for 80 ms | A node that is nearly idle is woken on time beside busy programs, and never meets its quota. A share does not depend on the machine's speed. |
 
 Each is compared with what peers say of themselves. A node with a low share asks three peers to spin at the same moment,
-three times over. It spins about once a minute, and 10 to 15 s before a period ends: by arithmetic, 0.002 core.
+five times over. It spins about once a minute, and 10 to 15 s before a period ends: by arithmetic, 0.002 core.
 
 ## Wrong guesses
 
@@ -36,7 +36,11 @@ three times over. It spins about once a minute, and 10 to 15 s before a period e
 - Asking peers to spin whenever a share was low would have cost 0.04 core a node on a machine that is starved all over.
   They are asked only if their last shares were good.
 - A starved node came back while it was still starved, because its peers had become busy. Every comparison is now
-  stricter by half for a node that is set aside.
+  stricter for a node that is set aside.
+- The limit was 40% of a core, which three busy programs should pass. On 100 machines they did not, and the lag was 7.85 s
+  for 5.7. Linux shares a core between sessions first: here the same three left 0.25 from the node's session, and 0.50
+  from their own. I take that for the cause. The limit is now 60%, which has not been run on those machines. Two other
+  nodes were set aside in that run, for reasons that I did not see.
 
 ## A link that fails
 

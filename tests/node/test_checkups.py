@@ -148,11 +148,11 @@ def test_a_starved_node_is_found_before_the_period_ends():
 
     async def story():
         await asyncio.sleep(150 - max(checkups.CORE_BEFORE_END_S) - 1)
-        cluster.shares = {"n1": 0.25, "n9": 0.5}
+        cluster.shares = {"n1": 0.25, "n9": 0.5, "n17": 0.7}
         await asyncio.sleep(max(checkups.CORE_BEFORE_END_S) - 3)
 
     cluster.play(story)
-    assert cluster.page.slow == ("n1",)
+    assert cluster.page.slow == ("n1", "n9")
 
 
 def test_a_starved_node_stays_aside_when_its_peers_are_busy_too():

@@ -27,7 +27,8 @@ MOST_LATE = 0.1
 KEPT_COUNTS = 12
 MOST_RESENT = 0.01  # a seat sends about a hundred packets in a few steps, so this costs a refresh seconds
 TIMES_USUAL = 3
-LEAST_CORE = 0.4  # a node that shares its core with one busy program gets half
+LEAST_CORE = 0.6  # Linux leaves a node half beside any number of busy programs from one other session
+PEERS_TIMES_MORE = 1.5
 SPIN_S = 0.08  # long enough to use up a container's quota of a quarter of each 100 ms, twice
 _SPUN = bytes(1 << 17)
 
@@ -131,4 +132,4 @@ def is_starved(share: float, peers_shares: Sequence[float], strictness: float) -
     """When all are starved, none is better."""
     if share >= LEAST_CORE or len(peers_shares) < FEWEST_PEERS:
         return False
-    return statistics.median_low(peers_shares) > 2 * share / strictness
+    return statistics.median_low(peers_shares) > share * (1 + (PEERS_TIMES_MORE - 1) / strictness)
