@@ -67,15 +67,27 @@ def bots_that_copy_somebody(chat):
 
 def a_name_in_ever_new_sentences(chat):
     people, name = chat.newcomers(25), chat.rare(1)
-    post(chat, people, lambda: name + chat.filler(8), times=2)
+    post(chat, people, lambda: name + chat.filler(8) + chat.filler(4))
     return [people]
 
 
 def each_sweeps_the_rooms_at_a_time_of_their_own(chat):
-    people, word = chat.chatters(12), chat.rare(1)
+    people, words = chat.chatters(7), chat.rare(3)
     for number, person in enumerate(people):
         for room in chat.pick(chat.rooms, 8):
-            chat.say(person, 2 + 60 * number, word, room)
+            chat.say(person, 2 + 120 * number, words, room)
+    return [people]
+
+
+def visitors_who_fill_one_room_in_three_bursts(chat):
+    people = chat.newcomers(16)
+    chat.lockstep(people, chat.rare(9), 12 * chat.turns(3).tolist(), says=2, filler=8, room=chat.any_room())
+    return [people]
+
+
+def a_link_once_each_in_long_padding(chat):
+    people = chat.newcomers(12)
+    post(chat, people, lambda: ["https://stall.example", *chat.rare(80)])
     return [people]
 
 
@@ -86,16 +98,23 @@ def one_rare_word_a_message_in_one_room(chat):
 
 
 def two_turns_that_some_miss(chat):
-    people, turns = chat.chatters(30), chat.turns(2)
-    words = chat.rare(5)
+    people, turns, words = chat.chatters(30), chat.turns(2), chat.rare(5)
     chat.lockstep(people[:26], words, turns[:1], says=3)
     chat.lockstep(people[4:], words, turns[1:], says=3)
     return [people]
 
 
+def fewer_come_to_each_turn(chat):
+    people, words = chat.chatters(30), chat.rare(5)
+    for turn, present in zip(chat.turns(3), (30, 27, 12), strict=True):
+        chat.lockstep(people[:present], words, [turn], says=2)
+    return [people]
+
+
 def one_text_with_its_words_broken_anywhere(chat):
     people, text = chat.newcomers(20), " ".join(["claim your free lantern tokens before midnight", *chat.rare(2)])
-    post(chat, people, lambda: ["".join(letter + " " * (chat.random.random() < 0.15) for letter in text)])
+    post(chat, people[:12], lambda: [text])
+    post(chat, people[12:], lambda: ["".join(letter + " " * (chat.random.random() < 0.25) for letter in text)])
     return [people]
 
 
@@ -117,7 +136,10 @@ def a_link_from_half_of_the_network(chat):
         bots_that_copy_somebody,
         a_name_in_ever_new_sentences,
         each_sweeps_the_rooms_at_a_time_of_their_own,
+        visitors_who_fill_one_room_in_three_bursts,
+        a_link_once_each_in_long_padding,
         one_rare_word_a_message_in_one_room,
+        fewer_come_to_each_turn,
         two_turns_that_some_miss,
         one_text_with_its_words_broken_anywhere,
         a_link_from_half_of_the_network,

@@ -84,7 +84,8 @@ def _is_subject(profile: Profile) -> bool:
     """Whether many people mention a word or two in passing. Such candidates are the largest, and never campaigns."""
     tally = profile.tally
     in_passing = tally.typical_acts == 1 and tally.devotion < IN_PASSING and profile.own_words < PHRASE
-    return bool(tally.sums.evidence and profile.size >= LOST_SIZE and in_passing and not len(_leads(profile)[0]))
+    many = tally.sums.evidence and profile.size >= LOST_SIZE
+    return bool(many and in_passing and not is_address(profile.words).any() and not len(_leads(profile)[0]))
 
 
 def _fewest_acts(profile: Profile) -> list[int]:
