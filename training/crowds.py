@@ -207,12 +207,24 @@ def notices(stage: Stage) -> None:
 
 def first_words(stage: Stage) -> None:
     """A course or a form has each newcomer say much the same in one room."""
-    room, form = stage.any_room(), stage.sentence(stage.count(2, 7), 0.3)
+    room, form = stage.any_room(), stage.sentence(stage.count(1, 7), 0.3)
     own, talks = stage.rng.uniform(0.2, 1), stage.between(0.2, 3)
     for user in stage.newcomers(stage.count(8, 300)):
         stage.say(at := stage.any_time(), room, user, _typed(stage, form, own))
         for _ in range(stage.about(talks, 1)):
             stage.say(at + stage.between(5, 200), room, user, " ".join(stage.talk()), takes_part=False)
+
+
+def openers(stage: Stage) -> None:
+    """People who drop in somewhere start with the same word or two, and many never speak again."""
+    word, silent = stage.subject(stage.rng.choice([1, 1, 1, 2]), 0.8), min(1, stage.rng.uniform(0.5, 1.15))
+    bare, rooms = stage.rng.uniform(0, 0.7), [stage.any_room() for _ in range(stage.count(1, 40))]
+    for user in stage.newcomers(stage.count(5, 60)):
+        room = stage.rng.choice([stage.rng.choice(rooms), stage.open_room([])])
+        for _ in range(1 + stage.about(0.12)):
+            stage.say(stage.any_time(), room, user, " ".join(word + ([] if stage.chance(bare) else stage.talk())))
+        for _ in range(0 if stage.chance(silent) else 1 + stage.about(0.5)):
+            stage.say(stage.any_time(), room, user, " ".join(stage.talk()), takes_part=False)
 
 
 def bridge(stage: Stage) -> None:
@@ -356,6 +368,7 @@ CROWDS = {
         greetings,
         notices,
         first_words,
+        openers,
         bridge,
         sponsor_code,
         language,
@@ -371,6 +384,8 @@ CROWDS = {
 
 
 def crowd(stage: Stage) -> None:
-    kind = stage.rng.choice([*CROWDS, "cheering", "language", "pasted-joke", "news", "notices", "stream", "bridge"])
+    kind = stage.rng.choice(
+        [*CROWDS, "cheering", "language", "pasted-joke", "news", "notices", "stream", "bridge", "openers"]
+    )
     stage.begin(False, kind)
     CROWDS[kind](stage)

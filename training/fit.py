@@ -21,7 +21,8 @@ from training.examples import Examined, examine_scene
 from training.trees import fitted
 
 WEIGHTS = Path(shoal.detector.judge.__file__).with_name("weights.json")
-SCENES = 900
+SCENES = 1600
+SMALL_SHARE = 7 / 16
 NOTICE_REPEATS, NOTICE_WORDS, NOTICE_WEIGHT = 8, 16, 0.3
 
 
@@ -78,6 +79,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--workers", type=int, default=4)
 
 
+def fitting_seeds(scenes: int) -> range:
+    small = int(SMALL_SHARE * scenes)
+    return range(-small, scenes - small)
+
+
 def examined(pool: ProcessPoolExecutor, seeds: range, chats: Sequence[Sequence[str]]) -> list[Examined]:
     return list(pool.map(examine_scene, seeds, itertools.repeat([Path(file) for file, _ in chats])))
 
@@ -90,7 +96,7 @@ def main() -> None:
     if missing := [file for file, _ in args.chat if not Path(file).is_file()]:
         parser.error(f"no such file: {missing[0]}")
     with ProcessPoolExecutor(args.workers) as pool:
-        rows = Labelled.of(examined(pool, range(args.scenes), args.chat)).with_notices()
+        rows = Labelled.of(examined(pool, fitting_seeds(args.scenes), args.chat)).with_notices()
     weights = fitted(rows.features, rows.guilty, rows.weight, [credit for _, credit in args.chat])
     args.out.write_bytes(msgspec.json.encode(weights) + b"\n")
     print(f"Fitted on {len(rows.guilty):,} candidates, {rows.guilty.sum():,} of them campaigns. Wrote {args.out}.")

@@ -21,14 +21,17 @@ SYNTHETIC_SHARE = 0.3
 SLOW_SHARE = 0.1
 """Of the synthetic scenes, those of several hours."""
 PLAIN_SIZE = 8
-MOST_REAL_LINES = 50_000
+REAL_LINES, SMALL_REAL_LINES = (700, 3000, 10_000, 25_000, 50_000), (500, 700, 1500, 4000)
 
 
 def scene(seed: int, chats: Sequence[Path]) -> Stage:
-    """The same seed and files give the same scene."""
-    rng = random.Random(seed)
-    stage = _real(rng, rng.choice(chats)) if chats and rng.random() > SYNTHETIC_SHARE else _synthetic(rng)
-    most = min(14, 3 + len(stage.home) // 200)
+    """The same seed and files give the same scene. A negative seed gives a small one, like a part of a long range."""
+    rng, small = random.Random(str(seed) if seed < 0 else seed), seed < 0
+    if chats and (small or rng.random() > SYNTHETIC_SHARE):
+        stage = _real(rng, rng.choice(chats), SMALL_REAL_LINES if small else REAL_LINES)
+    else:
+        stage = _synthetic(rng)
+    most = min(14, (7 if small else 3) + len(stage.home) // 200)
     for write in [crowd] * rng.randint(most // 2, most) + [campaign] * rng.randint(most // 2, most):
         write(stage)
     return stage
@@ -92,10 +95,10 @@ def _generated(rng: random.Random, scenario: Scenario, seconds: int) -> Stage:
     return Stage(rng, _lines(records), Question(DEFAULT_START, DEFAULT_START + seconds), casts)
 
 
-def _real(rng: random.Random, path: Path) -> Stage:
+def _real(rng: random.Random, path: Path, lengths: Sequence[int]) -> Stage:
     """Some of a short file's rooms. Of a long file, a stretch: as it is, or squeezed into one period."""
     lines = real_chat(path)
-    count = min(len(lines), rng.choice([700, 3000, 10_000, 25_000, MOST_REAL_LINES]))
+    count = min(len(lines), rng.choice(lengths))
     if lines[-1].ts - lines[0].ts <= PERIOD_S:
         rooms = sorted({line.room for line in lines})
         kept = set(rng.sample(rooms, max(1, len(rooms) * count // len(lines))))

@@ -21,7 +21,7 @@ from shoal.detector.judge.model import Judge
 from training.campaigns import ACCOUNTS, PLACES, TIMINGS
 from training.crowds import CROWDS
 from training.examples import Examined
-from training.fit import Labelled, add_arguments, examined
+from training.fit import Labelled, add_arguments, examined, fitting_seeds
 from training.outcome import Outcome
 from training.trees import THRESHOLD, fitted
 from training.wording import WORDINGS
@@ -103,7 +103,7 @@ def main() -> None:
     parser.add_argument("--model", choices=MODELS, default="trees")
     args = parser.parse_args()
     with ProcessPoolExecutor(args.workers) as pool:
-        rows = Labelled.of(examined(pool, range(args.scenes), args.chat)).with_notices()
+        rows = Labelled.of(examined(pool, fitting_seeds(args.scenes), args.chat)).with_notices()
         tests = examined(pool, range(FIRST_TEST_SEED, FIRST_TEST_SEED + args.tests), args.chat)
         validate(pool, rows, tests, args.model)
     print("Calibration:", calibration(rows, Labelled.of(tests)))

@@ -57,6 +57,13 @@ def two_campaigns_with_a_few_words_in_common(chat):
     return crews
 
 
+def two_scripts_with_one_word_in_common_and_their_own_waves(chat):
+    crews, common = [chat.newcomers(20), chat.newcomers(12)], chat.rare(1)
+    for crew, first in zip(crews, (10, 40), strict=True):
+        chat.lockstep(crew, chat.rare(5) + common, range(first, 880, 90), says=6, filler=0, room=chat.any_room())
+    return crews
+
+
 def bots_that_copy_somebody(chat):
     [author], bots, line = chat.newcomers(1, "#den", messages=8), chat.newcomers(20), chat.rare(3) + chat.filler(6)
     chat.say(author, 380, line)
@@ -133,6 +140,7 @@ def a_link_from_half_of_the_network(chat):
         two_pitches_and_a_new_link_each_to_one_site,
         one_asks_and_another_answers,
         two_campaigns_with_a_few_words_in_common,
+        two_scripts_with_one_word_in_common_and_their_own_waves,
         bots_that_copy_somebody,
         a_name_in_ever_new_sentences,
         each_sweeps_the_rooms_at_a_time_of_their_own,

@@ -26,6 +26,7 @@ STRAY_USES = 0.25
 FEWEST_IN_COMMON = 8
 """Rooms on a route that lies within another."""
 LEAST_PART, CLEAR_ANCHOR, ANCHOR_SLACK = 0.25, 0.9, 0.01
+_TURNOUT = NAMES.index("turnout")
 _HABITS = [NAMES.index(name) for name in ("repeats", "roaming", "devotion")]
 SAME_HABITS = 1.5
 """Groups whose links differ only in their ends are one if they also behave alike, within this factor."""
@@ -55,11 +56,12 @@ def best_first(verdicts: Sequence[Verdict]) -> list[Verdict]:
 
 
 def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
-    """Whether one word marks out the part, and the whole only adds people who lack it and has no such word itself."""
+    """Whether the whole only adds people who lack the word that marks out the part, or who keep other waves."""
     if common < max(MOST * part.size, LEAST_PART * whole.size) or part.probability < MOST * whole.probability:
         return False
     less_marked = part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK
-    return less_marked and whole.repeats < SAME_HABITS * part.repeats
+    out_of_step = part.pattern == "lockstep" and whole.features[_TURNOUT] < SAME_GROUP * part.features[_TURNOUT]
+    return bool(less_marked or out_of_step) and whole.repeats < SAME_HABITS * part.repeats
 
 
 def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[int], int]]) -> bool:

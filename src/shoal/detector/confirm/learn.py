@@ -104,7 +104,7 @@ def _fewest_acts(profile: Profile) -> list[int]:
         return [1, several] if more > twice and (apart or once > 2 * twice) else [1]
     if apart or several > 2 or not twice:
         return [several]
-    return [1, several] if tally.sums.singles >= MANY_SINGLES * profile.size else [1]
+    return [1, several] if more > twice or tally.sums.singles >= MANY_SINGLES * profile.size else [1]
 
 
 def _without(profile: Profile, share: float, enough: float) -> Profile:
