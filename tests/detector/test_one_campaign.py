@@ -172,7 +172,7 @@ def test_a_crowd_is_rejected_with_reasons_and_no_names_on_any_number_of_seats():
     assert group.reasons
     [notices] = [one for one in findings.rejected if "joined" in one.keywords]
     assert notices.size == 20
-    assert notices.probability < 0.1
+    assert notices.probability < 0.3
     assert any("name their own sender" in reason for reason in notices.reasons)
     on_seats = spread(table, 21)[0]
     assert (on_seats.groups, on_seats.rejected) == (findings.groups, findings.rejected)

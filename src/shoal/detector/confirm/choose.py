@@ -26,7 +26,7 @@ STRAY_USES = 0.25
 FEWEST_IN_COMMON = 8
 """Rooms on a route that lies within another."""
 LEAST_PART, CLEAR_ANCHOR, ANCHOR_SLACK = 0.25, 0.9, 0.01
-_TURNOUT = NAMES.index("turnout")
+_IN_STEP = NAMES.index("same_seconds")
 _HABITS = [NAMES.index(name) for name in ("repeats", "roaming", "devotion")]
 SAME_HABITS = 1.5
 """Groups whose links differ only in their ends are one if they also behave alike, within this factor."""
@@ -60,7 +60,7 @@ def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
     if common < max(MOST * part.size, LEAST_PART * whole.size) or part.probability < MOST * whole.probability:
         return False
     less_marked = part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK
-    out_of_step = part.pattern == "lockstep" and whole.features[_TURNOUT] < SAME_GROUP * part.features[_TURNOUT]
+    out_of_step = part.pattern == "lockstep" and whole.features[_IN_STEP] < SAME_GROUP * part.features[_IN_STEP]
     return bool(less_marked or out_of_step) and whole.repeats < SAME_HABITS * part.repeats
 
 
