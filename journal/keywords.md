@@ -55,3 +55,33 @@ always takes the slow way. A native module would be faster, but would need a com
 
 `keywords` is the definition and `bulk.py` the short cut. A property test holds them equal, and they also agreed on
 320,000 random strings of marks and on every code point below U+30000.
+
+## In C
+
+With the rules for disguises, a table cost 8 microseconds a message on real chat and 43 on text that is not ASCII. The last
+window's table is on the refresh's critical path, and a stand-in for a failed node makes a whole range's.
+
+Libraries came first. Each was given a far simpler rule than ours (words and links, no skeletons), on the #ubuntu logs:
+
+| Option | Microseconds a message, three runs | |
+|---|---|---|
+| polars: normalise, `extract_all`, hash | 1.7 to 2.2 | No look-behind or back-reference, so no stacked marks or spaced-out letters. 164 MB. |
+| PCRE2 with its JIT, from Python | 24 to 26 | An object for each word. |
+| RE2, from Python | 45 to 50 | The same, and it has polars' limits. |
+| Our scanner, all rules, the whole table | 1.0 to 1.4 | Kept. |
+
+The whole table, in windows of 7,500 messages, as CPU time on a machine with three times as many busy threads as cores:
+
+| Microseconds a message | Python at 31b22f7 | C at 5bea0bf | Stubs, Python and C |
+|---|---|---|---|
+| #ubuntu, 58 bytes a text | 7.9 to 9.6 | 1.4 to 2.3 | 1.9, 0.18 |
+| Gitter, 76 bytes | 13.3 to 15.8 | 1.6 to 2.2 | 1.7, 0.11 |
+| Gitter's texts that are not ASCII, 139 bytes | 43 to 48 | 2.5 to 2.6 | 1.5, 0.16 |
+
+The scanner works as the regular expressions did, on a text's shape, so each pattern became a few lines. Those expressions
+are now the tests' reference, and the fuzzer holds the two equal under the sanitizers. The table of characters is read in C
+too. I guessed that lowering the case once a text instead of once a word would save a seventh. It did not show above the
+noise, and stayed because it made two kinds of token one.
+
+A node used to make most of a period's last table 4 s early, and join the rest to it. A window of 19,000 messages now takes
+about 20 ms in all, and that code went.
