@@ -18,6 +18,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
@@ -98,6 +99,25 @@ def post_in_batches(files: list[Path], nodes: int, size: int) -> None:
     report(f"POST {size:,} lines at a time", seconds, f"{sent / seconds:9,.0f} lines a second")
 
 
+def do_casework(group: dict[str, Any], at: tuple[object, ...]) -> None:
+    """Each answer must name what it was asked about."""
+    id_, member, keyword = group["id"], group["members"][0], group["keywords"][0]
+    for what, arguments, expected in [
+        ("status", (), "n0"),
+        ("versions", (), "version"),
+        ("group", (id_,), member),
+        ("lookup --user", (member,), id_),
+        ("lookup --keyword", (keyword,), id_),
+        ("verdict", (id_, "watch", "--reason", "timing"), "watch"),
+        ("allow", ("weatherbot", "--reason", "ours"), "weatherbot"),
+        ("audit", (), "/v1/verdicts"),
+        ("token list", (), "admin"),
+    ]:
+        assert expected.encode() in shoal(what, *what.split(), *arguments, *at), what
+    assert member.encode() in shoal("export, as CSV", "export", "--format", "csv", *at[:2])
+    assert member.encode() in shoal("export --case", "export", "--group", id_, "--case", *at[:2])
+
+
 def use_cluster(cluster: local.LocalCluster, files: list[Path], lines: int, central: Result) -> None:
     client, at = Client(cluster), ("--cluster", cluster.directory, "--json")
     assert json.loads(shoal("send", "send", *files, *at)) == {"saved": lines, "late": 0, "rejected": 0}
@@ -114,6 +134,7 @@ def use_cluster(cluster: local.LocalCluster, files: list[Path], lines: int, cent
         response = client.ask("GET", f"/v1/messages?from={START}&to={END}")
         listed = sum(block.count(b"\n") for block in iter(lambda: response.read(1 << 20), b""))
     assert listed == central.messages
+    do_casework(next(group for group in json.loads(latest)["groups"] if group["keywords"]), at)
     peaks = [Path(f"/proc/{node.pid}/status").read_text().split("VmHWM:")[1] for node in cluster.processes.values()]
     print(f"  the largest node's peak was {max(int(peak.split()[0]) for peak in peaks) >> 10:,} MiB")
 

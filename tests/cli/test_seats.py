@@ -25,7 +25,7 @@ from shoal.windows.settings import Settings, Window
 
 @pytest.fixture(autouse=True)
 def many_cores(monkeypatch):
-    monkeypatch.setattr(workers, "WORTH_WORKERS_BYTES", 0)
+    monkeypatch.setattr(workers, "WORTH_A_WORKER_BYTES", 1)
     monkeypatch.setattr(workers, "usable_cores", lambda: 5)
 
 
@@ -75,7 +75,7 @@ def decomposed_without_summaries(held, team):
 
 def test_tucker3_is_run_on_the_pooled_rows(tmp_path):
     with workers.Workers(tmp_path) as started:
-        assert on_seats(started, Lanes(5, 5), range(5), 1, decomposed_without_summaries) == [pytest.approx(200)]
+        assert on_seats(started, Lanes(5, 5), range(5), 5, decomposed_without_summaries) == [pytest.approx(200)]
 
 
 def failing(how, team):
@@ -88,7 +88,7 @@ def failing(how, team):
 @pytest.mark.parametrize(("how", "error"), [("raises", ZeroDivisionError), ("dies", ChildProcessError)])
 def test_one_seat_that_fails_ends_the_run(tmp_path, how, error):
     with pytest.raises(error), workers.Workers(tmp_path) as started:
-        on_seats(started, Lanes(2, 2), [how, how], 1, failing)
+        on_seats(started, Lanes(2, 2), [how, how], 2, failing)
 
 
 def test_shelved_records_come_back_whatever_blocks_they_span(tmp_path):

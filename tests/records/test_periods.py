@@ -27,7 +27,7 @@ def test_plain_lines_are_counted_without_being_parsed(count, monkeypatch):
 
 def test_other_lines_are_parsed_in_workers(tmp_path, monkeypatch):
     monkeypatch.setattr(workers, "MOST_WORKERS", 2)
-    monkeypatch.setattr(workers, "WORTH_WORKERS_BYTES", 0)
+    monkeypatch.setattr(workers, "WORTH_A_WORKER_BYTES", 1)
     with workers.Workers(tmp_path) as crew:
         assert message_periods(crew, [line("1970-01-01T00:16:40Z"), line(1001), b""] * 9, 100) == {1000: 18}
 

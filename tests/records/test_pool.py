@@ -13,7 +13,7 @@ def paths(request, tmp_path, monkeypatch):
     """Two relays' overlapping sightings, an early alias, and a bad line at the end of each."""
     monkeypatch.setattr(pool, "CHUNK_BYTES", 20_000)
     monkeypatch.setattr(workers, "MOST_WORKERS", 2 if request.param == "in workers" else 1)
-    monkeypatch.setattr(workers, "WORTH_WORKERS_BYTES", 30_000)
+    monkeypatch.setattr(workers, "WORTH_A_WORKER_BYTES", 30_000)
     for relay, ids in (("a", range(1000)), ("b", range(500, 1500))):
         lines = [
             {"id": i, "ts": 1000 + i / 10, "relay": relay, "room": "#r", "user": f"u{i % 97}", "text": "x"} for i in ids

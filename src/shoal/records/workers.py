@@ -21,7 +21,7 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 MOST_WORKERS = 16  # one process reads the files, and cannot feed more
-WORTH_WORKERS_BYTES = 24 << 20  # less input is done before a worker has started
+WORTH_A_WORKER_BYTES = 24 << 20  # analysing so much takes about as long as starting a process
 LONG_BYTES = 4096
 _ALIGNMENT = 64
 
@@ -57,18 +57,19 @@ class Workers:
         with _explaining_deaths():
             for item in items:
                 self._given_bytes += size_bytes(item)
-                if self.worth(self._given_bytes) == 1:
+                if (worth := self.worth(self._given_bytes)) == 1:
                     yield work(item)
                     continue
                 pending.append(self._started().submit(work, item))
-                while pending and (pending[0].done() or len(pending) > 3 * self.count):
+                most = 3 * worth if worth == self.count else worth  # the pool starts a process for each waiting item
+                while pending and (pending[0].done() or len(pending) >= most):
                     yield pending.popleft().result()
             while pending:
                 yield pending.popleft().result()
 
     def worth(self, size_bytes: int) -> int:
         """How many processes so much input repays."""
-        return self.count if size_bytes >= WORTH_WORKERS_BYTES else 1
+        return max(1, min(self.count, size_bytes // WORTH_A_WORKER_BYTES))
 
     def together(self, jobs: Sequence[Callable[[], R]]) -> list[R]:
         """Runs at most `count` jobs at once, so they may wait for each other. The first error is raised at once."""
