@@ -15,6 +15,7 @@ from shoal.client.cluster import Cluster
 from shoal.client.sender import CHUNK_BYTES, send_chunks
 from shoal.deploy.local import cluster as local
 from shoal.deploy.local.replay import drive, is_one_refresh, whole_result
+from shoal.deploy.settings import DEFAULT_NODES
 from shoal.records.files import BadFile, Chunk, chunks
 from shoal.records.layout import Layout
 from shoal.records.rows import OnNote
@@ -69,7 +70,7 @@ def _rereadable(path: str) -> Iterator[_Input]:
 def fitting_nodes(sightings: int, cores: int) -> int:
     """A node uses one core."""
     useful = min(sightings // SIGHTINGS_WORTH_A_NODE, cores, LEAST_LANES)
-    return max(useful, local.DEFAULT_NODES)
+    return max(useful, DEFAULT_NODES)
 
 
 def _on_cluster(inputs: Sequence[_Input], layout: Layout, nodes: int | None) -> tuple[Result, int]:

@@ -4,7 +4,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
-from scipy.sparse import csc_array
 
 from shoal.arrays import Array
 from shoal.arrays.ordering import Keys, in_order
@@ -93,6 +92,8 @@ def _added(values: Array, place: Array, count: int) -> Array:
         totals = np.zeros(count, _wide(values))
         np.add.at(totals, place, values.astype(totals.dtype, copy=False))
         return narrowed(totals)
+    from scipy.sparse import csc_array  # a tenth of a second, which commands that only import this must not pay
+
     picks = csc_array((np.ones(len(place), _wide(values)), place, np.arange(len(place) + 1)), (count, len(place)))
     return narrowed(picks @ values.astype(picks.dtype, copy=False))
 

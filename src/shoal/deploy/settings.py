@@ -5,6 +5,7 @@ from typing import Any
 from shoal.runtime.errors import CommandError
 from shoal.windows.settings import LEAST_LANES, Settings
 
+DEFAULT_NODES = 3  # of a cluster on one machine
 SETTING_FLAGS = {
     "window_s": "--window",
     "every_s": "--every",

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from scipy.optimize import linear_sum_assignment
 
 from shoal.detector.findings import Group
 
@@ -48,6 +47,8 @@ class Agreement(msgspec.Struct, frozen=True):
 def compare(
     result_groups: Sequence[Group], result_fit: float, central_groups: Sequence[Group], central_fit: float
 ) -> Agreement:
+    from scipy.optimize import linear_sum_assignment  # slow to load, and no seat of a central run needs it
+
     f1 = _member_f1(result_groups, central_groups)
     # A pair within the tolerance outweighs any gain in F1 among pairs outside it.
     ours, theirs = linear_sum_assignment(f1 + (f1 >= LEAST_F1) * len(f1), maximize=True)

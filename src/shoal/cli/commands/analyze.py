@@ -7,7 +7,7 @@ import msgspec
 
 from shoal.cli import files, options, render
 from shoal.client.rejects import Rejects
-from shoal.deploy.local import cluster as local
+from shoal.deploy.settings import DEFAULT_NODES
 from shoal.records.layout import Layout
 from shoal.refresh.result import Result
 from shoal.runtime.signals import stop_on_signals
@@ -23,7 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=options.node_count,
         metavar="N",
         help="replay through a temporary cluster of this many nodes "
-        f"(default: {local.DEFAULT_NODES}, or for large files one a core, up to {LEAST_LANES})",
+        f"(default: {DEFAULT_NODES}, or for large files one a core, up to {LEAST_LANES})",
     )
     where.add_argument("--central", action="store_true", help="pool the files, with no cluster")
     options.add_merge(parser)

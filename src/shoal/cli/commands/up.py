@@ -8,13 +8,14 @@ from typing import NoReturn
 
 from shoal.cli import options
 from shoal.deploy.local import cluster as local
+from shoal.deploy.settings import DEFAULT_NODES
 from shoal.runtime.signals import Stopped, stop_on_signals
 from shoal.runtime.terminal import counted, note
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
-        "--nodes", type=options.node_count, metavar="N", help=f"how many nodes (default: {local.DEFAULT_NODES})"
+        "--nodes", type=options.node_count, metavar="N", help=f"how many nodes (default: {DEFAULT_NODES})"
     )
     parser.add_argument("--dir", type=Path, required=True, metavar="D", help="the cluster's folder, new or to resume")
     parser.add_argument("--etcd", action="store_true", help="keep the ledger in three etcd members, not in SQLite")

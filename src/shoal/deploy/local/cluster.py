@@ -15,14 +15,13 @@ from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, write_private
 from shoal.deploy.local.etcd import PORTS_NEEDED, LocalMember, local_members, local_ports
 from shoal.deploy.local.layout import LocalFolder, url_of
 from shoal.deploy.local.ports import HOST, Ports
-from shoal.deploy.settings import SETTING_FLAGS, settings_for
+from shoal.deploy.settings import DEFAULT_NODES, SETTING_FLAGS, settings_for
 from shoal.node.config import NodeConfig
 from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, note, progress
 
-DEFAULT_NODES = 3
 STOP_GRACE_S = 5.0
 ROSTER_POLL_S = 2.0
 
