@@ -36,6 +36,10 @@ that it did publish hold:
 | `far-region` | A listing of six seconds took 50 s | It fetched each window in turn, and twice. |
 | `random-joint-faults`, on a machine with four times too much work | Unhealthy for two minutes after every node was back | A failed range's next try stood last in the queue, and each refresh cut the first reissue short. |
 
+One finding stands. In `webhook` a slow query outlived four restarts in turn, and got 422. A node that a query kills, and
+that is started again at once, looks the same from outside. A 503 would have clients repeat a deadly query for ever, and a
+higher count only moves the case. Telling them apart needs the cause of each death, which nothing records.
+
 ## Trials of release 0.1.0
 
 Clusters of 5 and of 21 nodes on one machine, with 2 s windows and a refresh every 6 s. The hub scenarios have 18 nodes
