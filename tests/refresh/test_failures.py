@@ -4,7 +4,10 @@ import asyncio
 
 import pytest
 
+from shoal.refresh.archive.entries import Head
 from shoal.refresh.lead.casualties import CannotAnalyse
+from shoal.refresh.lead.failures import NotTried, with_failure
+from shoal.windows.settings import Settings
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
 from tests.simulation.world import EPOCH
@@ -71,6 +74,17 @@ def test_a_failed_range_is_made_again_though_refreshes_leave_no_time_for_it():
         cure(stage)
 
     perform(script)
+
+
+def test_a_range_that_waits_for_anothers_casualties_does_not_back_off():
+    head, settings = Head(done=900), Settings(lanes=1)
+    for _ in range(3):
+        head = with_failure(head, 900, NotTried("it overlaps"), settings)
+    assert (
+        head.failed[0].retry_at
+        == with_failure(head, 900, CannotAnalyse("no room"), settings).failed[0].retry_at
+        == 1800
+    )
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -20,6 +20,10 @@ RETRY_BACK_OFF = 8  # 1, 8 and 64 periods: three more tries in a day of quarter 
 log = logging.getLogger(__name__)
 
 
+class NotTried(CannotAnalyse):
+    """The range overlaps one whose casualties are still away. That says nothing of it, so it costs no try."""
+
+
 @contextlib.contextmanager
 def errors_as_failure() -> Iterator[None]:
     """An error that stopped the lead would stop each of its stand-ins too."""
@@ -48,12 +52,11 @@ def uncounted(end: int, settings: Settings) -> Result:
 def with_failure(head: Head, end: int, error: CannotAnalyse, settings: Settings) -> Head:
     """The range leaves every queue until its next try. One that only overlaps a deadly range is not deadly itself."""
     if before := head.failure_of(end):
-        tries, casualties = before.tries + 1, before.casualties or error.casualties
+        tries, casualties = before.tries, before.casualties or error.casualties
     else:
-        tries, casualties = (
-            1,
-            () if head.deadly_within(end - settings.horizon_s, end, settings.horizon_s) else error.casualties,
-        )
-    retry_at = max(head.done, end) + settings.every_s * RETRY_BACK_OFF ** (tries - 1)
+        overlaps = head.deadly_within(end - settings.horizon_s, end, settings.horizon_s)
+        tries, casualties = 0, () if overlaps else error.casualties
+    periods, tries = (1, tries) if isinstance(error, NotTried) else (RETRY_BACK_OFF**tries, tries + 1)
+    retry_at = max(head.done, end) + settings.every_s * periods
     rest = head.without(end)
     return replace(rest, failed=(*rest.failed, Failure(end, str(error), casualties, tries, retry_at))[-MOST_FAILED:])

@@ -10,7 +10,7 @@ from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
-from shoal.refresh.lead.failures import errors_as_failure, uncounted, with_failure
+from shoal.refresh.lead.failures import NotTried, errors_as_failure, uncounted, with_failure
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
@@ -68,7 +68,7 @@ class Ranges:
         question = Question(end - settings.horizon_s, end)
         for failure in head.deadly_within(question.start, end, settings.horizon_s):
             if failure.end != end and any(name in self._calendar.page.away for name in failure.casualties):
-                raise CannotAnalyse(f"it overlaps the range that ends at {moment(failure.end)}: {failure.reason}")
+                raise NotTried(f"it overlaps the range that ends at {moment(failure.end)}: {failure.reason}")
         await casualties.check()
         if result := await self._run_job(Job(question, read_through, unless=unless), casualties):
             doubt_gaps(self._keeper, result.coverage, started)
