@@ -82,3 +82,33 @@ would hide the wait of all those behind them. When a full queue stops generation
 
 The report's `backlog` was first sampled just after each dispatch, so a healthy feed almost never showed 0, and a test
 that waited for 0 took up to 117 s. It is now counted down as each answer arrives.
+
+## Against real chat
+
+| Measure | Generated, 45,673 messages | #ubuntu logs, 46,252 messages |
+|---|---|---|
+| Words a message: mean; mu and sigma of the logarithm | 10.7; 1.92, 0.97 | 10.3; 1.92, 0.97 |
+| Zipf slope over ranks 10 to 10,000 | 1.04 | 1.11 |
+| Distinct words that occur once | 45% | 48% |
+| Written by the top tenth of speakers | 50% | 48% |
+| Starts with another speaker's name | 44% | 44% |
+| A word outside the top 500, said again by its user within 2 minutes; when shuffled | 11.6%; 1.4% | 13.6%; 0.2% |
+| The same text from another user of the room | 1.7% | 0.6% |
+
+The generated column is `--preset no-groups --users 2000`. The logs are those of Kummerfeld et al., "A Large-Scale
+Corpus for Conversation Disentanglement" (ACL 2019, CC BY 4.0).
+
+## What it costs
+
+Measured on a shared 32-core AMD EPYC machine. Files and truth are three runs each; a feed is one run of 40 s into a
+server that only acknowledges.
+
+| Command | Makes | Takes |
+|---|---|---|
+| `--out D --users 3000` | 74,000 messages, 33 MB | 1.3 to 1.7 s |
+| `--out D --users 200000 --workers 4` | 4.5 million messages, 2.0 GB | 9.2 to 11.2 s |
+| `--truth F --preset lanternet --workers 4` | The counts of 45 million messages | 6.0 to 6.9 s |
+| `--cluster D --preset lanternet --relay 7` | 2,300 sightings a second | 1.9% of a core, 131 MiB; first batch after 1.4 s |
+| `--cluster D --preset lanternet --relay 0-49` | 114,000 sightings a second | 46% of a core, 223 MiB |
+
+A cut relay also holds its backlog in memory, at 155 bytes a sighting.

@@ -64,4 +64,4 @@ Other changes lie between the two as well.
 
 Our guess about `analyze` was wrong, or not the whole cause. Twelve nodes were no faster than three beyond the spread of
 the runs, and used about a sixth more CPU. The gap to `--central` stood at about 2.5 times.
-[Analyze on nodes](analyze-on-nodes.md) has the cause, and [Commands](../docs/commands.md#speed) today's figures.
+[Analyze on nodes](analyze-on-nodes.md) has the cause, and [Commands](figures-0.1.0.md#each-command) today's figures.

@@ -99,3 +99,24 @@ code never needed that. With the check whole again, 119 seeds of 1,000 catch `fe
 
 The workers' plan and sums are replaced by one node reading every lane. The links, the disk and the ledger are models,
 so their own code is tested apart. Clusters have at most nine nodes, and only 20 seeds route over a grid of several rows.
+
+## Runs for release 0.2.0
+
+| Seeds | Violations | Faults | Acknowledged records | Results | Reissues | With missing windows | Failed, then made again | Outages |
+|---|---|---|---|---|---|---|---|---|
+| 910000 to 911999 | 0 | 31,269 | 341,645 | 61,355 | 22,267 | 348 | 19 | 555 |
+| 1010000 to 1010099 | 0 | 1,595 | 78,045 | 3,939 | 1,813 | 61 | 5 | 33 |
+
+Each variant is a known way to lose data, patched in from the tests:
+
+| Variant | Seeds that catch it |
+|---|---|
+| `catch-up-without-epoch` | 2 of 1,000, at 8d3b3d6 |
+| `vouch-once-closed` | 45 of 1,000, at 8d3b3d6 |
+| `store-in-place` | 54 of 1,000, at 8d3b3d6 |
+| `fenced-member-confirms` | 123 of 1,000, at 8d3b3d6 |
+| `acknowledge-before-sync` | 1,000 of 1,000, at 8d3b3d6 |
+| `reissue-only-the-published` | 91 of 100 |
+| `expire-on-time` | 45 of 100 |
+| `query-only-the-closed` | 53 of 100 |
+| `publish-the-draft` | Only its scripted race was run |
