@@ -17,7 +17,7 @@ gap for up to 150 s behind each node, and two wiped disks in one window could lo
 |---|---|
 | Leave it, and tell operators to wait a window between restarts | 400 nodes would take 17 hours. |
 | On a clean stop, leave a token on the disk and in the ledger; vouch if they match | Helps upgrades, and not crashes. Not built. |
-| Copy the window from both mates, then vouch | Loses data, as the design study's search showed. |
+| Copy the window from both mates, then vouch | Loses data, as an exhaustive search of an early model showed. |
 | **Begin a new epoch, copy, then vouch** | Kept. |
 
 The plain copy fails like this. A confirms a batch and loses its disk. A restarts and copies from B and C, who have not

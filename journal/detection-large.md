@@ -1,6 +1,6 @@
 # Hard groups in large networks
 
-Figures are mean member F1 of central runs. "Rooms" is the design study's generator. We tuned on seeds under 100.
+Figures are mean member F1 of central runs. "Rooms" is a second generator, of room-shaped chat. We tuned on seeds under 100.
 
 ## Where groups were lost
 

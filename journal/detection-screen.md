@@ -1,6 +1,6 @@
 # What the screen keeps, and how it is weighed
 
-Figures are mean member F1 on development seeds. "Rooms" is the design study's generator. "Planted" is real chat with
+Figures are mean member F1 on development seeds. "Rooms" is a second generator, of room-shaped chat. "Planted" is real chat with
 21 groups written in its own words. "Zoo" is 29 odd campaigns at once, written to break the detector.
 
 ## The problem

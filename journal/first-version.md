@@ -8,7 +8,7 @@ today's modules, so they cannot run there. One script that uses only the `shoal`
 ## Method
 
 A 32-core AMD EPYC machine ran nothing else. The tag and commit aff27b0 took turns, three times. Each turn had a new seed
-(7200 to 7202) of the design study's room-shaped chat, the same for both: 125,000 users, 2.8 million messages in 8.4
+(7200 to 7202) of a second generator's room-shaped chat, the same for both: 125,000 users, 2.8 million messages in 8.4
 million lines, and 28 planted groups. With `OPENBLAS_NUM_THREADS=1`, each measurement did this on a fresh cluster:
 
 1. `shoal up --nodes 25 --clock START --merge M`.

@@ -32,7 +32,7 @@ Pausing the clerk itself stops the ledger, as pausing the disk would.
 
 ## An etcd member that may have a bad disk
 
-The design study showed a member on an old or empty disk voting an acknowledged write away. An empty disk is plain to
+An early experiment showed a member on an old or empty disk voting an acknowledged write away. An empty disk is plain to
 see. An old one is not.
 
 | Rule | Verdict |

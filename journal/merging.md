@@ -10,13 +10,13 @@ Each node holds the rows of its own users, and only summaries may travel. The re
 - **Rounds** has every node compress its rows against the same keyword and time factors, adds the summaries up, and
   repeats. It is the central iteration with its sums spread out.
 
-The design study, with simulated nodes, found that `once` kept 4 of 17 groups at 400 nodes and `rounds` kept all 17.
+An early prototype, with simulated nodes, found that `once` kept 4 of 17 groups at 400 nodes and `rounds` kept all 17.
 Both are built, and `rounds` is the default. The first commit that ran from traffic to groups is tagged
 `first-end-to-end`: 87dd5e834ffb695406adfbe3dd8cdbfcd6971823.
 
 ## On the running cluster
 
-`shoal analyze --nodes N --merge M` at commit c5f0fbb, on the design study's room-shaped chat: 29,146 users, 668,991
+`shoal analyze --nodes N --merge M` at commit c5f0fbb, on a second generator's room-shaped chat: 29,146 users, 668,991
 messages and 28 planted groups, all of which `--central` finds. The two took turns, three runs each. All nodes shared
 8 cores of a machine that was busy with other work, so the seconds are rough, and grow with the node count.
 

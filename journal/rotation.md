@@ -3,7 +3,7 @@
 ## The problem
 
 Nodes own time windows in rotation and ship only summaries. Taken literally, that has one node own a whole slot. The
-design study worked out what that means at Lanternet's size: a million sightings a second on one node, and 394 of 400
+first design worked out what that means at Lanternet's size: a million sightings a second on one node, and 394 of 400
 idle in each refresh. It is a central collector that moves every 150 seconds.
 
 ## Options

@@ -2,7 +2,7 @@
 
 A relay's batch holds users of nearly every lane, so each node has something for every other, several times a second.
 Sent directly, that is a call to each of 399 peers for about three records. On a grid it is 19 calls along the row and
-19 down the column, but each record travels twice. The design study estimated 13% of a core for direct sends at 400
+19 down the column, but each record travels twice. We had estimated 13% of a core for direct sends at 400
 nodes and 4% for the grid, from a cost of about 25 us a call.
 
 That cost was the first wrong guess. In a running node, with cold caches on a busy machine, a call cost about 600 us.

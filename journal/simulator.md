@@ -2,7 +2,7 @@
 
 ## The problem
 
-Saving, sealing, repair and leading were written in one go, and passed 83 end-to-end tests. The design study's search
+Saving, sealing, repair and leading were written in one go, and passed 83 end-to-end tests. An early model's search
 covers one window, with no repair, crew change or retention, and it searches a model and not the code. A fault run on
 real processes takes seconds for each fault and never repeats. The races that lose data need three or four rare things
 in the right order.

@@ -8,7 +8,7 @@ the same moment. That is exactly what the detector looks for.
 
 ## Lanes by name, so that factors never need aligning
 
-The design study's answer stands: a name's hash picks its lane, so all sightings of a name meet at one owner, and a
+The first design's answer stands: a name's hash picks its lane, so all sightings of a name meet at one owner, and a
 person's row is whole on one node. Lanes by room or relay would split rows, and user factors would have to be matched
 across summaries. What is left is renames, which put one person's names in different lanes.
 

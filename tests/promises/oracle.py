@@ -1,4 +1,4 @@
-"""What an answer may say, worked out from the contract and from what was sent and acknowledged.
+"""What an answer may say, worked out from the documented rules and from what was sent and acknowledged.
 
 A record that was sent but not yet acknowledged may or may not count, so the oracle gives bounds. They meet when
 nothing is in doubt, as in the read-back.

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from tests.promises.counting import describe
 from tests.promises.history import missing_windows
 
-ANSWERS = {  # every status that the contract allows a well-formed call
+ANSWERS = {  # every status that the API allows a well-formed call
     "send": {200, 422, 503},
     "latest": {200, 404, 503},
     "version": {200, 404, 503},

@@ -1,4 +1,4 @@
-"""The oracle's names and aliases, against the contract's own sentences."""
+"""The oracle's names and aliases, against the rules in docs/records.md."""
 
 import pytest
 
