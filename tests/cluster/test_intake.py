@@ -116,3 +116,24 @@ def test_lines_refused_for_their_time_fail_send_and_status_names_their_relay(liv
     status = live.status()
     assert (status["healthy"], status["nodes"][0]["untimely_relays"]) == (False, {"hasty": 1})
     assert "relay hasty" in status["summary"]
+
+
+def test_a_name_over_its_quota_is_refused_on_every_node_and_nobody_else_is(tmp_path):
+    def paste(number):
+        return sighting(f"p{number}", START + 1, "Loud") | {"text": "word " * 20_000}
+
+    quiet = [sighting(f"q{number}", START + 1, f"quiet{number}") for number in range(60)]
+    with rig(3, clock=START, window_s=10) as cluster:  # 4 MiB, which the 42nd paste passes
+        for number in range(42):
+            assert cluster.call("POST", "/v1/records", paste(number), node=f"n{number % 3}").json()["saved"] == 1
+        for node in cluster.names:
+            answer = cluster.call("POST", "/v1/records", paste(42), node=node)
+            assert (answer.status, "limit of 4 MiB" in answer.json()["error"]) == (422, True)
+        assert cluster.save([paste(0)])["saved"] == 1, "sending again is safe"
+        receipt = cluster.save([*quiet, paste(43), alias("loud", START + 9, "loud"), paste(44) | {"ts": START + 11}])
+        assert (receipt["saved"], receipt["over_quota"], receipt["rejected"][0]["line"]) == (62, 1, 61)
+        (path := tmp_path / "chat.jsonl").write_text(json_lines([paste(45), quiet[0]]))
+        sent = json.loads(shoal("send", path, "--json", "--cluster", cluster.directory, status=1).stdout)
+        assert sent == {"saved": 1, "late": 0, "rejected": 1, "over_quota": 1}
+        cluster.close_through(END)
+        assert cluster.latest()["messages"] == 42 + 60 + 1

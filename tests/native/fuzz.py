@@ -7,7 +7,7 @@ import argparse
 import contextlib
 import json
 import random
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import groupby
 
 import msgspec
@@ -17,7 +17,7 @@ from shoal.native import blobs, speakers
 from shoal.native.copies import RecordSet, distinct
 from shoal.native.lines import count_line_feeds
 from shoal.records.parse import ROW, parse
-from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
+from shoal.records.record import Alias, Heard, Message, Stamp, decode, encode, stable_hash
 from shoal.records.table import Table
 from tests.native import reference
 from tests.native.counting import check_counting
@@ -149,6 +149,23 @@ def check_speakers(rng, records):
         speakers.runs(damaged(rng, blob))
 
 
+def check_quota(rng, records):
+    def account(record):
+        return stable_hash(each.user) + isinstance(each, Alias) if hasattr(each := decode(record), "user") else None
+
+    records, most, spent, expected = [*records, encode(Heard("r", 1.0))], rng.choice((1, 200, 5000)), {}, Counter()
+    for _ in range(3):
+        wave = rng.choices(records, k=rng.randrange(9))
+        over = {account(record) for record in wave if expected[account(record)] >= most}
+        kept = [record for record in wave if account(record) not in over]
+        assert speakers.admit(b"".join(wave), spent, most, 7) == (b"".join(kept), over)
+        for record in filter(account, kept):
+            expected[account(record)] += len(record) + 7
+        assert spent == expected
+    with contextlib.suppress(ValueError):
+        speakers.admit(damaged(rng, b"".join(records)), spent, most, 7)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=1000)
@@ -160,6 +177,7 @@ def main():
         check_dealing(parsed, rng.choice((1, 12, 400)))
         check_blobs(rng, parsed.records)
         check_speakers(rng, parsed.records)
+        check_quota(rng, parsed.records)
         check_tables(rng, parsed.records)
         if rng.random() < 0.1:
             check_counting(rng.randrange(2**32))

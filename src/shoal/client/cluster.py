@@ -57,13 +57,14 @@ class RejectedLine(msgspec.Struct):
 class Receipt(msgspec.Struct):
     """The answer to a save. Lines are numbered from 1 within the request.
 
-    `untimely` of the rejected lines were refused only for their time.
+    `untimely` of the rejected lines were refused only for their time, and `over_quota` only for their user's volume.
     """
 
     saved: int
     late: int
     rejected: list[RejectedLine]
     untimely: int = 0
+    over_quota: int = 0
 
 
 @dataclass

@@ -20,12 +20,20 @@ MOST_IN_FLIGHT = 128
 
 
 class Sent(msgspec.Struct, omit_defaults=True):
-    """`untimely` of the `rejected` lines were refused only for their time. It is not printed when 0."""
+    """The sums of the receipts. `untimely` and `over_quota` are among the `rejected`, and are not printed when 0."""
 
     saved: int
     late: int
     rejected: int
     untimely: int = 0
+    over_quota: int = 0
+
+    def add(self, receipt: Receipt) -> None:
+        """All but its rejected lines, which are counted where they are reported."""
+        self.saved += receipt.saved
+        self.late += receipt.late
+        self.untimely += receipt.untimely
+        self.over_quota += receipt.over_quota
 
 
 async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: float = math.inf) -> Sent:
@@ -60,8 +68,8 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: flo
                 started.remove(save)
                 room.release()
                 _report(chunk, receipt, rejects)
-                untimely = sent.untimely + receipt.untimely
-                sent = Sent(sent.saved + receipt.saved, sent.late + receipt.late, rejects.count, untimely)
+                sent.add(receipt)
+                sent.rejected = rejects.count
                 bar.update(len(chunk.body))
         await reader
     finally:

@@ -40,7 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     sent = asyncio.run(_follow(arguments) if arguments.follow else _send(arguments))
     print_sent(sent, arguments)
-    return int(sent.untimely > 0 or (sent.rejected > 0 and (arguments.strict or sent.saved == 0)))
+    return int(sent.untimely + sent.over_quota > 0 or (sent.rejected > 0 and (arguments.strict or sent.saved == 0)))
 
 
 def print_sent(sent: Sent, arguments: argparse.Namespace) -> None:

@@ -89,9 +89,7 @@ class Delivery:
             note("the cluster takes lines again")
 
     def _account(self, batch: Chunk, receipt: Receipt) -> None:
-        self.sent.saved += receipt.saved
-        self.sent.late += receipt.late
-        self.sent.untimely += receipt.untimely
+        self.sent.add(receipt)
         if receipt.rejected:
             lines = batch.body.split(b"\n")
             kept = [

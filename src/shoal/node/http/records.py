@@ -22,6 +22,7 @@ from shoal.records.parse import Parsed, parse
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import spawn
 from shoal.windows.save.intake import Receipt
+from shoal.windows.save.quota import over_quota
 
 MOST_BODY_BYTES = 16 << 20
 MOST_BYTES_IN_FLIGHT = 64 << 20
@@ -106,6 +107,7 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
         sum(each.late for each in receipts),
         [rejection for each in receipts for rejection in each.rejected],
         sum(each.untimely for each in receipts),
+        sum(each.over_quota for each in receipts),
     )
 
 
@@ -114,7 +116,8 @@ async def _save(parts: Parts, parsed: Parsed) -> Receipt:
     receipt = await parts.keeper.intake.take(parsed)
     parts.casework.sightings.note(parsed, receipt.rejected)
     if receipt.untimely:
-        refused = np.isin(parsed.rows["line"], [each.line for each in receipt.rejected])
+        too_much = over_quota(parts.keeper.calendar.settings)
+        refused = np.isin(parsed.rows["line"], [each.line for each in receipt.rejected if each.reason != too_much])
         parts.gauges.note_untimely(parsed.only(refused).relays)
     return receipt
 

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
@@ -17,6 +18,7 @@ from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
+from shoal.windows.save.quota import accounts_of, over_quota
 from shoal.windows.save.routing import Router
 from shoal.windows.save.waves import Parcels
 from shoal.windows.settings import MOST_SKIPPED, Window
@@ -28,13 +30,15 @@ RETRY_PAUSE_S = 0.25
 class Receipt(msgspec.Struct, omit_defaults=True):
     """`late` counts the saved records that went to a later window than their own.
 
-    `untimely` counts the rejected lines that were sound, but too old or too far ahead. It is absent when 0.
+    `untimely` counts the rejected lines that were sound, but too old or too far ahead, and `over_quota` those whose
+    user had saved all that one name may in a window. Each is absent when 0.
     """
 
     saved: int
     late: int
     rejected: list[Rejected]
     untimely: int = 0
+    over_quota: int = 0
 
 
 class Intake:
@@ -48,13 +52,18 @@ class Intake:
         refused = [Rejected(parsed.rows["line"].item(row), reason) for row, reason in untimely.items()]
         if untimely:
             parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), list(untimely)))
-        rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
         while True:
             with contextlib.suppress(LanesGrew):
-                return Receipt(len(parsed.rows), await self._deal_and_save(parsed), rejected, len(untimely))
+                late, is_over = await self._deal_and_save(parsed)
+                break
+        if over := parsed.rows["line"][is_over].tolist():
+            reason = over_quota(self._calendar.settings)
+            refused += [Rejected(line, reason) for line in over]
+        rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
+        return Receipt(len(parsed.rows) - len(over), late, rejected, len(untimely), len(over))
 
-    async def _deal_and_save(self, parsed: Parsed) -> int:
-        """Returns how many records were late."""
+    async def _deal_and_save(self, parsed: Parsed) -> tuple[int, NDArray[np.bool_]]:
+        """Returns how many records were late, and which rows were over their quota."""
         settings = self._calendar.settings
         pieces = Pieces(parsed.name_hash, settings, self._calendar.page.closed + 1)
         lanes, slots = pieces.of_rows, parsed.spans(settings.window_s)
@@ -71,9 +80,16 @@ class Intake:
                 notes[lanes.item(row), slots.item(row)].append(encode(stamp))
 
         parcels = {Window._make(at): b"".join((blob, *notes[at])) if at in notes else blob for at, blob in hands}
-        late = await self._save(parcels, pieces)
+        late, refused = await self._save(parcels, pieces)
         self._heard.note_saved(key for key in heard if key[:2] not in late)
-        return blobs.count(blob for at, blob in hands if at in late) if late else 0
+        is_over = np.zeros(len(parsed.rows), np.bool_)
+        for (lane, slot), accounts in refused.items():
+            is_over |= (
+                (lanes == lane) & (slots == slot) & np.isin(accounts_of(parsed), np.fromiter(accounts, np.uint64))
+            )
+        if refused:
+            hands, _ = parsed.only(~is_over).deal(lanes[~is_over], slots[~is_over])
+        return blobs.count(blob for at, blob in hands if at in late) if late else 0, is_over
 
     def _untimely(self, parsed: Parsed) -> dict[int, str]:
         settings, now = self._calendar.settings, self._now()
@@ -88,14 +104,16 @@ class Intake:
                 untimely[row] = f"ts is {ts[row] - now:.0f} s ahead of the clock, and the limit is {limit_s} s"
         return untimely
 
-    async def _save(self, pending: Parcels, pieces: Pieces) -> dict[Window, Window]:
-        """Saves each parcel, keyed by piece and slot, and says where those that could not go to their own slot went.
+    async def _save(
+        self, pending: Parcels, pieces: Pieces
+    ) -> tuple[dict[Window, Window], dict[Window, frozenset[int]]]:
+        """Saves each parcel, keyed by piece and slot. Says where the late ones went, and which accounts were refused.
 
         A save that takes longer than a window would always find the first open one closed. So from its second miss on,
         it aims at the slot in which a save as slow as the last would end.
         """
         loop, settings, moved = asyncio.get_running_loop(), self._calendar.settings, dict[Window, Window]()
-        give_up_at, aim_at = None, 0.0
+        give_up_at, aim_at, refused = None, 0.0, dict[Window, frozenset[int]]()
         while pending:
             began, is_retry = loop.time(), bool(moved)
             await self._calendar.open(
@@ -110,9 +128,12 @@ class Intake:
             pending = {own: some for own, some in pending.items() if sent.get(own, own) in unsaved} if unsaved else {}
             if is_retry and settings.clock is None and "closed" in unsaved.values():
                 aim_at = self._now() + loop.time() - began
-            for own in pending:
+            for own in list(pending):
                 target = sent.get(own, own)
-                if unsaved[target] == "closed":
+                if isinstance(fate := unsaved[target], frozenset):
+                    refused[own] = fate
+                    del pending[own]
+                elif fate == "closed":
                     moved[own] = self._later(own, max(target.slot + 1, settings.slot(aim_at)))
                 elif give_up_at and (slot := self._slot_with_new_crew(own, target)):
                     moved[own] = self._later(own, slot)
@@ -123,7 +144,7 @@ class Intake:
                 await asyncio.sleep(RETRY_PAUSE_S)
         if aim_at:  # what is acknowledged lies no further ahead than the next slot
             await asyncio.sleep((settings.slot(aim_at) - 1) * settings.window_s - self._now())
-        return moved
+        return moved, refused
 
     def _slot_with_new_crew(self, own: Window, window: Window) -> int | None:
         """Once most of a window's crew is marked away, its lane's records move on to a slot with another crew."""

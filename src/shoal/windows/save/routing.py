@@ -86,8 +86,8 @@ class _Leg:
         except Unavailable:
             return await self.send(parcels, turn + 1)
         if again := {window: parcels[window] for window, why in unsaved.items() if why == "unknown"}:
-            closed = {window: why for window, why in unsaved.items() if why == "closed"}
-            return closed | await self.send(again, turn + 1)
+            known = {window: why for window, why in unsaved.items() if window not in again}
+            return known | await self.send(again, turn + 1)
         return unsaved
 
 

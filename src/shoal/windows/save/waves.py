@@ -11,7 +11,8 @@ from shoal.runtime.tasks import spawn
 from shoal.windows.settings import Window
 
 Parcels = dict[Window, bytes]  # a blob of records for each
-Unsaved = dict[Window, Literal["closed", "unknown"]]
+Fate = Literal["closed", "unknown"] | frozenset[int]  # or saved, but for the records of these accounts: see quota.py
+Unsaved = dict[Window, Fate]
 
 MOST_HELD_BYTES = 100 << 20  # about a million records
 FULL_WAVE_BYTES = 2 << 20
