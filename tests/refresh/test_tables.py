@@ -7,23 +7,29 @@ import pytest
 from shoal.records.record import Message, encode
 from shoal.refresh.work import tables
 from shoal.windows.calendar import Page
-from shoal.windows.seal.contents import pack
+from shoal.windows.seal.contents import Contents, pack
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Settings, Window
 
 
 async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
     async def loaded(seal):
-        return seal.slot
+        return SimpleNamespace(slot=seal.slot, nbytes=seal.records * (5000 if seal.slot == 9 else 300))
 
     def seal(slot):
         return Seal(lane=0, slot=slot, owner="n0", holders=("n0",), records=400, digest="0")
 
     monkeypatch.setattr(tables, "MOST_QUERY_RECORDS", 1000)
-    load = tables.within_memory(loaded)
-    assert [await load(seal(slot)) for slot in (1, 2, 2)] == [1, 2, 2]  # a second try is not more data
+    load = (memory := tables.QueryMemory()).bounding(loaded)
+    assert [(await load(seal(slot))).slot for slot in (1, 2, 2)] == [1, 2, 2]  # a second try is not more data
+    late = Contents(encode(Message("ann", "1", 1.0, "", "")) * 150, [], [], [])
+    memory.add_open([late])
     with pytest.raises(tables.TooLarge, match="shorter range"):
+        memory.add_open([late, late])
+    with pytest.raises(tables.TooLarge):
         await load(seal(3))
+    with pytest.raises(tables.TooLarge):
+        await tables.QueryMemory().bounding(loaded)(seal(9))  # few messages, but long ones
 
 
 @pytest.mark.parametrize(("closed", "slots"), [(11, []), (12, range(6, 12)), (16, range(6, 12))])

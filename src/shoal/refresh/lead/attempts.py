@@ -19,11 +19,19 @@ from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import spawn
 from shoal.runtime.terminal import moment
 from shoal.windows.keeper import Keeper
+from shoal.windows.settings import Settings
 
 MOST_ATTEMPTS = 5
 MOST_ERRORS = 2  # the first may be the node's own fault
+LEAST_PATIENCE_S = 300  # fifty times what a refresh takes at full size
 
 log = logging.getLogger(__name__)
+
+
+def patience_s(job: Job, settings: Settings) -> float:
+    """Half a period, so that the next is not held up. A query gets that for each horizon in its range."""
+    horizons = (job.question.end - job.question.start) / settings.horizon_s
+    return max(settings.every_s / 2, LEAST_PATIENCE_S) * max(horizons, 1)
 
 
 class Attempts:
@@ -33,6 +41,16 @@ class Attempts:
 
     async def run(self, job: Job, casualties: Casualties) -> Result | None:
         """None only if the result would have the signature that the job excepts."""
+        limit_s = patience_s(job, self._keeper.calendar.settings)
+        try:
+            async with asyncio.timeout(limit_s) as deadline:
+                return await self._until_done(job, casualties)
+        except TimeoutError:
+            if not deadline.expired():
+                raise
+            raise CannotAnalyse(f"the analysis did not end within {limit_s:.0f} s") from None
+
+    async def _until_done(self, job: Job, casualties: Casualties) -> Result | None:
         name, network, calendar = self._keeper.name, self._keeper.network, self._keeper.calendar
         layout = calendar.placement()
         if name not in layout.seats:

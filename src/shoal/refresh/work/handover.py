@@ -34,6 +34,10 @@ class Dealt(NamedTuple):
 
     shares: dict[int, Contents]
 
+    @property
+    def nbytes(self) -> int:
+        return sum(len(share.blob) for share in self.shares.values())
+
 
 class _Delivery(NamedTuple):
     """Shares of windows: those that may hold messages of the range, and the rest, as in `Reading`."""

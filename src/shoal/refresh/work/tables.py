@@ -2,10 +2,11 @@
 
 import asyncio
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
+from shoal.native import blobs
 from shoal.records.record import Heard, Stamp
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
@@ -13,14 +14,22 @@ from shoal.refresh.work.reading import look_back, look_back_retained
 from shoal.refresh.work.region import lanes_to_keep_ready
 from shoal.runtime.tasks import Once
 from shoal.windows.keeper import Keeper
+from shoal.windows.save.quota import ROW_BYTES
 from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
 
-T = TypeVar("T")
-
-QUERY_BYTES_A_RECORD = 2048  # about four times what the analysis needs, since a node has other work
+QUERY_SLACK = 4  # times what the analysis needs, since a node has other work
+QUERY_BYTES_A_RECORD = QUERY_SLACK * ROW_BYTES
 MOST_QUERY_RECORDS = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // QUERY_BYTES_A_RECORD
+
+
+class _InMemory(Protocol):
+    @property
+    def nbytes(self) -> int: ...
+
+
+T = TypeVar("T", bound=_InMemory)
 
 
 class TooLarge(Exception):
@@ -35,6 +44,10 @@ class Loaded(NamedTuple):
     @classmethod
     def of(cls, contents: Contents) -> "Loaded":
         return cls(Table.of_blob(contents.blob), contents.heard, contents.stamps)
+
+    @property
+    def nbytes(self) -> int:
+        return self.table.nbytes
 
 
 class _Key(NamedTuple):
@@ -57,17 +70,30 @@ def _stubs(blob: bytes) -> Stubs:
     return Stubs.of_blob(contents.blob, contents.stamps)
 
 
-def within_memory(load: Callable[[Seal], Awaitable[T]]) -> Callable[[Seal], Awaitable[T]]:
-    """A `load` for one query, whose range is the asker's choice."""
-    records: dict[Window, int] = {}
+class QueryMemory:
+    """What one seat has read for one query, whose range is the asker's choice. Long messages count as several."""
 
-    async def bounded(seal: Seal) -> T:
-        records[seal.window] = seal.records
-        if sum(records.values()) > MOST_QUERY_RECORDS:
+    def __init__(self) -> None:
+        self._records: dict[Window | int, int] = {}
+
+    def bounding(self, load: Callable[[Seal], Awaitable[T]]) -> Callable[[Seal], Awaitable[T]]:
+        async def bounded(seal: Seal) -> T:
+            self._hold(seal.window, seal.records, 0)
+            loaded = await load(seal)
+            self._hold(seal.window, seal.records, loaded.nbytes)
+            return loaded
+
+        return bounded
+
+    def add_open(self, windows: Iterable[Contents]) -> None:
+        """The late records of open windows, before any table is made of them."""
+        for number, late in enumerate(windows):
+            self._hold(number, blobs.count([late.blob]) + len(late.aliases), len(late.blob))
+
+    def _hold(self, window: Window | int, records: int, nbytes: int) -> None:
+        self._records[window] = max(records, QUERY_SLACK * nbytes // QUERY_BYTES_A_RECORD)
+        if sum(self._records.values()) > MOST_QUERY_RECORDS:
             raise TooLarge(f"has memory for {MOST_QUERY_RECORDS:,} messages of one query; ask for a shorter range")
-        return await load(seal)
-
-    return bounded
 
 
 class Tables:

@@ -7,7 +7,6 @@ silent therefore fails its caller, and the end of the lead's call stops every se
 import asyncio
 import logging
 import time
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import msgspec
@@ -22,7 +21,8 @@ from shoal.refresh.work.mail import Mail, SeatPost
 from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.reading import Reader, Scope, look_ahead
 from shoal.refresh.work.right_of_way import RightOfWay
-from shoal.refresh.work.tables import Tables, TooLarge, within_memory
+from shoal.refresh.work.seat_thread import on_seat_thread
+from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described
 from shoal.runtime.network import Call, Handlers
@@ -119,33 +119,31 @@ class Worker:
         settings = calendar.settings
         team = Handover(post, seat, plan, settings)
         load, load_nearby = team.dealing(self._tables.load, self._fetch), team.dealing(self._tables.stubs, self._fetch)
-        load = within_memory(load) if job.is_query else load
+        memory = QueryMemory()
+        load = memory.bounding(load) if job.is_query else load
         closing = asyncio.ensure_future(self._await_close(lanes, job.scope))
         reading = asyncio.ensure_future(
             together(self._reader.lane(lane, job.scope, load, load_nearby, is_awaited) for lane in lanes)
         )
         await together([closing, reading])
         team.seconds["seal and read"], readings = time.perf_counter() - closing.result(), reading.result()
-        thread = ThreadPoolExecutor(1, "seat")  # its own, because seats block on each other
-        try:
-            on_thread = partial(asyncio.get_running_loop().run_in_executor, thread)
-            own = await on_thread(team.hand_over, readings)
-            holdings = Holdings(
-                tables=[part.table for part in own.parts],
-                aliases=own.aliases,
-                heard=[heard for part in own.parts for heard in part.heard],
-                stamps=[stamp for part in own.parts for stamp in part.stamps],
-                nearby=Nearby(job.scope.since, look_ahead(job.scope.end, job.read_through, settings), own.nearby),
-                windows=own.windows,
-                alias_gaps=own.alias_gaps,
-            )
-            result = await on_thread(examine, holdings, job.question, settings, team, job.unless)
-            if is_awaited:  # this word follows each seat's last payload up the tree, so the root hardly waits for it
-                await self._reader.confirm(readings)
-                await on_thread(team.collect, True, all)
-            return result
-        finally:
-            thread.shutdown(wait=False)
+        if job.is_query:
+            memory.add_open(late for each in readings for late in each.late)
+        own = await on_seat_thread(partial(team.hand_over, readings))
+        holdings = Holdings(
+            tables=[part.table for part in own.parts],
+            aliases=own.aliases,
+            heard=[heard for part in own.parts for heard in part.heard],
+            stamps=[stamp for part in own.parts for stamp in part.stamps],
+            nearby=Nearby(job.scope.since, look_ahead(job.scope.end, job.read_through, settings), own.nearby),
+            windows=own.windows,
+            alias_gaps=own.alias_gaps,
+        )
+        result = await on_seat_thread(partial(examine, holdings, job.question, settings, team, job.unless))
+        if is_awaited:  # this word follows each seat's last payload up the tree, so the root hardly waits for it
+            await self._reader.confirm(readings)
+            await on_seat_thread(partial(team.collect, True, all))
+        return result
 
     def _sealed_records(self, lanes: list[int], scope: Scope) -> int:
         known, settings = self._keeper.seals.known, self._keeper.calendar.settings
