@@ -162,6 +162,31 @@ def test_freeing_a_name_starts_a_new_person(aliases, speakers, people, seats):
     assert [row[0] for row in sorted(rows(count(messages, aliases, seats)), key=lambda row: row[1])] == people
 
 
+def test_a_name_that_is_freed_and_taken_at_one_instant_parts_two_people_unless_the_rename_is_sent_whole():
+    def people(*aliases):
+        parts = count([said("a", 110.0, "1"), said("c", 130.0, "2")], [Alias(*each) for each in aliases], 5)
+        return len({row[0] for row in rows(parts)})
+
+    first = ("b", 120.0, "a"), ("a", 120.0, "a")
+    assert people(*first, ("c", 120.0, "b"), ("b", 120.0, "b")) == 2
+    assert people(*first, ("c", 120.001, "b"), ("b", 120.001, "b")) == 1
+    assert people(("c", 120.0, "a"), ("a", 120.0, "a")) == 1
+
+
+@pytest.mark.parametrize("frees", [False, True])
+def test_a_rename_within_a_second_over_the_cap_leaves_the_sample_the_same_on_any_split(frees):
+    messages = [said("ab"[n >= 60], 150 + n / 120, str(n), text=f"line {n} " + "word " * 20) for n in range(120)]
+    messages += [said("b", 150.6, str(n), text=messages[n].text) for n in range(50, 60)]  # copies under the new name
+    aliases = [Alias("b", 150.5, "a"), *[Alias("a", 150.5, "a")] * frees]
+
+    def sample(seats):
+        tables = [part.table for part in count(messages, aliases, seats)]
+        return sorted(t.message(row).id for t in tables for row in range(len(t)) if t.text[row] != UNREAD)
+
+    assert 20 < len(sample(1)) < 35  # one person's 4,096 bytes, not two names'
+    assert all(sample(seats) == sample(1) for seats in (2, 3, 5, 12))
+
+
 def test_nobody_can_speak_under_a_former_holders_name():
     typed = until("Carol", 120)
     assert as_shown(typed) == until("carol", 120) != fold(typed) == founding_name(fold(typed))
