@@ -33,7 +33,7 @@ def central_result(
     processes: int = MOST_WORKERS,
 ) -> Result:
     """Reads each file once. `on_rejected` gets (file, line, reason), and `on_progress` each further count of bytes."""
-    with scratch_folder() as folder, Workers(folder, processes) as workers:
+    with scratch_folder() as folder, Workers(folder, processes, frugal=False) as workers:
         # As many for each seat, and enough that one lane's copies fit in memory.
         lanes = -(-USUAL.lanes // workers.count) * workers.count
         pool = pooled(workers, paths, lanes, USUAL.window_s, USUAL.horizon_s, on_rejected, on_progress, layout)

@@ -17,6 +17,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Generic, Self, TypeVar, cast
 
+from shoal.runtime.memory import keep_freed_memory
+
 T = TypeVar("T")
 R = TypeVar("R")
 
@@ -33,7 +35,9 @@ def usable_cores() -> int:
 class Workers:
     """Starts its processes only once it has been given enough work to repay them. `folder` is for scratch files."""
 
-    def __init__(self, folder: Path, most: int = MOST_WORKERS) -> None:
+    def __init__(self, folder: Path, most: int = MOST_WORKERS, *, frugal: bool = True) -> None:
+        """A worker that is not `frugal` takes a sixth less CPU, and may keep half a GB more."""
+        self._frugal = frugal
         self.count = min(usable_cores(), most)
         self._pool: ProcessPoolExecutor | None = None
         self._given_bytes = 0
@@ -85,7 +89,7 @@ class Workers:
     def _started(self) -> ProcessPoolExecutor:
         if self._pool is None:
             context = multiprocessing.get_context("spawn")
-            self._pool = ProcessPoolExecutor(self.count, context, _follow_parent, (self.folder,))
+            self._pool = ProcessPoolExecutor(self.count, context, _start_worker, (self.folder, self._frugal))
         return self._pool
 
 
@@ -95,6 +99,12 @@ def _explaining_deaths() -> Iterator[None]:
         yield
     except BrokenProcessPool as error:
         raise ChildProcessError("a worker process was killed, perhaps for want of memory") from error
+
+
+def _start_worker(scratch: Path, frugal: bool) -> None:
+    if not frugal:
+        keep_freed_memory()
+    _follow_parent(scratch)
 
 
 def _follow_parent(scratch: Path) -> None:

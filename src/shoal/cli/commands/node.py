@@ -1,10 +1,7 @@
 """`shoal node`: runs one node."""
 
 import argparse
-import ctypes
-import gc
 import logging
-import platform
 import resource
 import sys
 from pathlib import Path
@@ -17,11 +14,10 @@ from shoal.node import process
 from shoal.node.config import NodeConfig, Tls
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
+from shoal.runtime.memory import keep_freed_memory
 from shoal.windows.settings import Member
 
 SWITCH_INTERVAL_S = 0.0005
-COLLECT_AFTER_ALLOCATIONS = 50_000
-M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8  # from glibc's malloc.h
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -59,12 +55,6 @@ def _read(path: Path) -> NodeConfig:
 
 def _tune_process() -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)  # the event loop waits this long for the GIL after every system call
-    if platform.libc_ver()[0] == "glibc":
-        mallopt = ctypes.CDLL(None).mallopt
-        mallopt(M_ARENA_MAX, 1)  # or each thread that ever ran a seat keeps that seat's peak
-        mallopt(M_MMAP_THRESHOLD, 32 << 20)  # these two reuse arrays' pages, which are slow to fault in on a VM
-        mallopt(M_TRIM_THRESHOLD, 512 << 20)
-    gc.freeze()
-    gc.set_threshold(COLLECT_AFTER_ALLOCATIONS)
+    keep_freed_memory()
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, 8192 if hard < 0 else min(8192, hard)), hard))
