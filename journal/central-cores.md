@@ -35,3 +35,19 @@ I had expected the mapped table to stay on disk. A few loud senders made the det
 
 Python 3.11's process pool starts to watch a new process only at its next event. When the newest seat was killed, the others
 waited for it for ever, in half of six tries. One empty job after the seats' own is that event.
+
+## Time
+
+`python -m benchmarks.central`, on a machine with about three busy threads a core, so CPU time says more than the clock.
+
+| | 31b22f7 | At 35ea6be or before |
+|---|---|---|
+| `analyze --central`, 3.1 million messages, 4 cores, in turn: s | 22.6, 20.9, 28.5 | 13.2, 14.6, 24.8 |
+| The same, core-s | 40, 40, 43 | 29, 26, 28 |
+| `verify`, 45 million messages, 8 cores | 330 s and 17 GB, against a real cluster | 64 s, 321 core-s, 9.8 GB (16.6 with mapped files) |
+
+The kernel took 31% of `analyze`, much of it to zero fresh pages. Keeping freed memory, as a node does, took one run from
+26.5 to 21.6 core-s. `verify` does without, since memory is its limit.
+
+At first any input over 24 MB got every core. `verify` of 240,000 messages then took 22 core-s, nearly all for imports,
+where one process takes 3.5. There is now a process for each 24 MB.
