@@ -9,13 +9,13 @@ from urllib.parse import quote
 import msgspec
 from yarl import URL
 
+from shoal.access.calls import Revocation
 from shoal.client.cluster import Cluster
 from shoal.deploy.certificates import FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment, editing
 from shoal.deploy.hosts import Host, require_distinct
 from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.revoking import remove_node, retire_folders
-from shoal.node.http.access import Revocation
 from shoal.node.tls import Shown, serial_of
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note, some

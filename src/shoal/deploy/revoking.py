@@ -6,13 +6,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from shoal.access.calls import ListedToken, Revocation
 from shoal.client.cluster import Cluster
 from shoal.client.manifest import write_private
 from shoal.deploy.certificates import FILES, MEMBER_FILES, Authority
 from shoal.deploy.deployment import ETCD_FILE, HOSTS, NODE_FILE, editing
 from shoal.deploy.etcd_config import EtcdConfig
 from shoal.deploy.hosts import Host, parse_host
-from shoal.node.http.access import ListedToken, Revocation
 from shoal.node.tls import serial_of
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError

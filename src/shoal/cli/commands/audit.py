@@ -6,10 +6,10 @@ from urllib.parse import unquote
 import msgspec
 
 from shoal.access.audit import Event
+from shoal.access.calls import USUAL_EVENTS
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.cli.sources import ask
-from shoal.node.http.access import USUAL_EVENTS
 from shoal.runtime.terminal import moment, note, table
 
 HEADER = ["AT", "NAME", "ACTION", "STATUS", "TIMES", "NODE", "FROM", "CALL"]

@@ -7,6 +7,7 @@ from typing import get_args
 
 import msgspec
 
+from shoal.access.calls import ListedToken, NewToken
 from shoal.access.gate import TOKEN_LEASE_S
 from shoal.access.table import NAME, Role, new_secret, sha256_of
 from shoal.cli import options
@@ -14,7 +15,6 @@ from shoal.cli.render import print_json
 from shoal.cli.sources import ask
 from shoal.deploy.clients import require_replaceable, save_token
 from shoal.deploy.revoking import warn_of_exposed
-from shoal.node.http.access import ListedToken, NewToken
 from shoal.runtime.terminal import moment, note, table
 
 

@@ -6,13 +6,14 @@ from typing import Any
 import msgspec
 
 from shoal.access.audit import Event
+from shoal.access.calls import ListedToken, NewToken, Revocation
 from shoal.casework.case import Case
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, NewVerdict, Verdicts
 from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.report import Report
 from shoal.casework.webhooks import Webhook
-from shoal.node.http.access import AuditAsked, ListedToken, NewToken, Revocation
+from shoal.node.http.access import AuditAsked
 from shoal.node.http.casework import CaseAsked, EvidenceAsked, LookUp, Page, ReportAsked, Revision
 from shoal.node.http.cluster import Newcomers
 from shoal.node.http.records import Clock
