@@ -60,7 +60,7 @@ With a perfect judge, the first version reached only 0.83 on the second generato
 | Two campaigns drifted into one, through three words that ordinary talk lacked | An act needs a share of the typical act's odds. A whole that only adds people without the name gives way: 0.94 to 0.99 on the second generator. |
 | Looser leads merged groups that share members | A lead that others say too needs two thirds of the members. |
 | A name in ever new sentences, from throwaway accounts, was never screened | Visitors' words. |
-| Small scattered groups were cut into four cells of time | One cell: 0.934 to 0.945 with a perfect judge. |
+| Small scattered groups were cut into four cells of time | One cell: 0.934 to 0.945 with a perfect judge. Slow campaigns of 20 then missed in 3 runs of 7, and in 2 with four repeats counted there; eight did no better. |
 
 Several hundred candidates cost about 1 ms each a round to learn, too much for the root. Each round is now one trip of four hops in
 which the seats of the trunk share them, and timing candidates ride along. At 2,000,000 users, 27 candidates of passing mentions held 94% of all

@@ -21,8 +21,9 @@ _ENTRY = 16 * FULL_WEIGHT
 USER_FLOOR, CELL_FLOOR = 2 * _ENTRY, 6 * _ENTRY
 """Added to a user's and a cell's mass before scaling, so that a few stray entries make a weak component."""
 
-MOST_REPEATS = 2
-"""One user's entries in one cell count as at most this many, so that only several users can fill a cell."""
+MOST_REPEATS, MOST_UNTIMED = 2, 4
+"""One user's entries in one cell count as at most this many, so that only several users can fill a cell.
+Entries in no burst stand for the whole range, and repeating them is all that a slow campaign has."""
 FULL_CELL = 256 * _ENTRY
 """A fuller cell is sampled down to this, by users' names, so that a crowd's size costs nothing."""
 _KEYWORD_BITS = 63 - BIN_BITS
@@ -64,7 +65,7 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     word, user, bin_ = entries.keyword, index.user[entries.message], index.bin[entries.message]
     bin_ = bin_ * entries.timed  # Entries in no burst all go to the first bin: a cell to each would link nobody.
     new_user = firsts(word) | firsts(user)
-    mass = _masses(entries.weight, new_user, bin_)
+    mass = _masses(entries.weight, new_user, bin_, np.where(entries.timed, MOST_REPEATS, MOST_UNTIMED))
     own = np.bincount(user, mass, len(index.activity))[user]
     pair = np.cumsum(new_user) - 1
     user_total = own + _ENTRY * np.sqrt(index.activity[user]) + USER_FLOOR
@@ -88,13 +89,13 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     return Scaled(tensor, entries.message[at], np.where(index.draw[tensor.user] * stands_for < 1, stands_for, 0))
 
 
-def _masses(weight: Array, new_user: Array, bin_: Array) -> Array:
+def _masses(weight: Array, new_user: Array, bin_: Array, most: Array) -> Array:
     keys = (np.cumsum(new_user) << BIN_BITS) + bin_
     order = np.argsort(keys)
     lengths = runs(keys[order])[1]
     repeats = np.empty(len(keys), np.int32)
     repeats[order] = np.repeat(lengths, lengths)
-    return np.asarray(_ENTRY // FULL_WEIGHT * np.minimum(repeats, MOST_REPEATS) * weight // repeats + 1)
+    return np.asarray(_ENTRY // FULL_WEIGHT * np.minimum(repeats, most) * weight // repeats + 1)
 
 
 def _weigh(floors: Floors, cells: Array, totals: Array) -> Array:
