@@ -9,8 +9,8 @@ from msgspec.msgpack import Ext
 
 from shoal.collectives import packing
 
-FORMAT = b"\x03"
-_ARRAY, _SCALAR, _TUPLE, _LONG = range(4)
+FORMAT = b"\x04"
+_ARRAY, _SCALAR, _TUPLE, _LONG, _PACKED = range(5)
 _PLAIN = {type(None), bool, float, str, bytes}
 
 
@@ -28,7 +28,15 @@ def decode(payload: bytes) -> Any:
         raise MalformedPayload("A seat sent a payload in an unknown format.")
     try:
         return _unpack(memoryview(payload)[1:])
-    except (ValueError, TypeError, SyntaxError, OverflowError, RecursionError, zstandard.ZstdError) as error:
+    except (
+        ValueError,
+        IndexError,
+        TypeError,
+        SyntaxError,
+        OverflowError,
+        RecursionError,
+        zstandard.ZstdError,
+    ) as error:
         raise MalformedPayload(f"A seat sent a malformed payload: {error}") from error
 
 
@@ -36,10 +44,12 @@ def _extended(value: object) -> object:
     if type(value) in _PLAIN:
         return value
     if isinstance(value, np.ndarray):
-        return Ext(_ARRAY, packing.pack(value))
+        return (
+            Ext(_PACKED, packing.pack(value)) if packing.is_worth_packing(value) else Ext(_ARRAY, packing.plain(value))
+        )
     match value:
         case np.generic():
-            return Ext(_SCALAR, packing.pack(np.asarray(value)))
+            return Ext(_SCALAR, packing.plain(np.asarray(value)))
         case int():
             fits = -(2**63) <= value < 2**64
             return value if fits else Ext(_LONG, value.to_bytes(value.bit_length() // 8 + 1, "little", signed=True))
@@ -64,9 +74,11 @@ def _unpack(data: memoryview) -> Any:
 
 def _unpack_extension(code: int, data: memoryview) -> object:
     if code == _ARRAY:
+        return packing.from_plain(data)
+    if code == _PACKED:
         return packing.unpack(data)
     if code == _SCALAR:
-        return packing.unpack(data)[()]
+        return packing.from_plain(data)[()]
     if code == _TUPLE:
         return tuple(_unpack(data))
     if code == _LONG:

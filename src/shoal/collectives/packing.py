@@ -1,5 +1,6 @@
 """Arrays as bytes. Long arrays of integers are packed: keys and counts are most of what the analysis sends."""
 
+import functools
 import math
 import threading
 
@@ -14,17 +15,18 @@ PACK_FROM_BYTES = 512
 MAX_BYTES = 1 << 32
 _KINDS = "biufSU"
 _SQUEEZE_LEVEL = 3
+_FORMS_KEPT = 4096
 _FEW_MATCHES = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=6)
 """Nearly all the gain is from coding common bytes in fewer bits, so little time goes on looking for repeats."""
 
 
 class _Packed(msgspec.Struct, array_like=True, gc=False):
-    """With no `planes`, `body` is the items as they are. One plane is the items, and two are from `numbers.split`."""
+    """One plane is the items. Two, and the `body`, are from `numbers.split`."""
 
     dtype: str
     shape: tuple[int, ...]
-    body: memoryview
-    planes: tuple[memoryview, ...] = ()
+    planes: tuple[memoryview, ...]
+    body: memoryview = memoryview(b"")
     shift: int = 0
     ascending: bool = False
 
@@ -58,27 +60,61 @@ def unsqueezed(data: bytes) -> list[bytes]:
     return msgspec.msgpack.decode(_zstd.unpacked(memoryview(data), MAX_BYTES), type=list[bytes])
 
 
-def pack(array: Array) -> bytes:
-    dtype = array.dtype
+def is_worth_packing(array: Array) -> bool:
+    return array.nbytes >= PACK_FROM_BYTES and array.dtype.kind in "biu"
+
+
+def plain(array: Array) -> bytes:
+    """The items as they are. Most arrays are tiny and their forms repeat, so each form's header is made once."""
+    return _header(array.dtype, array.shape) + array.tobytes()
+
+
+def from_plain(data: memoryview) -> Array:
+    items = bytearray(data)
+    end = items[0] + 1
+    dtype, shape, size = _form(bytes(items[1:end]))
+    if len(items) - end != size:
+        raise ValueError("an array's body does not fit its shape")
+    return np.ndarray(shape, dtype, items[end:])
+
+
+@functools.lru_cache(_FORMS_KEPT)
+def _header(dtype: np.dtype[np.generic], shape: tuple[int, ...]) -> bytes:
     if dtype.kind not in _KINDS:
         raise TypeError(f"An array of {dtype} cannot travel between seats.")
-    if dtype.kind not in "biu" or array.nbytes < PACK_FROM_BYTES:
-        return _encode(_Packed(dtype.str, array.shape, memoryview(array.tobytes())))
+    form = _encode((dtype.str, shape))
+    return bytes([len(form)]) + form
+
+
+@functools.lru_cache(_FORMS_KEPT)
+def _form(header: bytes) -> tuple[np.dtype[np.generic], tuple[int, ...], int]:
+    name, shape = msgspec.msgpack.decode(header, type=tuple[str, tuple[int, ...]])
+    dtype, count = _allowed(name, shape)
+    return dtype, shape, count * dtype.itemsize
+
+
+def _allowed(name: str, shape: tuple[int, ...]) -> tuple[np.dtype[np.generic], int]:
+    dtype, count = np.dtype(name), math.prod(shape)
+    if dtype.kind not in _KINDS or not 0 <= count * dtype.itemsize <= MAX_BYTES:
+        raise ValueError(f"{count} items of {dtype} are not allowed")
+    return dtype, count
+
+
+def pack(array: Array) -> bytes:
+    dtype = array.dtype
     if dtype.itemsize == 1:
-        return _encode(_Packed(dtype.str, array.shape, memoryview(b""), (_zstd.packed(array.tobytes()),)))
+        return _encode(_Packed(dtype.str, array.shape, (_zstd.packed(array.tobytes()),)))
     symbols, lows, bits, shift, ascending = numbers.split(array.ravel(), dtype.itemsize)
     planes = _zstd.packed(symbols), _zstd.packed(lows)
-    return _encode(_Packed(dtype.str, array.shape, memoryview(bits), planes, shift, ascending))
+    return _encode(_Packed(dtype.str, array.shape, planes, memoryview(bits), shift, ascending))
 
 
 def unpack(data: memoryview) -> Array:
     packed = _decode(data)
-    dtype, count = np.dtype(packed.dtype), math.prod(packed.shape)
-    if dtype.kind not in _KINDS or not 0 <= count * dtype.itemsize <= MAX_BYTES:
-        raise ValueError(f"{count} items of {dtype} are not allowed")
+    dtype, count = _allowed(packed.dtype, packed.shape)
     planes = [_zstd.unpacked(plane, count) for plane in packed.planes]
-    if len(planes) < 2:
-        return np.frombuffer(planes[0] if planes else packed.body, dtype).reshape(packed.shape).copy()
+    if len(planes) == 1:
+        return np.frombuffer(planes[0], dtype).reshape(packed.shape).copy()
     array, (symbols, lows) = np.empty(packed.shape, dtype), planes
     numbers.join(symbols, lows, packed.body, packed.shift, packed.ascending, array, dtype.itemsize)
     return array
