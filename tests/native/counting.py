@@ -1,8 +1,9 @@
 """Random input for the native loops of the analysis, with every answer checked against plain Python."""
 
 import contextlib
+import functools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import groupby
 from types import SimpleNamespace
 
@@ -10,11 +11,14 @@ import numpy as np
 
 from shoal.collectives import codec
 from shoal.detector.chance import largest_means
-from shoal.detector.index.tokens import MESSAGE_BITS
+from shoal.detector.confirm.match import ID_BITS, LONGEST_ODDS, Matcher, id_of
+from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
+from shoal.detector.index.tokens import MESSAGE_BITS, Index, word_of
 from shoal.detector.screen import cells
 from shoal.detector.screen.cells import Own
-from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Role, places, room_codes
-from shoal.native import merging, numbers
+from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Role, marks, places, room_codes
+from shoal.native import gram, merging, numbers
+from tests.native.plain_marks import plain_marks
 
 
 def some_numbers(rng):
@@ -112,7 +116,84 @@ def check_cells(rng):
         cells.CellCounter(index).count(rng.permutation(index.tokens + np.uint64(rng.integers(3))))
 
 
+def check_adding(rng):
+    rows, width = int(rng.choice([0, 1, 200])), int(rng.choice([1, 3]))
+    values = rng.integers(-5, 70_000, (rows, width)).astype(rng.choice(["u1", "u2", "i8"]))
+    place, (totals, expected) = rng.integers(0, 9, rows, np.int32), np.zeros((2, 9, width), np.int64)
+    merging.add(values, width, values.itemsize, place, totals)
+    np.add.at(expected, place, values)
+    assert (totals == expected).all()
+    with contextlib.suppress(ValueError):
+        merging.add(values, width + rng.integers(2), rng.integers(9), place - np.int32(rng.integers(-1, 2)), totals)
+
+
+def check_gram(rng):
+    width = int(rng.choice([1, 7, 40]))
+    there = rng.random((rng.integers(20), width)) < rng.random()
+    left, right = rng.integers(0, 9, (2, *there.shape), np.int32) * there
+    columns, lengths = np.nonzero(there)[1].astype(np.int32), there.sum(1, np.int32)
+    triangle = np.zeros(width * (width + 1) // 2, np.int32)
+    gram.add(columns, lengths, left[there], right[there], width, triangle)
+    assert (triangle == (left.T @ right)[np.triu_indices(width)]).all()
+    with contextlib.suppress(ValueError):
+        gram.add(columns + np.int32(1), lengths + np.int32(rng.integers(2)), left[there], right[there], width, triangle)
+
+
+def check_marks(rng):
+    size, bins = int(rng.choice([0, 3, 100, 2000])), int(rng.choice([1, 2, 30, 64]))
+    fields = [30, 12, 2, bins, 4] * rng.random((size, 5)) ** rng.choice([1, 3], 5)
+    keys = np.unique(fields.astype(np.uint64) @ (1 << np.array([MESSAGE_BITS, 23, 8, 2, 0], np.uint64)))
+    counts, shares = rng.geometric(rng.choice([0.9, 0.3, 0.02]), len(keys)), rng.dirichlet(np.full(bins, 9))
+    given = keys, counts, shares, rng.choice([1e-6, 1e-2])
+    assert marks(*given).tolist() == plain_marks(*given).tolist()
+    marks(rng.integers(0, 2**30, len(keys), np.uint64), *given[1:])
+
+
+def plain_odds(index, talk, signature):
+    """Each message whose words favour the signature, with its log odds."""
+    weights, found = dict(zip(signature.words.tolist(), signature.weights, strict=True)), defaultdict(list)
+    for token, is_talk in zip(index.tokens.tolist(), talk.tolist(), strict=True):
+        word, message = divmod(token, 1 << MESSAGE_BITS)
+        found[message] += [weights[word][int(is_talk)]] if word in weights else []
+    for message, length in enumerate(index.length):
+        odds, hits = signature.base + sum(found[message]), len(found[message])
+        if index.copied[message] and id_of(index.table.text[message]) == signature.text:
+            yield message, LONGEST_ODDS
+        elif odds > 0 and hits >= signature.fewest_words:
+            yield message, min(LONGEST_ODDS, odds - hits * math.log(max(1, length / index.totals.length)))
+
+
+def some_signature(rng):
+    words = rng.permutation(14)[: rng.integers(1, 9)].astype(np.uint64)
+    weights, rates = rng.integers(-8, 40, (len(words), 2)) / 4, rng.choice([0, 2**-9, 0.5], 3)
+    rules = {"base": -int(rng.integers(9)), "fewest_words": rng.integers(1, 3), "text": rng.integers(4)}
+    return Signature(words, weights, rates, no_leaning(3), 0, 5, 1.0, **rules)
+
+
+def check_matching(rng):
+    index = some_index(rng)
+    size, talk = len(index.user), rng.random(len(index.tokens)) < 0.3
+    index.user, index.bin, index.row = index.user.astype(np.int32), index.bin.astype(np.uint8), np.arange(size)
+    index.length, index.totals.length = rng.integers(1, 20, size, np.int32), 7.5
+    index.table = SimpleNamespace(text=rng.integers(1, 4, size, np.uint64) << np.uint64(64 - ID_BITS))
+    index.bins = SimpleNamespace(shares=np.array([0.21, 0.33, 0.46]))
+    index.starts = np.append(np.searchsorted(word_of(index.tokens), index.words), len(index.tokens))
+    index.spans = functools.partial(Index.spans, index)
+    each, expected = [some_signature(rng) for _ in range(3)], []
+    for number, one in enumerate(each):
+        for user, theirs in groupby(plain_odds(index, talk, one), lambda row: index.user[row[0]]):
+            rows, lift = list(theirs), one.rates / index.bins.shares
+            if any(math.exp(odds) * lift[index.bin[message]] > index.activity[user] for message, odds in rows):
+                expected += [(number, *row) for row in rows]
+    found = np.column_stack(Matcher(index, talk).odds(Signatures.of(each, 3)))
+    np.testing.assert_allclose(found, np.reshape(expected, (-1, 3)), atol=1e-9)
+    spoilt = rng.choice(["tokens", "starts", "user", "bin"])
+    setattr(index, spoilt, getattr(index, spoilt) + 2)
+    with contextlib.suppress(ValueError):
+        Matcher(index, talk).odds(Signatures.of(each, 3))
+
+
 def check_counting(seed):
     rng = np.random.default_rng(seed)
-    for check in check_numbers, check_merging, check_cells:
+    for check in check_numbers, check_merging, check_adding, check_cells, check_gram, check_marks, check_matching:
         check(rng)

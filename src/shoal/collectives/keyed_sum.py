@@ -1,5 +1,6 @@
 """One seat's part in a keyed sum, made ready before it travels, so that several sums can share their hops."""
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
@@ -88,14 +89,14 @@ def _add_up(keys: Keys, values: Array, route_shift: int) -> tuple[Keys, Array, A
 
 def _added(values: Array, place: Array, count: int) -> Array:
     """The total of the values in each of `count` places."""
-    if values.ndim == 1:
-        totals = np.zeros(count, _wide(values))
-        np.add.at(totals, place, values.astype(totals.dtype, copy=False))
-        return narrowed(totals)
-    from scipy.sparse import csc_array  # a tenth of a second, which commands that only import this must not pay
-
-    picks = csc_array((np.ones(len(place), _wide(values)), place, np.arange(len(place) + 1)), (count, len(place)))
-    return narrowed(picks @ values.astype(picks.dtype, copy=False))
+    totals = np.zeros((count, *values.shape[1:]), _wide(values))
+    if totals.dtype.kind == "f":
+        np.add.at(totals, place, values)
+        return totals
+    is_small = values.dtype.kind in "bu" and values.itemsize <= 2
+    values = np.ascontiguousarray(values, None if is_small else np.int64)
+    merging.add(values, math.prod(values.shape[1:]), values.itemsize, place, totals)
+    return narrowed(totals)
 
 
 def _wide(values: Array) -> np.dtype[np.generic]:

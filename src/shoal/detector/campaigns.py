@@ -10,7 +10,7 @@ from shoal.collectives.team import Team
 from shoal.detector.confirm.choose import best_first, campaigns_of, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
-from shoal.detector.confirm.match import Matches, match
+from shoal.detector.confirm.match import Matcher, Matches
 from shoal.detector.confirm.profile import FEWEST_MEMBERS, Profile
 from shoal.detector.confirm.rounds import confirm
 from shoal.detector.confirm.signature import Signature, Signatures
@@ -44,11 +44,11 @@ class Campaigns:
 
     def __init__(self, index: Index, entries: Entries, talk: Array, model: Judge) -> None:
         self.index, self.rhythms = index, Rhythms(index)
-        self._talk, self._counter, self._judge = talk, Counter(index, entries), model
+        self._matcher, self._counter, self._judge = Matcher(index, talk), Counter(index, entries), model
 
     def match(self, signatures: Signatures) -> Matches:
         by_words, by_ticks = np.flatnonzero(~signatures.by_ticks), np.flatnonzero(signatures.by_ticks)
-        worded = match(self.index, self._talk, signatures.take(by_words))
+        worded = self._matcher.match(signatures.take(by_words))
         timed = self.rhythms.match(
             signatures.take(by_ticks), self._free(worded, (signatures.timed & (signatures.fewest_acts > 1))[by_words])
         )

@@ -1,4 +1,5 @@
-/* Merges sorted runs of keys through a tree of losers, with no branch that depends on a key. */
+/* Merges sorted runs of keys through a tree of losers, with no branch that depends on a key, and adds
+ * up their values. */
 #include "buffers.h"
 
 enum { KEYS, ENDS, DISTINCT, PLACES, BUFFERS };
@@ -68,7 +69,41 @@ static PyObject *merge(PyObject *module, PyObject *args) {
     return released(b, BUFFERS, fits ? PyLong_FromSize_t(found) : NULL, "the runs do not fit the keys");
 }
 
-static PyMethodDef functions[] = {{"merge", merge, METH_VARARGS, NULL}, {NULL}};
+enum { VALUES, VALUE_PLACES, TOTALS, ADDING_BUFFERS };
+
+#define ADD(type)                                                                                          \
+    for (size_t row = 0; row < rows; row++)                                                                \
+        for (size_t column = 0; column < width; column++)                                                  \
+            totals[places[row] * width + column] += ((const type *)b[VALUES].buf)[row * width + column]
+
+static inline __attribute__((always_inline)) bool add_rows(const Py_buffer *b, size_t width, size_t size) {
+    const uint32_t *places = b[VALUE_PLACES].buf;
+    uint64_t *restrict totals = b[TOTALS].buf;
+    size_t rows = ITEMS(b[VALUE_PLACES], uint32_t);
+    uint32_t last = 0;
+    for (size_t row = 0; row < rows; row++) last = places[row] > last ? places[row] : last;
+    if ((size_t)b[VALUES].len != rows * width * size || (rows && (last + 1ULL) * width > ITEMS(b[TOTALS], uint64_t)))
+        return false;
+    if (size == 1) ADD(uint8_t);
+    else if (size == 2) ADD(uint16_t);
+    else if (size == 8) ADD(uint64_t);
+    else return false;
+    return true;
+}
+
+HOT static PyObject *add(PyObject *module, PyObject *args) {
+    Py_buffer b[ADDING_BUFFERS];
+    unsigned char size;
+    unsigned width;
+    bool fits;
+    if (!PyArg_ParseTuple(args, "y*Iby*w*", b + VALUES, &width, &size, b + VALUE_PLACES, b + TOTALS)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    fits = width == 1 ? add_rows(b, 1, size) : add_rows(b, width, size);
+    Py_END_ALLOW_THREADS
+    return released(b, ADDING_BUFFERS, fits ? Py_NewRef(Py_None) : NULL, "the values do not fit their places");
+}
+
+static PyMethodDef functions[] = {{"merge", merge, METH_VARARGS, NULL}, {"add", add, METH_VARARGS, NULL}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.merging", .m_methods = functions};
 
 PyMODINIT_FUNC PyInit_merging(void) { return PyModuleDef_Init(&definition); }

@@ -5,3 +5,6 @@ def merge(keys: Array, ends: Array, distinct: Array, places: Array, /) -> int:
 
     Fills the front of `distinct` with those, in order, and `places` (int32) with each key's place among them.
     """
+
+def add(values: Array, width: int, size: int, places: Array, totals: Array, /) -> None:
+    """Adds each row of `width` values to the int64 totals in its place. They are uint8, uint16 or int64, by `size`."""

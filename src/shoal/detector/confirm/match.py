@@ -6,9 +6,11 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import ranges, runs
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import runs
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
-from shoal.detector.index.tokens import MESSAGE_BITS, Index, message_of
+from shoal.detector.index.tokens import Index
+from shoal.native import matching
 
 LONGEST_ODDS = 30.0
 """One message never counts for more than this many nats: its words are not independent."""
@@ -21,7 +23,9 @@ TOKENS_AT_ONCE = 1 << 20
 
 ID_BITS = 48
 
-_WEIGHT_BITS = 11
+_WEIGHT_BITS = 24
+"""Any number of half precision is whole, shifted by this many bits."""
+_TINY = 1e-9
 
 
 class Matches(NamedTuple):
@@ -67,19 +71,48 @@ def fixed(values: Array) -> Array:
     return np.asarray(np.round(values * FIXED_POINT), np.int64)
 
 
-def match(index: Index, talk: Array, signatures: Signatures) -> Matches:
+class Matcher:
     """`talk` says of each of the index's tokens whether it is its room's own talk."""
-    if not len(signatures.key):
-        return Matches.of([])
-    copies = np.flatnonzero(index.copied)
-    copies = copies[np.isin(id_of(index.table.text[index.row[copies]]), signatures.text)]
-    load = np.add.reduceat(index.count(signatures.words), signatures.starts)
-    batches = np.split(np.arange(len(load)), runs(np.cumsum(load) // TOKENS_AT_ONCE)[0][1:])
-    return Matches.joined([(batch, _match(index, talk, copies, signatures.take(batch))) for batch in batches])
+
+    def __init__(self, index: Index, talk: Array) -> None:
+        self._index = index
+        copies = np.flatnonzero(index.copied)
+        order, self._texts = in_order(id_of(index.table.text[index.row[copies]]))
+        self._copies = copies[order]
+        dilution = np.log(np.maximum(1, np.arange(index.length.max(initial=0) + 1) / max(index.totals.length, _TINY)))
+        to_beat = np.log(np.maximum(index.activity, 1)) - _TINY
+        sums = np.zeros(len(index.user), np.int64)
+        self._seat = index.tokens, talk, index.user, index.bin, index.length, dilution, to_beat, sums
+
+    def match(self, signatures: Signatures) -> Matches:
+        if not len(signatures.key):
+            return Matches.of([])
+        load = np.add.reduceat(self._index.spans(signatures.words)[1], signatures.starts)
+        batches = np.split(np.arange(len(load)), runs(np.cumsum(load) // TOKENS_AT_ONCE)[0][1:])
+        some = map(signatures.take, batches)
+        return Matches.joined(list(zip(batches, (_members(self._index, s, *self.odds(s)) for s in some), strict=True)))
+
+    def odds(self, signatures: Signatures) -> tuple[Array, Array, Array]:
+        """The candidates and messages whose words favour the signature, in order, and their log odds. Users with
+        nothing that could be an act are left out.
+
+        A long message is that much likelier to hold any word by chance. A copy of its text has the longest odds.
+        """
+        weights = (signatures.weights.astype(np.float64) * (1 << _WEIGHT_BITS)).astype(np.int64)
+        words = np.column_stack([*self._index.spans(signatures.words), weights])
+        first, end = (np.searchsorted(self._texts, signatures.text, side) for side in ("left", "right"))
+        base = signatures.base.astype(np.float64).view(np.int64)
+        candidates = np.column_stack([signatures.lengths, signatures.fewest_words, first, end - first, base])
+        with np.errstate(divide="ignore"):
+            lifts = np.log(signatures.rates / self._index.bins.shares)
+        most = words[:, 1].sum() + (end - first).sum()
+        keys, odds = np.empty(most, np.int64), np.empty(most)
+        given = words, candidates, lifts, self._copies, lifts.shape[1], LONGEST_ODDS
+        found = matching.odds(*self._seat, *given, keys, odds)
+        return keys[:found] >> 32, keys[:found] & 0xFFFFFFFF, odds[:found]
 
 
-def _match(index: Index, talk: Array, copies: Array, signatures: Signatures) -> Matches:
-    candidate, message, odds = _with_copies(index, copies, signatures.text, *_text_odds(index, talk, signatures))
+def _members(index: Index, signatures: Signatures, candidate: Array, message: Array, odds: Array) -> Matches:
     user, rates = index.user[message], signatures.rates.astype(np.float64)
     starts, lengths = runs(candidate << 32 | user)
     of, expected = candidate[starts], rates.sum(1)
@@ -87,7 +120,7 @@ def _match(index: Index, talk: Array, copies: Array, signatures: Signatures) -> 
     def by_user(values: Array) -> Array:
         return np.asarray(np.add.reduceat(values, starts))
 
-    per_message = np.exp(np.minimum(odds, LONGEST_ODDS)) / index.activity[user]
+    per_message = np.exp(odds) / index.activity[user]
     ratio = per_message * (rates / index.bins.shares)[candidate, index.bin[message]]
     evidence = by_user(np.log1p(ratio)) - expected[of]
     at_any_time = by_user(np.log1p(per_message * expected[candidate])) - expected[of]
@@ -104,35 +137,3 @@ def _match(index: Index, talk: Array, copies: Array, signatures: Signatures) -> 
     kept = np.flatnonzero(is_act * np.repeat(member, lengths))
     totals = (fixed(evidence) * member, others, fringe, others & single)
     return Matches(candidate[kept], message[kept], *(np.bincount(of, one, len(rates)).astype(int) for one in totals))
-
-
-def _with_copies(
-    index: Index, copies: Array, texts: Array, candidate: Array, message: Array, odds: Array
-) -> tuple[Array, Array, Array]:
-    """Adds those of the `copies` that have a candidate's text, with the longest odds."""
-    said = id_of(index.table.text[index.row[copies]])
-    order = np.argsort(said)
-    starts, ends = (np.searchsorted(said[order], texts, side) for side in ("left", "right"))
-    sure = np.repeat(np.arange(len(texts)), ends - starts) << 32 | copies[order[ranges(starts, ends - starts)]]
-    if not len(sure):
-        return candidate, message, odds
-    keys, first = np.unique(np.concatenate([sure, candidate << 32 | message]), return_index=True)
-    return keys >> 32, keys & 0xFFFFFFFF, np.concatenate([np.full(len(sure), LONGEST_ODDS), odds])[first]
-
-
-def _text_odds(index: Index, talk: Array, signatures: Signatures) -> tuple[Array, Array, Array]:
-    """The candidates and messages whose words favour the signature, in order, and their log odds.
-
-    A long message is that much likelier to hold any word by chance.
-    """
-    at, lengths = index.find(signatures.words)
-    first, owner = signatures.starts, np.repeat(np.arange(len(signatures.key)), signatures.lengths)
-    of_word = owner << MESSAGE_BITS + _WEIGHT_BITS | 2 * (np.arange(len(owner)) - first[owner])
-    packed = np.sort(np.repeat(of_word, lengths) | message_of(index.tokens[at]) << _WEIGHT_BITS | talk[at])
-    starts, hits = runs(packed >> _WEIGHT_BITS)
-    weight = 2 * first[packed >> MESSAGE_BITS + _WEIGHT_BITS] + (packed & (1 << _WEIGHT_BITS) - 1)
-    candidate, message = np.divmod(packed[starts] >> _WEIGHT_BITS, 1 << MESSAGE_BITS)
-    odds = np.add.reduceat(signatures.weights.astype(np.float64).ravel()[weight], starts) + signatures.base[candidate]
-    kept = np.flatnonzero((odds > 0) & (hits >= signatures.fewest_words[candidate]))
-    longer = np.maximum(1, index.length[message[kept]] / index.totals.length)
-    return candidate[kept], message[kept], odds[kept] - hits[kept] * np.log(longer)

@@ -170,14 +170,11 @@ class Index:
 
     def find(self, words: Array) -> tuple[Array, Array]:
         """Where each word's tokens are, end to end, and how many there are for each."""
-        starts, lengths = self._spans(words)
+        starts, lengths = self.spans(words)
         return ranges(starts, lengths), lengths
 
-    def count(self, words: Array) -> Array:
-        """This seat's tokens of each word."""
-        return self._spans(words)[1]
-
-    def _spans(self, words: Array) -> tuple[Array, Array]:
+    def spans(self, words: Array) -> tuple[Array, Array]:
+        """Where each word's tokens start, and how many there are."""
         place = np.searchsorted(self.words, words)
         is_said = self.words.take(place, mode="clip") == words if len(self.words) else False
         starts = self.starts.take(place)

@@ -4,11 +4,11 @@ import functools
 
 import numpy as np
 import scipy.linalg
-import scipy.sparse
 
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, runs
 from shoal.detector.index.tokens import Index
+from shoal.native import gram
 
 MOST_TICKS = 480
 FEWEST_WAVES, MOST_WAVES = 5, 64
@@ -37,15 +37,13 @@ def between_ticks(index: Index, tick: Array, per_bin: int, free: Array) -> Array
     keys = distinct(index.user[wanted].astype(np.int64) << _TICK_BITS | tick[wanted])
     starts, lengths = runs(keys >> _TICK_BITS)
 
-    def matrix(weights: Array) -> scipy.sparse.csr_array:
-        parts = weights, keys & (1 << _TICK_BITS) - 1, np.append(starts, len(keys))
-        spoke = scipy.sparse.csr_array(tuple(part.astype(np.int32) for part in parts), shape=(len(starts), ticks))
-        spoke.eliminate_zeros()
-        return spoke
-
-    evenly = matrix(np.ones(len(keys), np.int32)).T @ matrix(np.repeat(256 // (lengths + 8), lengths))
-    apart = matrix(_by_spells(keys, per_bin, starts, lengths))
-    return np.stack([gram.toarray()[_upper(ticks)] for gram in (evenly, apart.T @ apart)])
+    said = (keys & (1 << _TICK_BITS) - 1).astype(np.int32), lengths.astype(np.int32)
+    evenly = np.repeat((256 // (lengths + 8)).astype(np.int32), lengths)
+    apart = _by_spells(keys, per_bin, starts, lengths).astype(np.int32)
+    triangles = np.zeros((2, ticks * (ticks + 1) // 2), np.int32)
+    gram.add(*said, np.ones_like(evenly), evenly, ticks, triangles[0])
+    gram.add(*said, apart, apart, ticks, triangles[1])
+    return triangles
 
 
 def _by_spells(keys: Array, per_bin: int, starts: Array, lengths: Array) -> Array:

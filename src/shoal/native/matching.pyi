@@ -1,0 +1,22 @@
+from shoal.arrays import Array
+
+def odds(
+    tokens: Array,
+    talk: Array,
+    user: Array,
+    bin: Array,
+    length: Array,
+    dilution: Array,
+    log_activity: Array,
+    sums: Array,
+    words: Array,
+    candidates: Array,
+    lifts: Array,
+    copies: Array,
+    bins: int,
+    longest: float,
+    keys: Array,
+    odds: Array,
+    /,
+) -> int:
+    """How many of the last two arrays it filled, as `detector.confirm.match.Matcher.odds` describes."""
