@@ -9,7 +9,9 @@ import pytest
 from shoal.records.files import BadFile, chunks
 from shoal.records.layout import Layout
 from shoal.records.parse import parse
+from shoal.records.pool import pooled
 from shoal.records.record import decode
+from shoal.records.workers import Workers
 from tests.support.cluster import json_lines, shoal_json
 
 TS = 1768471200.0
@@ -245,3 +247,24 @@ def test_analyze_takes_the_flags(where):
     flags = "--map", "ts=Tag,user=Wer", "--map", "text=Was", "--day-order", "mdy"
     result = shoal_json("analyze", "-", *flags, *where, stdin=content)
     assert (result["messages"], result["from"]) == (2, TS - 13 * 86400)
+
+
+def test_notices_that_are_left_out_are_counted(read, notes):
+    joined = DOCUMENTS["Slack"][0][0]
+    for content in (json.dumps([joined, *DOCUMENTS["Slack"][0]]), json_lines([joined, *DOCUMENTS["Slack"][0]])):
+        assert len(read(content)) == 1
+        assert notes.pop().endswith("export: left out 2 notices of joins, leaves and pins")
+
+
+@pytest.mark.parametrize("place", [0, 777, 2000])
+def test_a_rare_line_is_converted_wherever_it_is(read, tmp_path, place):
+    lines = [OWN | {"id": f"m{number}"} for number in range(2000)]
+    dates = ["01/02/2026 10:00", "15/01/2026 10:00"]
+    lines[place:place] = [OWN | {"id": date, "ts": date, "user": "rare"} for date in dates] + [OWN | {"ts": "never"}]
+    messages = read(json_lines(lines), rejected=["ts"])
+    assert sorted(each.ts for each in messages if each.user == "rare") == [TS, TS + 17 * 86_400]
+    rejected = []
+    with Workers(tmp_path, 1) as workers:
+        pool = pooled(workers, [str(tmp_path / "export")], 2, 150, 900, lambda *why: rejected.append(why[1]), int)
+    assert sum(sum(lane.periods.values()) for lane in pool.lanes) == len(messages) == 2002
+    assert rejected == [place + 3]

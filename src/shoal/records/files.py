@@ -19,7 +19,7 @@ from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, Rejected
 from shoal.records.rows import Converter, OnNote
 from shoal.runtime.terminal import note
 
-__all__ = ["GZIP_MARK", "BadFile", "Chunk", "chunks"]
+__all__ = ["GZIP_MARK", "BadFile", "Chunk", "chunks", "converted", "converter_for"]
 
 GZIP_MARK = b"\x1f\x8b"
 _GZIP_FORMAT = 16 + zlib.MAX_WBITS
@@ -35,12 +35,21 @@ _OTHER_FORMATS = {
 
 def chunks(path: str, size_bytes: int, layout: Layout = OWN_LAYOUT, on_note: OnNote = note) -> Iterator[Chunk]:
     """Bodies of at most `size_bytes`, but for a longer single line. A pipe yields whatever has arrived."""
-    source = "standard input" if path == "-" else path
+    return converted(path, converter_for(path, size_bytes, layout, on_note))
+
+
+def converter_for(path: str, size_bytes: int, layout: Layout, on_note: OnNote = note) -> Converter:
+    return Converter("standard input" if path == "-" else path, layout, size_bytes, on_note)
+
+
+def converted(path: str, converter: Converter, samples: bool = False) -> Iterator[Chunk]:
+    """The file's `chunks`. `samples` is as in `JsonLines`."""
+    source, on_note = converter.source, converter.on_note
     try:
         with open(0 if path == "-" else path, "rb", closefd=path != "-") as stream:
             os.set_blocking(stream.fileno(), True)  # or a quiet pipe would read as one that has ended
             read = _Unzipped(stream).read if stream.peek(2).startswith(GZIP_MARK) else partial(_arrived, stream)
-            read_chunks = _as_json_lines(Converter(source, layout, size_bytes, on_note), read, size_bytes)
+            read_chunks = _as_json_lines(converter, read, samples)
             yield from diagnosed(source, read_chunks, HOPELESS_FILE if stream.seekable() else HOPELESS_PIPE, on_note)
     except BadFile:
         raise
@@ -94,8 +103,8 @@ class _Unzipped:
         return piece
 
 
-def _as_json_lines(converter: Converter, read: Callable[[int], bytes], size_bytes: int) -> Iterator[Chunk]:
-    source, head = converter.source, b""
+def _as_json_lines(converter: Converter, read: Callable[[int], bytes], samples: bool) -> Iterator[Chunk]:
+    source, size_bytes, head = converter.source, converter.size_bytes, b""
     while b"\n" not in head and len(head) < LONGEST_LINE_BYTES and (more := read(max(size_bytes, _LEAST_READ))):
         head += more
     for marks, problem in _OTHER_FORMATS.items():
@@ -110,7 +119,7 @@ def _as_json_lines(converter: Converter, read: Callable[[int], bytes], size_byte
     elif (named_csv and not head.startswith(b'{"')) or spreadsheet.has_header(head, converter.layout):
         yield from spreadsheet.chunks(converter, _whole_lines(head, read, size_bytes, or_return=True))
     else:
-        json_lines = JsonLines(converter)
+        json_lines = JsonLines(converter, samples)
         for chunk in _numbered(source, _whole_lines(head, read, size_bytes, or_return=False), size_bytes):
             yield from json_lines.converted(chunk)
     yield from converter.finish()

@@ -1,6 +1,7 @@
-"""JSON Lines from other programs. A chunk whose sampled lines are Shoal's own is passed on untouched."""
+"""JSON Lines from other programs. Lines that are Shoal's own are passed on untouched."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from decimal import Decimal
 
 import msgspec
@@ -10,7 +11,7 @@ from shoal.records.objects import Objects
 from shoal.records.parse import LONGEST_LINE_BYTES, parse
 from shoal.records.rows import Converter
 
-SAMPLED_LINES = 4  # an exporter writes a whole column in one way, and reading every line would cost as much as parsing
+SAMPLED_LINES = 4  # an exporter writes a whole column in one way
 SMALL_BYTES = 1 << 14  # a chunk up to this size is looked at whole
 
 decode = msgspec.json.Decoder(float_hook=Decimal).decode
@@ -18,25 +19,31 @@ UNDECODABLE = (ValueError, msgspec.DecodeError, RecursionError)
 
 
 class JsonLines:
-    def __init__(self, converter: Converter) -> None:
-        self._converter, self._objects = converter, Objects(converter)
+    """`samples` spares a parse of each chunk, for a caller that parses it anyway and hands back what was rejected."""
+
+    def __init__(self, converter: Converter, samples: bool = False) -> None:
+        self._converter, self._objects, self._samples = converter, Objects(converter), samples
 
     def converted(self, chunk: Chunk, last: bool = False) -> Iterator[Chunk]:
         """`last` is as in `Converter.chunks`."""
         converter, sound = self._converter, set[int]()
         if not converter.layout.names and converter.layout.room is None:
-            if not (sampled := parse(sample(chunk.body))).rejected:
-                converter.has_ids |= bool(sampled.records)
-                converter.has_rooms |= bool(sampled.records)
-                yield chunk
-                return
-            if sound := set(parse(chunk.body).lines):
+            parsed = parse(sample(chunk.body)) if self._samples else None
+            if parsed is None or parsed.rejected or not len(parsed.rows):
+                parsed = parse(chunk.body)
+            if len(parsed.rows):
                 converter.has_ids = converter.has_rooms = True
+            if not parsed.rejected:
+                yield replace(chunk, is_sampled=self._samples)
+                return
+            sound = set(parsed.lines)
         lines = enumerate(chunk.body.removesuffix(b"\n").split(b"\n"), 1)
         values = [(chunk.file_line(at), line + b"\n" if at in sound else _object(line)) for at, line in lines if line]
         if chunk.rejected:
             yield Chunk(chunk.source, b"", [], chunk.rejected)
         yield from converter.chunks(self._objects.rows(values), last)
+        if last:
+            converter.tell_notices()
 
 
 def sample(body: bytes) -> bytes:

@@ -35,6 +35,7 @@ class Objects:
         if not isinstance(value, dict):
             return value if isinstance(value, bytes) else Rejected(number, _NOT_AN_OBJECT)
         if any(value.get(key) in kinds for key, kinds in _NOTICES.items()):
+            self._converter.notices += 1
             return b""
         places = self._places.get(shape := tuple(value), {})
         fields = _fields(value, places)

@@ -4,7 +4,8 @@ Records are first dealt to their lanes on disk. All copies of a sighting then me
 once for each message, and memory never holds the copies of more than a few lanes.
 """
 
-from collections.abc import Callable, Sequence
+import itertools
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
@@ -15,7 +16,8 @@ import numpy as np
 
 from shoal.native import blobs
 from shoal.native.copies import distinct
-from shoal.records.files import Chunk, chunks
+from shoal.records.files import Chunk, converted, converter_for
+from shoal.records.jsonlines import JsonLines
 from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.parse import Rejected, parse
 from shoal.records.periods import by_period
@@ -69,10 +71,7 @@ def pooled(
     piles = [workers.folder / f"{lane}.records" for lane in range(lanes)]
     with ExitStack() as stack:
         files = [stack.enter_context(pile.open("wb")) for pile in piles]
-        every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES, layout))
-        for dealt in workers.map(
-            partial(_deal, lanes, window_s), enumerate(every_chunk), lambda each: len(each[1].body)
-        ):
+        for dealt in _every_chunk_dealt(workers, paths, layout, partial(_deal, lanes, window_s)):
             for file, hand in zip(files, dealt.hands, strict=True):
                 if hand:
                     file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
@@ -97,6 +96,22 @@ class _Dealt:
     heard: list[Heard]
     stamps: list[Stamp]
     rejected: list[Rejected]
+    unconverted: Chunk | None
+
+
+def _every_chunk_dealt(
+    workers: Workers, paths: Sequence[str], layout: Layout, deal: Callable[[tuple[int, Chunk]], _Dealt]
+) -> Iterator[_Dealt]:
+    """Parsing is left to the workers, so a rare line that needs converting comes back from one."""
+    converters = [converter_for(path, CHUNK_BYTES, layout) for path in paths]
+    by_source, numbers = {each.source: each for each in converters}, itertools.count()
+    every_chunk = (chunk for pair in zip(paths, converters, strict=True) for chunk in converted(*pair, samples=True))
+    for dealt in workers.map(deal, enumerate(every_chunk), lambda each: len(each[1].body)):
+        yield dealt
+        if dealt.unconverted:
+            again = JsonLines(by_source[dealt.source]).converted(dealt.unconverted)
+            yield from (deal((next(numbers), chunk)) for chunk in again)
+    yield from (deal((next(numbers), chunk)) for each in converters for chunk in each.finish())
 
 
 def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
@@ -106,7 +121,8 @@ def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
     dealt, sighted = parsed.deal((parsed.name_hash % np.uint64(lanes)).view(np.int64), parsed.spans(window_s))
     for (lane, _), blob in dealt:
         hands[lane].append(blob)
-    rejected = [Rejected(chunk.file_line(each.line), each.reason) for each in parsed.rejected]
+    odd = [each.line for each in parsed.rejected if chunk.is_sampled]
+    rejected = [] if odd else [Rejected(chunk.file_line(each.line), each.reason) for each in parsed.rejected]
     return _Dealt(
         source=chunk.source,
         size_bytes=len(chunk.body),
@@ -114,6 +130,7 @@ def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
         heard=list({Heard(relay, float(slot * window_s)) for _, slot, relay in sighted}),
         stamps=[stamp for _, stamp in Sampler(window_s, number * _SLOT_SIGHTINGS).stamps(parsed)],
         rejected=sorted(rejected + chunk.rejected, key=lambda each: each.line),
+        unconverted=chunk.only(odd) if odd else None,
     )
 
 

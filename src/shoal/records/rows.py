@@ -15,6 +15,7 @@ from shoal.records.chunk import Chunk
 from shoal.records.layout import DayOrder, Layout, Places, plain
 from shoal.records.parse import NOT_UTF8, Rejected
 from shoal.records.times import epoch_seconds
+from shoal.runtime.terminal import counted
 
 Fields = dict[str, Any]
 Row = tuple[int, Fields | Rejected | bytes]  # its number in the file; bytes are a line that needs no change
@@ -33,7 +34,8 @@ class Converter:
     def __init__(self, source: str, layout: Layout, size_bytes: int, on_note: OnNote) -> None:
         self.source, self.layout, self.on_note = source, layout, on_note
         self.has_ids = self.has_rooms = False
-        self._size_bytes = size_bytes
+        self.notices = 0
+        self.size_bytes = size_bytes
         self._orders: set[DayOrder] = set()
         self._undecided: IO[bytes] | None = None
         self._seen, self._seen_before = Counter[int](), Counter[int]()
@@ -47,6 +49,12 @@ class Converter:
             self._told = True
             self.on_note(f"{self.source}: reading {', '.join(said)}; --map changes that")
 
+    def tell_notices(self) -> None:
+        """Says how many were left out since it last did."""
+        if self.notices:
+            self.on_note(f"{self.source}: left out {counted(self.notices, 'notice')} of joins, leaves and pins")
+        self.notices = 0
+
     def chunks(self, rows: Iterable[Row], last: bool = False) -> Iterator[Chunk]:
         """Unless these are the `last` rows, one whose date reads in two ways is kept for `finish`."""
         body, numbers, rejected = bytearray(), list[int](), list[Rejected]()
@@ -58,7 +66,7 @@ class Converter:
             if isinstance(line, Rejected):
                 rejected.append(line)
             elif line:
-                if body and len(body) + len(line) > self._size_bytes:
+                if body and len(body) + len(line) > self.size_bytes:
                     yield Chunk(self.source, bytes(body), numbers, rejected)
                     body, numbers, rejected = bytearray(), [], []
                 body += line
@@ -68,8 +76,10 @@ class Converter:
 
     def finish(self) -> Iterator[Chunk]:
         """The rows that waited for the whole file's day order."""
-        if self._undecided:
-            with self._undecided as file:
+        self.tell_notices()
+        if file := self._undecided:
+            self._undecided = None
+            with file:
                 end, _ = file.tell(), file.seek(0)
                 yield from self.chunks(iter(lambda: pickle.load(file) if file.tell() < end else None, None), last=True)
 
