@@ -143,6 +143,7 @@ def test_exports_open_in_other_parsers_and_hostile_text_stays_text(shift, tmp_pa
 
     shown = shoal("group", crew["id"], "--full", *at).stdout
     assert all(line.isprintable() for line in shown.split("\n")) and all(name in shown for name in spelled)
+    assert crew["reasons"] and shown.count("\n- ") == len(crew["reasons"])
 
 
 def test_an_export_with_no_groups_still_has_its_coverage(shift):
@@ -161,6 +162,27 @@ def test_look_ups_and_versions_come_in_pages(shift):
     at = ("--cluster", shift.directory)
     assert shoal_json("lookup", "--user", LEAVER, *at)["matches"] == older["matches"]
     assert shoal_json("versions", *at)[1:] == read(shift, "/v1/results", before=2)["versions"]
+
+
+def test_a_look_up_finds_a_nick_or_an_alias_that_is_newer_than_the_group_also_in_an_open_window():
+    def versions(name):
+        found = read(cluster, "/v1/lookup", "n3", user=name)
+        return found["people"], [(match["result"]["version"], match["member"]) for match in found["matches"]]
+
+    with rig(4, clock=float(START)) as cluster:
+        cluster.save([sighting("n1", END + 5, LEAVER) | {"nick": "Fresh"}])
+        run_two_periods(cluster)
+        cluster.save([sighting("n2", END + 905, LEAVER) | {"nick": "Fresher"}, alias("Cloak", END + 1100, LEAVER)])
+        for dead in ((), ("n1",)):
+            list(map(cluster.kill, dead))
+            assert [versions(name) for name in ("FRESH", "fresher", "cloak")] == [([LEAVER], [(1, LEAVER)])] * 3
+            assert versions("nobody") == ([], [])
+        renames = [("guest", 906, BOT), (BOT, 906, BOT), ("heir", 907, BOT), (BOT, 908, BOT)]
+        cluster.save([alias(name, END + after, same_as) for name, after, same_as in renames])
+        assert versions("guest") == ([f"{BOT} (until 2026-01-01T00:30:06Z)"], [(2, BOT), (1, BOT)])
+        assert versions("heir") == ([f"{BOT} (until 2026-01-01T00:30:08Z)"], []), "they had the name only later"
+        cluster.kill("n2")
+        assert versions("nobody")[0] is None
 
 
 def test_a_look_up_is_whole_with_a_node_down_and_says_what_it_could_not_search_with_three():

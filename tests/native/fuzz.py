@@ -147,6 +147,10 @@ def check_speakers(rng, records):
     assert [(name, blob[at : at + size]) for name, at, size in rows] == [(name, b"".join(run)) for name, run in runs]
     with contextlib.suppress(ValueError):
         speakers.runs(damaged(rng, blob))
+    shown = {(each.user, each.nick) for each in map(decode, messages) if each.nick}
+    assert speakers.nicks(b"".join(records)) == speakers.nicks(blob) == shown
+    with contextlib.suppress(ValueError):
+        speakers.nicks(damaged(rng, blob))
 
 
 def check_quota(rng, records):

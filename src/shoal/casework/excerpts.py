@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
@@ -122,7 +123,9 @@ class Excerpts:
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
         holding = [seal for seal in seals if seal.records and (seal.slot in own or seal.holds_late(own))]
         runs = await together(self._messages(seal, names, call.rooms) for seal in holding if call.with_messages)
-        for late in await together(self._reader.late(Window(call.lane, slot), scope) for slot in scope.open.slots):
+        peeked = scope if call.with_messages else replace(scope, since=scope.end)
+        open_slots = settings.slots_with(call.lane, scope.open.slots)
+        for late in await together(self._reader.late(Window(call.lane, slot), peeked) for slot in open_slots):
             aliases.append(late.aliases)
             runs += (messages_among(late.messages, name) for name in names if call.with_messages)
         return Excerpt(

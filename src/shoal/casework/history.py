@@ -59,7 +59,7 @@ class Match(msgspec.Struct):
 class Matches(msgspec.Struct):
     """Newest first. `unreadable` lists the versions of this page that could not be searched just now.
 
-    `people` have held a user's name as an alias, and were searched for too. It is null if aliases cannot be read.
+    `people` have held a user's name as an alias or a nick, and were searched for too. Null if that is unknown.
     """
 
     matches: list[Match]
@@ -80,17 +80,19 @@ class History:
     async def look_up(self, term: Term, before: int | None = None, limit: int = PAGE_VERSIONS) -> Matches:
         page, following = await self._page(before, limit)
         same = await self._archive.restored.read()
-        aliased = await or_none(self._names.people_behind({term.name})) if term.kind == "user" else {}
-        people = None if aliased is None else aliased.get(term.name, [])
-        term = Term(term.kind, term.text, same.ids_of(term.text) if term.kind == "group" else tuple(people or ()))
+        people = await or_none(self._names.people_known_as(term.name)) if term.kind == "user" else set()
+        names = tuple(sorted({name for person in people or () for name in (person.shown, person.name)}))
+        term = Term(term.kind, term.text, same.ids_of(term.text) if term.kind == "group" else names)
         found = await self._search.hits(term, [pointer for pointer, _ in page])
         matches = [
             Match(version, row.id, row.score, row.size, row.status, row.keywords, who, same.current(row.id))
             for (_, version), hits in zip(page, found, strict=True)
             for row, who in hits or ()
+            if who not in names or who == term.name or any(each.is_member(who, version.end) for each in people or ())
         ]
         unreadable = [version.version for (_, version), hits in zip(page, found, strict=True) if hits is None]
-        return Matches(matches, len(page) - len(unreadable), unreadable, following, people)
+        shown = None if people is None else sorted({person.shown for person in people})
+        return Matches(matches, len(page) - len(unreadable), unreadable, following, shown)
 
     async def may_have(self, group: str) -> bool:
         """False only if every retained version was searched in vain."""

@@ -1,26 +1,51 @@
-"""Who is behind a name, by the aliases that are saved. A result knows only the names used in its own range."""
+"""Who is behind a name, by the saved aliases and nicks. A result knows only the names used in its own range."""
 
+import math
+import sys
 from collections import defaultdict
 from collections.abc import Set
+from typing import NamedTuple
 
 from shoal.casework.excerpts import Excerpts, ReadNames
+from shoal.casework.nicks import Nicks
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases
 from shoal.records.record import Alias
 from shoal.refresh.work.reading import Scope
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
+from shoal.windows.seal.open_windows import OpenSlots
+
+
+class Person(NamedTuple):
+    """What results call them now. To a range that ends after `since`, and by `until`, they were just `name`."""
+
+    shown: str
+    name: str
+    since: float = -math.inf
+    until: float = math.inf
+
+    def is_member(self, member: str | None, end: int) -> bool:
+        return member == self.shown or (member == self.name and self.since < end <= self.until)
 
 
 class Names:
-    def __init__(self, calendar: Calendar, excerpts: Excerpts) -> None:
-        self._calendar, self._excerpts = calendar, excerpts
+    def __init__(self, calendar: Calendar, excerpts: Excerpts, nicks: Nicks) -> None:
+        self._calendar, self._excerpts, self._nicks = calendar, excerpts, nicks
 
-    async def people_behind(self, names: Set[str]) -> dict[str, list[str]]:
-        """For each folded name that is or was an alias in a closed window, the other people who have held it."""
+    async def people_known_as(self, name: str) -> set[Person]:
+        """The other people who have had this folded name as an alias, or shown it as a nick."""
+        names = {name, *await self._nicks.names_showing(name)}
+        people = {Person(each, each) for each in names}.union(*(await self.people_behind(names)).values())
+        return {person for person in people if person.shown != name}
+
+    async def people_behind(self, names: Set[str]) -> dict[str, set[Person]]:
+        """For each folded name that is or was an alias, the other people who have held it."""
         page = await self._calendar.refresh()
-        end, life_s = (page.closed + 1) * page.settings.window_s, page.settings.alias_life_s
-        scope = Scope(end, end, end, since=min(end, page.floor * page.settings.window_s))
+        window_s, life_s = page.settings.window_s, page.settings.alias_life_s
+        open_slots = OpenSlots(tuple(page.opened_in(page.closed + 1, sys.maxsize)), page.roster)
+        closed_through, end = ((slot + 1) * window_s for slot in (page.closed, max((page.closed, *open_slots.slots))))
+        scope = Scope(end, end, closed_through, min(closed_through, page.floor * window_s), open_slots)
         aliases, asked, further = list[Alias](), set[str](), set(names)
         while further:
             asked |= further
@@ -28,11 +53,12 @@ class Names:
             further = {alias.same_as for alias in aliases} - asked
         known, asked_about = Aliases(aliases, life_s), [each for each in aliases if each.user in names]
         holders = known.people([*asked_about, *known.retakings(end)], Team.solo())
-        people = defaultdict[str, set[str]](set)
+        people = defaultdict[str, set[Person]](set)
         for alias in asked_about:
-            if (person := known.shown(holders[alias], holders, end)) != alias.user:
-                people[alias.user].add(person)
-        return {name: sorted(some) for name, some in people.items()}
+            holder = holders[alias]
+            if (shown := known.shown(holder, holders, end)) != alias.user:
+                people[alias.user].add(Person(shown, holder.name, *known.tenure(holder)))
+        return people
 
     async def _aliases_of(self, names: set[str], scope: Scope) -> list[Alias]:
         by_lane = self._calendar.settings.names_by_lane(names, self._calendar.page.alias_floor)

@@ -15,6 +15,7 @@ from shoal.casework.filters import Filter, Filtered
 from shoal.casework.history import History
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.names import Names
+from shoal.casework.nicks import Nicks
 from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search
 from shoal.casework.sightings import Sightings
@@ -35,15 +36,18 @@ class Casework:
         self._search = Search(keeper.name, keeper.calendar, keeper.network, keeper.disk, refresher.archive)
         self.sightings = Sightings(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar)
-        self._names = Names(keeper.calendar, excerpts)
+        self._nicks = Nicks(keeper)
+        self._names = Names(keeper.calendar, excerpts, self._nicks)
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
-        self.handlers: Handlers = excerpts.handlers | self._search.handlers | self.sightings.handlers
+        self.handlers: Handlers = (
+            excerpts.handlers | self._search.handlers | self.sightings.handlers | self._nicks.handlers
+        )
         self._refresher, self._wall = refresher, wall
         self._answers = OrderedDict[Hashable, Result]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self.sightings.keep_writing(), self._search.keep_ready()]
+        return [self.sightings.keep_writing(), self._search.keep_ready(), self._nicks.keep_ready()]
 
     async def id_in(self, result: Result, group: str) -> str:
         """The id that this result has for the group, which differs if one of them is a stop-gap."""
@@ -98,7 +102,8 @@ class Casework:
         return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))
 
     async def _hiding_nobody(self, names: set[str]) -> dict[str, str]:
-        people = await or_none(self._names.people_behind(names)) or {}
+        behind = await or_none(self._names.people_behind(names)) or {}
+        people = {name: sorted({person.shown for person in some}) for name, some in behind.items()}
         if latest := await or_none(self._refresher.archive.latest()):
             result = msgspec.json.decode(latest.result, type=Result)
             names -= {name for group in result.groups for name in group.members}

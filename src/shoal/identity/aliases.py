@@ -180,6 +180,12 @@ class Aliases:
             return name
         return former_holder(name, last.ts if last and until == math.inf else until)
 
+    def tenure(self, holder: Holder) -> tuple[float, float]:
+        """The freeings between which the name was the holder's own."""
+        freed_at = [-math.inf, *self._freed_at.get(holder.name, [math.inf])]
+        place = bisect_left(freed_at, holder.ts)
+        return freed_at[place - 1], freed_at[place]
+
     def people(self, wanted: Iterable[Alias], team: Team) -> dict[Alias, Holder]:
         """The person at the end of each wanted alias's chain. A collective operation."""
         walks = {alias: _Walk.along(alias) for alias in wanted}

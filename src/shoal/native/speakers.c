@@ -1,10 +1,12 @@
-/* Finds each name's messages in a blob, and counts its bytes. */
+/* Finds each name's messages in a blob, its nicks, and its bytes. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
 #include "buffer.h"
 #include "record.h"
 #include "row.h"
+
+static bool is_same(Span one, Span other) { return one.size == other.size && !memcmp(one.at, other.at, one.size); }
 
 static PyObject *runs(PyObject *module, PyObject *args) {
     const uint8_t *blob;
@@ -18,7 +20,7 @@ static PyObject *runs(PyObject *module, PyObject *args) {
             PyErr_SetString(PyExc_ValueError, NOT_A_BLOB);
             break;
         }
-        if (!name.at || name.size != message.user.size || memcmp(name.at, message.user.at, name.size)) {
+        if (!name.at || !is_same(name, message.user)) {
             name = message.user;
             if (!append(&rows, &(Row){.name_hash = xxh3(name.at, name.size), .start = at - blob}, sizeof(Row))) break;
         }
@@ -27,6 +29,27 @@ static PyObject *runs(PyObject *module, PyObject *args) {
     PyObject *answer = PyErr_Occurred() ? NULL : bytes_of(&rows);
     PyMem_Free(rows.at);
     return answer;
+}
+
+static PyObject *nicks(PyObject *module, PyObject *args) {
+    const uint8_t *blob;
+    Py_ssize_t size;
+    PyObject *pairs;
+    if (!PyArg_ParseTuple(args, "y#", &blob, &size) || !(pairs = PySet_New(NULL))) return NULL;
+    Message message, last = {0};
+    for (const uint8_t *at = blob, *next; at < blob + size && !PyErr_Occurred(); at = next) {
+        double ts;
+        if (!(next = read_message(at, blob + size, &message))) {
+            if (!(next = read_record(at, blob + size, &ts))) PyErr_SetString(PyExc_ValueError, NOT_A_BLOB);
+        } else if (message.nick.size && !(is_same(message.nick, last.nick) && is_same(message.user, last.user))) {
+            last = message;
+            PyObject *pair = Py_BuildValue("s#s#", last.user.at, last.user.size, last.nick.at, last.nick.size);
+            if (pair) PySet_Add(pairs, pair);
+            Py_XDECREF(pair);
+        }
+    }
+    if (PyErr_Occurred()) Py_CLEAR(pairs);
+    return pairs;
 }
 
 /* Reads a record, and gives its account: None unless it is a message or an alias. */
@@ -77,7 +100,12 @@ static PyObject *admit(PyObject *module, PyObject *args) {
     return answer;
 }
 
-static PyMethodDef functions[] = {{"runs", runs, METH_VARARGS, NULL}, {"admit", admit, METH_VARARGS, NULL}, {NULL}};
+static PyMethodDef functions[] = {
+    {"runs", runs, METH_VARARGS, NULL},
+    {"nicks", nicks, METH_VARARGS, NULL},
+    {"admit", admit, METH_VARARGS, NULL},
+    {NULL},
+};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.speakers", .m_methods = functions};
 
 PyMODINIT_FUNC PyInit_speakers(void) { return PyModuleDef_Init(&definition); }

@@ -31,14 +31,14 @@ def run(arguments: argparse.Namespace) -> int:
         groups = len({match.current_id for match in found.matches})
         print(f"{counted(groups, 'group')} in the {counted(found.searched, 'retained version')} searched.")
         if found.people:
-            print(harmless(f"The name is or was an alias of {some(found.people, 10)}."))
+            print(harmless(f"The name is or was an alias or a nick of {some(found.people, 10)}."))
         if found.matches:
             header = ["VERSION", "TO", "GROUP", "HISTORY", "SCORE", "SIZE", "KEYWORDS", "REMARKS"]
             print(f"\n{table(header, list(map(_row, found.matches)))}")
     if found.unreadable:
         raise CommandError(f"these versions could not be searched: {some(list(map(str, found.unreadable)), 20)}")
     if found.people is None:
-        raise CommandError("aliases cannot be read just now, so the user's history under other names is unknown")
+        raise CommandError("some messages cannot be searched just now, so any history under other names is unknown")
     return 0
 
 
@@ -48,9 +48,8 @@ async def _search(directory: Path, asked: Params) -> Matches:
         while found.next:
             page = await cluster.get("/v1/lookup", Matches, {**asked, "before": found.next})
             matches, unreadable = found.matches + page.matches, found.unreadable + page.unreadable
-            found = Matches(
-                matches, found.searched + page.searched, unreadable, page.next, page.people and found.people
-            )
+            people = None if page.people is None else found.people
+            found = Matches(matches, found.searched + page.searched, unreadable, page.next, people)
         return found
 
 

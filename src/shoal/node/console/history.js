@@ -28,7 +28,7 @@ export async function lookUpPage(parameters) {
   return [
     el("h1", `${kind[0].toUpperCase()}${kind.slice(1)} `, said(text)),
     el("p.note", `${counted(groups, "group")} in the ${counted(found.searched, "retained version")} searched.`),
-    found.people?.length > 0 && el("p", "This name is or was an alias of ", some(found.people, 5, userLink), "."),
+    found.people?.length > 0 && el("p", "This name is or was an alias or a nick of ", some(found.people, 5, userLink), "."),
     listing("On the allowlist: ", allowlist.entries),
     listing("Taken off the allowlist. ", allowlist.removed),
     el("section", matchesTable(found)),
@@ -57,7 +57,7 @@ export function matchesTable({ matches, unreadable, people }, page) {
   ];
   return [
     unreadable.length > 0 && el("p.callout.bad", "Could not search versions ", some(unreadable.map(String), 10), "."),
-    !people && el("p.callout.bad", "Could not read the aliases, so this user may be in groups under other names."),
+    !people && el("p.callout.bad", "Could not read all aliases and nicks, so other names may be in groups."),
     matches.length ? table(columns, matches, page) : el("div.empty", el("p", nothing)),
   ];
 }
