@@ -17,7 +17,7 @@ from shoal.detector.index.tokens import MESSAGE_BITS, Index, word_of
 from shoal.detector.screen import cells
 from shoal.detector.screen.cells import Own
 from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Role, marks, places, room_codes
-from shoal.native import gram, merging, numbers
+from shoal.native import fields, gram, merging, numbers
 from tests.native.plain_marks import plain_marks
 
 
@@ -127,6 +127,18 @@ def check_adding(rng):
         merging.add(values, width + rng.integers(2), rng.integers(9), place - np.int32(rng.integers(-1, 2)), totals)
 
 
+def check_fields(rng):
+    keys, low, bits = np.sort(some_numbers(rng)), int(rng.choice([0, 8, 39])), int(rng.choice([0, 3, 20]))
+    values, ranked, back = np.empty(len(keys), np.uint32), np.empty_like(keys), np.empty_like(keys)
+    values = values[: fields.rank(keys, low, bits, values, ranked)]
+    assert values.tolist() == sorted({key >> low & (1 << bits) - 1 for key in keys.tolist()})
+    assert (ranked[1:] >= ranked[:-1]).all()
+    fields.restore(ranked, low, bits, values, back)
+    assert (back == keys).all()
+    with contextlib.suppress(ValueError):
+        fields.restore(keys, rng.integers(70), rng.integers(30), values[1:], back)
+
+
 def check_gram(rng):
     width = int(rng.choice([1, 7, 40]))
     there = rng.random((rng.integers(20), width)) < rng.random()
@@ -141,8 +153,8 @@ def check_gram(rng):
 
 def check_marks(rng):
     size, bins = int(rng.choice([0, 3, 100, 2000])), int(rng.choice([1, 2, 30, 64]))
-    fields = [30, 12, 2, bins, 4] * rng.random((size, 5)) ** rng.choice([1, 3], 5)
-    keys = np.unique(fields.astype(np.uint64) @ (1 << np.array([MESSAGE_BITS, 23, 8, 2, 0], np.uint64)))
+    parts = [30, 12, 2, bins, 4] * rng.random((size, 5)) ** rng.choice([1, 3], 5)
+    keys = np.unique(parts.astype(np.uint64) @ (1 << np.array([MESSAGE_BITS, 23, 8, 2, 0], np.uint64)))
     counts, shares = rng.geometric(rng.choice([0.9, 0.3, 0.02]), len(keys)), rng.dirichlet(np.full(bins, 9))
     given = keys, counts, shares, rng.choice([1e-6, 1e-2])
     assert marks(*given).tolist() == plain_marks(*given).tolist()
@@ -195,5 +207,7 @@ def check_matching(rng):
 
 def check_counting(seed):
     rng = np.random.default_rng(seed)
-    for check in check_numbers, check_merging, check_adding, check_cells, check_gram, check_marks, check_matching:
+    for check in check_numbers, check_fields, check_merging, check_adding:
+        check(rng)
+    for check in check_cells, check_marks, check_gram, check_matching:
         check(rng)

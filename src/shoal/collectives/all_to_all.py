@@ -89,7 +89,7 @@ class AllToAll:
         if len(targets) == len(askers) == 1:
             return then(asks)
         asked = self._swap(targets, [self._cut(ask, ranks) for ask in asks], askers)
-        lengths = [[len(keys) for keys, _ in parts] for parts in asked]
+        lengths = [[len(keys) for keys, *_ in parts] for parts in asked]
         merged = [ask.merged(asked.pop(0)) for ask in asks]
         rows = [_split(result, np.cumsum(each[:-1])) for result, each in zip(then(merged), lengths, strict=True)]
         del merged
@@ -100,7 +100,7 @@ class AllToAll:
         (part, parts), seats = ask.part, self._grid.size
         starts = np.array([(part * seats + rank << 64) // (parts * seats) for rank in ranks], np.uint64)
         cuts = np.searchsorted(ask.keys, starts >> np.uint64(ask.route_shift) << np.uint64(ask.route_shift))
-        return list(map(list, zip(_split(ask.keys, cuts), _split(ask.totals, cuts), strict=True)))
+        return [ask.piece(slice(*ends)) for ends in pairwise([0, *cuts.tolist(), len(ask.keys)])]
 
     def _swap(self, targets: Sequence[int], parts: Sequence[Sequence[Any]], sources: Sequence[int]) -> list[Any]:
         """`parts[ask][target]` out, in one payload for each target, and `parts[ask][source]` back."""

@@ -9,7 +9,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.ordering import Keys, in_order
 from shoal.arrays.runs import blocks, firsts
-from shoal.native import merging
+from shoal.native import fields, merging
 
 Answer = Callable[[Keys, Array], Array]
 
@@ -25,6 +25,8 @@ class Ask:
     gives a row for each key. `finish` turns the rows for our keys into the result.
 
     `part` is (i, n) if every seat's keys lie in the ith of n equal ranges. The seats then share out just that range.
+
+    `field` is (low, bits) if the keys' `bits` above their `low` ones take few values. Each payload lists those once.
     """
 
     keys: Keys
@@ -33,6 +35,7 @@ class Ask:
     route_shift: int = 0
     finish: Callable[[Array], Array] = np.asarray
     part: tuple[int, int] = (0, 1)
+    field: tuple[int, int] | None = None
 
     @classmethod
     def of(cls, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> "Ask":
@@ -55,10 +58,20 @@ class Ask:
 
         return cls.of(_multiply(keys, _GOLDEN, route_shift), values, unscrambled, route_shift)
 
-    def merged(self, parts: Sequence[Sequence[Array]]) -> "Ask":
-        """The same sum for several seats' keys and totals, in place of ours. The result is their rows end to end."""
-        keys, totals = zip(*parts, strict=True)
-        all_keys, ends = np.concatenate(keys), np.cumsum(list(map(len, keys)))
+    def piece(self, at: slice) -> list[Array]:
+        """Some keys and their totals, as they travel."""
+        keys, totals = self.keys[at], self.totals[at]
+        if self.field is None:
+            return [keys, totals]
+        values, ranked = np.empty(len(keys), np.uint32), np.empty_like(keys)
+        count = fields.rank(keys, *self.field, values, ranked)
+        return [ranked, totals, values[:count].copy()]
+
+    def merged(self, pieces: Sequence[Sequence[Array]]) -> "Ask":
+        """The same sum for several seats' pieces, in place of ours. The result is their rows end to end."""
+        keys, totals, *values = zip(*pieces, strict=True)
+        ends = np.cumsum(list(map(len, keys)))
+        all_keys = np.concatenate(keys) if self.field is None else _restored(keys, values[0], self.field, ends)
         distinct, place = np.empty_like(all_keys), np.empty(len(all_keys), np.int32)
         count = merging.merge(all_keys, ends, distinct, place)
         sums = _added(np.concatenate(totals), place, count)
@@ -74,6 +87,13 @@ class Ask:
         wide = _wide(self.totals)
         spans = blocks(self.keys, self.route_shift)
         return self.finish(np.concatenate([self.answer(self.keys[at], self.totals[at].astype(wide)) for at in spans]))
+
+
+def _restored(ranked: Sequence[Keys], values: Sequence[Array], field: tuple[int, int], ends: Array) -> Keys:
+    keys = np.empty(ends[-1], np.uint64)
+    for some, own, end in zip(ranked, values, ends.tolist(), strict=True):
+        fields.restore(some, *field, own, keys[end - len(some) : end])
+    return keys
 
 
 def _add_up(keys: Keys, values: Array, route_shift: int) -> tuple[Keys, Array, Array]:

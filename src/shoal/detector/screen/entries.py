@@ -21,7 +21,7 @@ from shoal.detector.index.tokens import (
 )
 from shoal.detector.screen.cells import CellCounter, Cells, Own
 from shoal.detector.screen.lines import in_fixed_lines
-from shoal.detector.screen.marks import FEWEST_USERS, Mark, marks
+from shoal.detector.screen.marks import FEWEST_USERS, ROOM_FIELD, Mark, marks
 from shoal.detector.screen.phrases import Phrase, in_shared_phrases
 from shoal.detector.screen.strongest import within_bounds
 from shoal.detector.screen.visitors import Visitors
@@ -181,7 +181,7 @@ def _marked(index: Index, cells: Cells, part: int) -> Ask:
         return np.asarray(np.append(mark, np.uint8(0)).take(place) | own.astype(np.uint16) << _MARK_BITS)
 
     answer = functools.partial(marks, bin_shares=index.bins.shares, second_use=TALKATIVE / 2 / index.totals.users)
-    return Ask(keys, narrowed(counts), answer, MESSAGE_BITS, by_token, (part, index.totals.slices))
+    return Ask(keys, narrowed(counts), answer, MESSAGE_BITS, by_token, (part, index.totals.slices), ROOM_FIELD)
 
 
 def _scripted(index: Index, word: Array, message: Array, bursting: Array) -> Ask:
