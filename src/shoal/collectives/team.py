@@ -32,18 +32,21 @@ class LaneError(RuntimeError):
 
 
 class Team:
-    """One seat's view of the team. `lanes` gives the seat of each lane; a seat may hold several or none."""
+    """One seat's view of the team. `lanes` gives the seat of each lane; a seat may hold several or none.
+
+    The grid is near-square, unless its `width` is given.
+    """
 
     pools_rows = False
     """Whether Tucker3 is run on the users' own rows, as it is in a central run, and not on their summaries."""
 
-    def __init__(self, post: Post, seat: int, lanes: Sequence[int], size: int, root: int) -> None:
+    def __init__(self, post: Post, seat: int, lanes: Sequence[int], size: int, root: int, width: int = 0) -> None:
         if not all(0 <= member < size for member in (seat, root, *lanes)):
             raise ValueError(f"The seat, the root and every lane's seat must be within the team of {size}.")
         self.seat, self.lanes, self.size, self.root = seat, tuple(lanes), size, root
         self.is_root = seat == root
         self.seconds: dict[str, float] = {}
-        grid = Grid.of(size)
+        grid = Grid(size, width) if width else Grid.of(size)
         self._wire = Wire(post, seat)
         self._grid, self._branch = grid, Branch.of(grid, root, seat)
         self._hops = AllToAll(self._wire, grid)

@@ -18,12 +18,12 @@ T = TypeVar("T")
 AWAY_PATIENCE_S = 0.25
 
 
-def branches(size: int, root: int, seats: list[int]) -> list[list[int]]:
+def branches(grid: Grid, root: int, seats: list[int]) -> list[list[int]]:
     """How the first of these seats passes word to the rest: each branch's first seat passes it on in turn.
 
     The root tells one seat in each column, and each of those tells its column.
     """
-    grid, (first, *rest) = Grid.of(size), seats
+    first, *rest = seats
     columns: dict[int, list[int]] = {}
     for seat in rest:
         columns.setdefault(seat % grid.width, []).append(seat)
@@ -76,4 +76,4 @@ async def ask_the_rest(
         except (Unavailable, TimeoutError):
             return await ask_each([seat] for seat in seats[1:])  # all at once, since more of them may be silent
 
-    return await ask_each(branches(len(route.names), route.root, route.seats))
+    return await ask_each(branches(Grid.of(len(route.names)), route.root, route.seats))

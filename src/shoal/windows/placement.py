@@ -3,11 +3,13 @@
 import itertools
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 
 import msgspec
 from msgspec.structs import replace
 
 from shoal.runtime.grid import Grid
+from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import CREW_SIZE, QUORUM, Member, Window
 
 
@@ -84,10 +86,18 @@ class Placement:
         self.roster = roster
         self.names = [member.name for member in roster.members]
         self.seats = {name: seat for seat, name in enumerate(self.names)}
-        self.grid = Grid.of(len(self.names))
         passed_over = {*away, *roster.draining}
         by_home = {home: self._crew_from(home, passed_over) for home in roster.homes}
         self.crews = [by_home[home] for home in roster.homes]
+
+    @cached_property
+    def by_zone(self) -> ZoneGrid | None:
+        return ZoneGrid.of(self.roster.members)
+
+    @cached_property
+    def grid(self) -> Grid:
+        """Seats are in ring order. With equal zones, the right width is enough to keep each column in one."""
+        return self.by_zone.grid if self.by_zone and self.by_zone.members == self.names else Grid.of(len(self.names))
 
     def ring_from(self, name: str) -> Iterator[str]:
         """From the first seat, for a node that has just left."""

@@ -12,7 +12,7 @@ from shoal.refresh.everyone import Route
 from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job, Plan
-from shoal.refresh.work.region import plan_in_region
+from shoal.refresh.work.region import plan_for
 from shoal.refresh.work.tables import TooLarge
 from shoal.refresh.work.worker import Outcome, RollCall, Work
 from shoal.runtime.network import Unavailable
@@ -61,8 +61,7 @@ class Attempts:
         for number in range(1, MOST_ATTEMPTS + 1):
             attempt, left_out = next(self._ids), absent | blamed | set(filter(network.is_down, layout.names))
             left_out.update(calendar.page.slow)
-            plan = plan_in_region(attempt, job, self._keeper, left_out)
-            plan = plan or Plan.made(attempt, job, layout, name, left_out)
+            plan = plan_for(attempt, job, self._keeper, left_out)
             # Only a node that was alive when an attempt began can have died of it.
             alive = spawn(network.call(name, RollCall(route))) if casualties.has_suspects else None
             working = network.call(name, Work(plan, Route.from_root(plan.hosts, plan.root).seats))

@@ -66,7 +66,7 @@ class Handover(Team):
     """A team whose seats may have records for each other. `settings` must know every slot that the job reads."""
 
     def __init__(self, post: Post, seat: int, plan: Plan, settings: Settings) -> None:
-        super().__init__(post, seat, plan.lanes, len(plan.hosts), plan.root)
+        super().__init__(post, seat, plan.lanes, len(plan.hosts), plan.root, plan.width)
         scope = plan.job.scope
         last = max([settings.slot(scope.read_through - 1), *scope.open.slots])
         cuts = settings.lanes_between(settings.slot(scope.since - settings.alias_life_s), last)

@@ -52,6 +52,14 @@ class Plan(msgspec.Struct, frozen=True):
     lanes: list[int]
     root: int
     split: dict[int, list[int]] = {}
+    width: int = 0
+
+    @property
+    def grid(self) -> Grid:
+        return Grid(len(self.hosts), self.width) if self.width else Grid.of(len(self.hosts))
+
+    def neighbours(self, seat: int) -> list[int]:
+        return [*self.grid.corners(seat), *self.grid.column(seat)]
 
     @classmethod
     def made(cls, attempt: str, job: Job, layout: Placement, lead: str, absent: Collection[str]) -> "Plan":
@@ -64,16 +72,17 @@ class Plan(msgspec.Struct, frozen=True):
             hosts.append(name if name == lead or name not in absent else host)
             seats_filled[hosts[-1]] += hosts[-1] != name
         homes = layout.roster.homes
-        plan = cls(attempt, job, hosts, [layout.seats[home] for home in homes], layout.seats[lead])
+        plan = cls(attempt, job, hosts, [layout.seats[home] for home in homes], layout.seats[lead], {}, layout.grid.width)
         return plan.splitting({lane for lane, home in enumerate(homes) if hosts[plan.lanes[lane]] != home})
 
-    def splitting(self, lanes: Set[int]) -> "Plan":
+    def splitting(self, lanes: Set[int], within_columns: bool = False) -> "Plan":
         """Shares these lanes' users among the least loaded seats that their readers have links to anyway."""
-        grid, split, load = Grid.of(len(self.hosts)), dict[int, list[int]](), Counter[str]()
+        grid, split, load = self.grid, dict[int, list[int]](), Counter[str]()
         for lane, seat in enumerate(self.lanes):
             load[self.hosts[seat]] += DEALING_COST if lane in lanes else WHOLE_LANE
         for lane in sorted(lanes):
-            near = {self.hosts[seat]: seat for seat in (*grid.row(self.lanes[lane]), *grid.column(self.lanes[lane]))}
+            row = () if within_columns else grid.row(self.lanes[lane])
+            near = {self.hosts[seat]: seat for seat in (*row, *grid.column(self.lanes[lane]))}
             hosts = sorted(near, key=load.__getitem__)[:MOST_SHARES]
             while load[hosts[-1]] * len(hosts) >= sum(load[host] for host in hosts) + WHOLE_LANE:
                 hosts.pop()  # it is above the level to which the lane would fill the others

@@ -1,7 +1,7 @@
-"""Runs a job inside the lead's region, when the other zones are far away.
+"""Seats a job when zones are far apart. See journal/regions.md.
 
-Each of three zones holds a copy of nearly every lane, so one zone can do the whole job from its own disks. Its seats
-then have three times the work, but no step waits for a distant one. See journal/regions.md.
+On a grid by zone, every node works and one hop in two leaves a region. A light job stays in the lead's region, which
+holds a copy of nearly every lane. Its seats then have three times the work, but no step waits for a distant one.
 """
 
 from collections import Counter
@@ -11,11 +11,12 @@ from itertools import islice
 from shoal.refresh.work.plan import Job, Plan
 from shoal.windows.keeper import Keeper
 from shoal.windows.placement import Placement
+from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import CREW_SIZE, Window
 
 FAR_S = 0.01  # racks, and a cloud's zones in one region, are a few milliseconds apart at most
-ROUND_TRIPS = 30  # in an analysis, one after another
-SEAT_S_A_RECORD = 8e-6  # on a slow core
+ROUND_TRIPS = 15  # between regions, one after another, in an analysis on a grid by zone
+SEAT_S_A_RECORD = 30e-6  # on a one-core virtual machine that also takes in records
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
 
 
@@ -57,20 +58,57 @@ def lanes_to_keep_ready(keeper: Keeper) -> list[int]:
     """Those that this node reads in a job over the whole cluster, or over its region."""
     layout = keeper.calendar.placement()
     lanes = {lane for lane, home in enumerate(layout.roster.homes) if home == keeper.name}
-    if near := _near(keeper):
+    page = keeper.calendar.page
+    horizon = range(page.closed + 1 - page.settings.horizon_s // page.settings.window_s, page.closed + 1)
+    if (near := _near(keeper)) and _is_light(horizon, keeper, len(near)):
         lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == keeper.name)
     return sorted(lanes)
 
 
-def plan_in_region(attempt: str, job: Job, keeper: Keeper, absent: Collection[str]) -> Plan | None:
-    """None unless the round trips that it saves would take longer than the work that it adds."""
+def plan_for(attempt: str, job: Job, keeper: Keeper, absent: Collection[str]) -> Plan:
+    """With this node at the root."""
+    layout = keeper.calendar.placement()
+    if plan := _plan_in_region(attempt, job, keeper, absent):
+        return plan
+    if layout.by_zone and max(_zone_trips_s(keeper).values(), default=0) >= FAR_S:
+        return _plan_by_zone(attempt, job, layout, layout.by_zone, keeper.name, absent)
+    return Plan.made(attempt, job, layout, keeper.name, absent)
+
+
+def _plan_by_zone(
+    attempt: str, job: Job, layout: Placement, seating: ZoneGrid, lead: str, absent: Collection[str]
+) -> Plan:
+    """A vacant seat has no lanes, and is filled from its own zone. An absent node's lanes are read by a crew mate."""
+    present = {each.name: each.zone for each in layout.roster.members if each.name == lead or each.name not in absent}
+    seating = seating.only(set(present.values()))
+    grid, seats = seating.grid, {name: seat for seat, name in enumerate(seating.members) if name in present}
+    hosts, extra_seats = list[str](), Counter[str]()
+    for seat, name in enumerate(seating.members):
+        if name is None or name not in present:
+            zone = (other for other in present if present[other] == seating.zone_of(seat))
+            name = min(zone, key=lambda other: (extra_seats[other], (seats[other] - seat) % grid.width != 0))
+            extra_seats[name] += 1
+        hosts.append(name)
+    lanes, homes, extra_lanes = list[int](), layout.roster.homes, Counter[int]()
+    for home in homes:
+        if home in present:
+            lanes.append(seats[home])
+        else:
+            mates = [name for name in islice(layout.ring_from(home), CREW_SIZE) if name in present]
+            readers = [seats[name] for name in mates or present]
+            lanes.append(min(readers, key=lambda seat: (extra_lanes[seat % grid.width], lanes.count(seat))))
+            extra_lanes[lanes[-1] % grid.width] += 1
+    plan = Plan(attempt, job, hosts, lanes, seats[lead], width=grid.width)
+    return plan.splitting({lane for lane, home in enumerate(homes) if home not in present}, within_columns=True)
+
+
+def _plan_in_region(attempt: str, job: Job, keeper: Keeper, absent: Collection[str]) -> Plan | None:
     layout = keeper.calendar.placement()
     names = [name for name in _near(keeper) if name == keeper.name or name not in absent]
     present = sum(name not in absent for name in layout.names)
     if not names or len(names) < LEAST_SHARE * present:
         return None
-    added_lanes = len(layout.crews) * (1 / len(names) - 1 / len(layout.names))
-    if added_lanes * _records_a_lane(job, keeper) * SEAT_S_A_RECORD > ROUND_TRIPS * max(_zone_trips_s(keeper).values()):
+    if not _is_light(keeper.calendar.settings.slots(job.question.start, job.question.end), keeper, len(names)):
         return None
     seats = {name: seat for seat, name in enumerate(names)}
     hosts, usual_hosts = _hosts(layout, names), _hosts(layout, _near(keeper))
@@ -78,10 +116,17 @@ def plan_in_region(attempt: str, job: Job, keeper: Keeper, absent: Collection[st
     return plan.splitting({lane for lane, host in enumerate(usual_hosts) if host not in seats})
 
 
-def _records_a_lane(job: Job, keeper: Keeper) -> float:
+def _is_light(slots: range, keeper: Keeper, region: int) -> bool:
+    """Whether the hops that a region of this size saves would take longer than the work that it adds."""
+    layout = keeper.calendar.placement()
+    added_lanes = len(layout.crews) * (1 / region - 1 / len(layout.names))
+    added_s = added_lanes * _records_a_lane(slots, keeper) * SEAT_S_A_RECORD
+    return added_s < ROUND_TRIPS * max(_zone_trips_s(keeper).values())
+
+
+def _records_a_lane(range_slots: range, keeper: Keeper) -> float:
     """Going by this node's own lanes, and their windows that are sealed already."""
     page, lanes = keeper.calendar.page, keeper.calendar.placement().lanes_of(keeper.name)
-    range_slots = page.settings.slots(job.question.start, job.question.end)
     slots = list(page.opened_in(range_slots.start, range_slots.stop))
     seals = [seal for lane in lanes for slot in slots if (seal := keeper.seals.known.get(Window(lane, slot)))]
     return len(slots) * sum(seal.records for seal in seals) / max(len(seals), 1)

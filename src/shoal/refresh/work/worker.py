@@ -74,9 +74,11 @@ class Worker:
         plan, seat = call.plan, call.seats[0]
         if seat == plan.root:
             plan = replace(plan, job=plan.job.looking_back(self._keeper.calendar.page))
-        others = branches(len(plan.hosts), plan.root, call.seats)
+        others = branches(plan.grid, plan.root, call.seats)
         if plan.job.is_query and not self._right_of_way.has_room_for(plan):
             return Outcome(busy=self._keeper.name)
+        for neighbour in plan.neighbours(seat):  # a link to another region takes most of a second to open
+            self._keeper.network.sound(plan.hosts[neighbour])
         post = self._mail.open(plan.attempt, seat, plan.hosts)
         post.may_run = self._right_of_way.enter(plan)
         works = [self._fill(plan, seat, post), self._lose_mail(post), *(self._delegate(plan, some) for some in others)]

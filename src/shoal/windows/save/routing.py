@@ -24,7 +24,8 @@ from shoal.windows.settings import Window
 MOST_ROUTES = 50_000
 MOST_POOLED_BYTES = 500_000
 FULL_POOL_BYTES = 10 << 20
-TURN_GAPS = 2
+TURN_GAPS = 1.6
+LEAVING_TURN_LEFT = 0.25  # a wave leaves for its hub so long before the turn ends, to allow for a late timer
 LEAST_TURN_LEFT = 0.1
 LINGER_GAPS = 0.4
 LOOK_AHEAD_S = 1.5
@@ -107,11 +108,12 @@ class Router:
         self._travel_s, self._busy_until = travel_s, 0.0
         self._to_corners = _Leg(calendar, network, Forward, self._corners)
         self._to_owners = _Leg(calendar, network, Save, calendar.owners)
-        self.entering = Waves(self._enter, entering_gap_s)
+        self._entering_gap_s, self._is_pooling = entering_gap_s, False
+        self.entering = Waves(self._enter, lambda: self._until_leaving_s() or entering_gap_s(), self._until_leaving_s)
         passing = Waves(self._to_owners.send, lambda: passing_gap_s() if self._has_rows() else 0)
         to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
         pooling = Waves(to_hubs.send, self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL_BYTES)
-        spreading = Waves(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL_BYTES)
+        spreading = Waves(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL_BYTES, self._hubs)
         self._waves = self.entering, passing, pooling, spreading
         self.handlers: Handlers = {
             Forward: lambda call: passing.submit(call.parcels),
@@ -135,10 +137,11 @@ class Router:
 
     async def _enter(self, parcels: Parcels) -> Unsaved:
         """A large wave repays its own calls, and would only swamp a hub."""
-        if self._has_rows() and sum(map(len, parcels.values())) <= MOST_POOLED_BYTES:
+        self._is_pooling = self._has_rows() and sum(map(len, parcels.values())) <= MOST_POOLED_BYTES
+        if self._is_pooling:
             self._note_use()
             # A wave that reached a distant hub after its turn would wait there for a whole turn more.
-            hub = self._calendar.placement().names[self._hub_seat(min(self._travel_s(), self._gap_s()))]
+            hub = self._calendar.placement().names[self._hub_seat(self._to_hub_s())]
             if hub not in self._calendar.page.avoided:
                 with contextlib.suppress(Unavailable):
                     return await self._network.call(hub, Pool(parcels))
@@ -157,10 +160,24 @@ class Router:
         turn = int((self._wall() + ahead_s) / turn_s + LEAST_TURN_LEFT)
         return layout.grid.corner(layout.seats.get(self._name, 0), turn)
 
-    def _rest_of_turn_s(self) -> float:
+    def _to_hub_s(self) -> float:
+        return min(self._travel_s(), self._gap_s())
+
+    def _hubs(self) -> int:
+        layout = self._calendar.placement()
+        return len(layout.grid.column(layout.seats.get(self._name, 0)))
+
+    def _until_leaving_s(self) -> float:
+        """One wave a turn, just in time for its end: an earlier one would only wait at the hub. 0 if none is due."""
+        turn_s = TURN_GAPS * self._gap_s()
+        if not self._is_pooling or self._entering_gap_s() > turn_s:
+            return 0.0
+        return self._rest_of_turn_s(self._to_hub_s() + LEAVING_TURN_LEFT * turn_s)
+
+    def _rest_of_turn_s(self, ahead_s: float = 0.0) -> float:
         """A turn that is nearly over is passed by, since a wave might not reach its hub in time."""
         turn_s = TURN_GAPS * self._gap_s()
-        return turn_s and turn_s * (1 + LEAST_TURN_LEFT - (self._wall() / turn_s + LEAST_TURN_LEFT) % 1)
+        return turn_s and turn_s * (1 + LEAST_TURN_LEFT - ((self._wall() + ahead_s) / turn_s + LEAST_TURN_LEFT) % 1)
 
     def _has_rows(self) -> bool:
         """On a grid of one row the corner is the owner, which has a wave of its own."""

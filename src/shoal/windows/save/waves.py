@@ -23,6 +23,7 @@ class Waves:
     """Starts a wave at once when idle, and otherwise at most one in each gap. Waves may overlap.
 
     Where senders come in bursts, the first of them lingers for the rest, unless the last few waves had one sender each.
+    It stops lingering once `senders` have come.
     """
 
     def __init__(
@@ -31,7 +32,9 @@ class Waves:
         gap_s: Callable[[], float],
         linger_s: Callable[[], float] | None = None,
         full_bytes: int = FULL_WAVE_BYTES,
+        senders: Callable[[], int] | None = None,
     ) -> None:
+        self._senders, self._is_lingering = senders, False
         self._held_bytes = 0
         self._under_way: dict[int, Parcels] = {}  # by id
         self._send, self._gap_s, self._linger_s, self._full = send, gap_s, linger_s, full_bytes
@@ -58,13 +61,15 @@ class Waves:
         self._held_bytes += size
         waiter: asyncio.Future[Unsaved] = asyncio.get_running_loop().create_future()
         self._waiters.append(waiter)
-        if self._timer is None and self._linger_s and self._lone_waves < LONE_WAVES:
-            self._timer = asyncio.get_running_loop().call_later(self._linger_s(), self._start)
-        if self._timer is None or self._size >= self._full:
+        if self._timer is None and self._linger_s and self._lone_waves < LONE_WAVES and (linger_s := self._linger_s()):
+            self._timer, self._is_lingering = asyncio.get_running_loop().call_later(linger_s, self._start), True
+        has_all = self._is_lingering and self._senders and len(self._waiters) >= self._senders()
+        if self._timer is None or has_all or self._size >= self._full:
             self._start()
         return {window: why for window, why in (await waiter).items() if window in parcels}
 
     def _start(self) -> None:
+        self._is_lingering = False
         if self._timer:
             self._timer.cancel()
             self._timer = None
