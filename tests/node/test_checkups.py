@@ -11,6 +11,7 @@ from shoal.node import checkups, vitals
 from shoal.node.checkups import WELL_FOR_S, Checkups
 from shoal.node.rpc.detours import go_betweens
 from shoal.node.rpc.segments import Segments
+from shoal.node.vitals import Chart, Trip, Vitals
 from shoal.runtime.tasks import Signal
 from shoal.windows.calendar import Page
 from shoal.windows.placement import Placement, Roster
@@ -201,3 +202,12 @@ def test_any_two_nodes_have_go_betweens(size):
     for target in layout.names[1:]:
         others = go_betweens(layout, "n0", target)
         assert len(others) >= min(3, size - 2) and not {"n0", target} & set(others)
+
+
+@pytest.mark.parametrize(("stalled", "ailment"), [(range(32, 42), None), (range(0, 60, 6), "loss")])
+def test_one_spell_of_stalls_is_no_illness_but_recurring_ones_are(stalled, ailment):
+    chart, sound = Chart(), Vitals(0.001, 0.001, 0.0, 0.0, 1.0)
+    for turn in range(60):
+        stall_s = 0.3 * (turn in stalled)
+        chart.add(Trip(f"n{turn % 8}", 0.001 + stall_s, sound, stall_s))
+    assert chart.ailment(True, 1.0) == ailment

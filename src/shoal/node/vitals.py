@@ -24,6 +24,7 @@ FAR_BY_S = 0.05  # a refresh waits for some 40 round trips, so less than this is
 MOST_DISTANCE_S = 0.14  # with the above, just over the 180 ms that are usual between regions
 LATE_BY_S = 0.15  # TCP waits 200 ms before it sends a lost packet again
 MOST_LATE = 0.1
+SPELL_TRIPS, LEAST_SPELLS = 5, 4  # a refresh or a machine's hiccup makes several trips late, but all in a row
 KEPT_COUNTS = 12
 MOST_RESENT = 0.01  # a seat sends about a hundred packets in a few steps, so this costs a refresh seconds
 TIMES_USUAL = 3
@@ -94,8 +95,11 @@ class Chart:
         return list(self._kept)[-RECENT_TRIPS:]
 
     def _late_share(self) -> float:
-        """Without the peer that is late most often, since the fault may be that peer's."""
+        """Lateness counts only if it recurs, and without the peer that is late most often, whose fault it may be."""
         late = [peer for peer in self._late if peer]
+        marks = (bool(peer) or trip.overslept_s > LATE_BY_S for peer, trip in zip(self._late, self._kept, strict=True))
+        if len({turn // SPELL_TRIPS for turn, is_late in enumerate(marks) if is_late}) < LEAST_SPELLS:
+            return 0.0
         stalls = sum(trip.overslept_s > LATE_BY_S for trip in self._kept)
         return (stalls + len(late) - max(map(late.count, late), default=0)) / KEPT_TRIPS
 
