@@ -66,7 +66,7 @@ def heavy_plan(keeper, absent=()):
     for column in range(plan.width):
         assert len({zone_of[plan.hosts[seat]] for seat in plan.grid.column(column)}) == 1
     assert set(plan.hosts) == zone_of.keys() - set(absent) and plan.hosts[plan.root] == keeper.name
-    assert all(plan.hosts[seat] == home for seat, home in zip(plan.lanes, roster.homes) if home not in absent)
+    assert all(plan.hosts[plan.lanes[lane]] == home for lane, home in enumerate(roster.homes) if home not in absent)
     return plan
 
 

@@ -110,3 +110,12 @@ def test_a_node_that_goes_down_delays_only_what_is_sent_in_the_next_two_seconds(
         assert max(later.waits_s) < 2
 
     run(with_a_node_down)
+
+
+def test_a_busy_node_sends_its_hub_one_batch_a_turn_and_just_in_time():
+    async def busy(relays):
+        await asyncio.gather(*(relays.send(machine, tick * 0.19) for machine in relays.machines for tick in range(45)))
+
+    relays = run(busy)
+    assert relays.total("Pool") <= 20 * NODES  # there are 18 turns
+    assert max(relays.waits_s[-10 * NODES :]) < 0.75  # a turn and a half, once every node has been a hub

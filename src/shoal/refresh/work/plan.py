@@ -72,7 +72,9 @@ class Plan(msgspec.Struct, frozen=True):
             hosts.append(name if name == lead or name not in absent else host)
             seats_filled[hosts[-1]] += hosts[-1] != name
         homes = layout.roster.homes
-        plan = cls(attempt, job, hosts, [layout.seats[home] for home in homes], layout.seats[lead], {}, layout.grid.width)
+        plan = cls(
+            attempt, job, hosts, [layout.seats[home] for home in homes], layout.seats[lead], {}, layout.grid.width
+        )
         return plan.splitting({lane for lane, home in enumerate(homes) if hosts[plan.lanes[lane]] != home})
 
     def splitting(self, lanes: Set[int], within_columns: bool = False) -> "Plan":

@@ -24,8 +24,8 @@ from shoal.windows.settings import Window
 MOST_ROUTES = 50_000
 MOST_POOLED_BYTES = 500_000
 FULL_POOL_BYTES = 10 << 20
-TURN_GAPS = 1.6
-LEAVING_TURN_LEFT = 0.25  # a wave leaves for its hub so long before the turn ends, to allow for a late timer
+TURN_GAPS = 2
+LEAVING_TURN_LEFT = 0.2  # a wave leaves for its hub so long before the turn ends, to allow for a late timer
 LEAST_TURN_LEFT = 0.1
 LINGER_GAPS = 0.4
 LOOK_AHEAD_S = 1.5
