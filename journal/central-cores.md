@@ -40,14 +40,18 @@ waited for it for ever, in half of six tries. One empty job after the seats' own
 
 `python -m benchmarks.central`, on a machine with about three busy threads a core, so CPU time says more than the clock.
 
-| | 31b22f7 | At 35ea6be or before |
+| | 31b22f7 | On every core |
 |---|---|---|
 | `analyze --central`, 3.1 million messages, 4 cores, in turn: s | 22.6, 20.9, 28.5 | 13.2, 14.6, 24.8 |
 | The same, core-s | 40, 40, 43 | 29, 26, 28 |
 | `verify`, 45 million messages, 8 cores | 330 s and 17 GB, against a real cluster | 64 s, 321 core-s, 9.8 GB (16.6 with mapped files) |
+| `verify`, 113 million messages, 1,000 lanes, 8 cores, at 8099461 | Did not fit in 32 GiB | 292 s, 1,292 core-s, 22.9 GB (38.5 with mapped files), and 21.8 GB of files |
 
 The kernel took 31% of `analyze`, much of it to zero fresh pages. Keeping freed memory, as a node does, took one run from
 26.5 to 21.6 core-s. `verify` does without, since memory is its limit.
 
 At first any input over 24 MB got every core. `verify` of 240,000 messages then took 22 core-s, nearly all for imports,
 where one process takes 3.5. There is now a process for each 24 MB.
+
+Both `verify` runs were of a first period, with nothing to look back at, and under no limit on memory. The larger one's
+files were on a RAM disk.
