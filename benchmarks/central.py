@@ -65,7 +65,7 @@ def seal_slot(scenario: Scenario, settings: Settings, folder: Path, slot: int) -
 
     return [
         {"lane": lane, "start": start, "state": "sealed", "owner": "n0", "holders": ["n0"], "records": packed.records}
-        | {"digest": stored(packed.main), "aliases": stored(packed.aliases)}
+        | {"digest": stored(packed.main), "aliases": stored(packed.aliases), "late": []}
         for lane in range(settings.lanes)
         for packed in [pack(Window(lane, slot), hands.pop(lane, []), settings)]
     ]
@@ -75,7 +75,7 @@ def seal_period(scenario: Scenario, settings: Settings, folder: Path, cores: int
     with ProcessPoolExecutor(cores) as pool:
         slots = pool.map(partial(seal_slot, scenario, settings, folder), settings.slots(START, END))
         (folder / "seals").write_text(json.dumps([seal for slot in slots for seal in slot]))
-    (folder / "status").write_bytes(msgspec.json.encode({"settings": settings}))
+    (folder / "status").write_bytes(msgspec.json.encode({"now": 0, "settings": settings}))
     write_truth(folder / "truth.json", truth(Network(scenario), START, END, cores))
 
 

@@ -32,7 +32,7 @@ from shoal.deploy.local.ports import HOST, Ports
 from shoal.deploy.settings import settings_for
 from shoal.node.status import Status
 from shoal.runtime.children import Children, raise_open_file_limit
-from shoal.traffic.report import Report, merge
+from shoal.traffic.report import FeedReport, merge
 
 SIGHTINGS_A_SECOND_FOR_A_USER_AND_RELAY = 1 / 800
 LONG_WINDOW_S = 86_400
@@ -105,7 +105,7 @@ def print_figures(first, last):
     saved, cores = sum(rates(lambda node: node.saved)), rates(lambda node: node.cpu_s)
     kilobytes = rates(lambda node: node.bytes_received.get("ingest", 0) / 1000)
     messages = rates(lambda node: node.messages_received.get("ingest", 0))
-    batches = Report(relays=0, start=0, end=0, ack_ms=Counter(sent.ack_ms) - Counter(sent_before.ack_ms))
+    batches = FeedReport(relays=0, start=0, end=0, ack_ms=Counter(sent.ack_ms) - Counter(sent_before.ack_ms))
     behind_s = max(second.behind_s for at, second in sent.seconds.items() if at >= start - 1)
     packets, switches = ((b - a) / (stop - start) / len(pairs) for a, b in zip(machine_before, machine, strict=True))
     print(

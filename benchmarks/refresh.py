@@ -32,7 +32,7 @@ from shoal.deploy.local import cluster as local
 from shoal.node.status import Status
 from shoal.refresh.result import Result
 from shoal.traffic.network import Network
-from shoal.traffic.report import Report
+from shoal.traffic.report import FeedReport
 from shoal.traffic.scenario import Scenario
 
 SHOAL = [sys.executable, "-m", "shoal"]
@@ -90,7 +90,9 @@ def relays_feeding(arguments, directory):
 
 
 def reports(arguments):
-    return [msgspec.json.decode(Path(path).read_bytes(), type=Report) for path in glob.glob(arguments.reports or "")]
+    return [
+        msgspec.json.decode(Path(path).read_bytes(), type=FeedReport) for path in glob.glob(arguments.reports or "")
+    ]
 
 
 def has_caught_up(report):

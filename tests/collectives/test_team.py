@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from shoal.collectives.team import LaneError, Team
-from shoal.collectives.threads import Abandoned, run_team
+from shoal.collectives.threads import SeatEnded, run_team
 from shoal.collectives.tree import Branch
 from shoal.runtime.grid import Grid
 
@@ -160,7 +160,7 @@ def test_phases_count_seconds_and_bytes():
 
 
 def test_a_seat_that_leaves_early_does_not_hang_the_others():
-    with pytest.raises(Abandoned):
+    with pytest.raises(SeatEnded):
         run_team(3, lambda team: team.seat == 1 or team.sum(np.ones(1)))
 
 

@@ -13,7 +13,7 @@ import pytest
 import zstandard
 
 from shoal.client.feeds import follow
-from shoal.client.feeds.follow import Follower
+from shoal.client.feeds.follow import LogFollower
 from shoal.client.feeds.spool import Spool
 from shoal.runtime.errors import CommandError
 from tests.support.cluster import SHOAL, rig, wait_for
@@ -59,7 +59,7 @@ class Reader:
     def restart(self):
         self.stop()
         self.spool = self._stack.enter_context(Spool.open(self._folder))
-        self.follower = self._stack.enter_context(contextlib.closing(Follower(self._log.path, self.spool)))
+        self.follower = self._stack.enter_context(contextlib.closing(LogFollower(self._log.path, self.spool)))
 
     def ids(self):
         while self.follower.step():

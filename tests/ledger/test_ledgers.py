@@ -8,7 +8,7 @@ import pytest
 
 from shoal.ledger.calls import MOST_BYTES, MOST_KEYS
 from shoal.ledger.interface import Entry, LedgerWentBack
-from shoal.ledger.opening import Memory, open_ledger
+from shoal.ledger.opening import SeenRevision, open_ledger
 from tests.support.etcd import closing, etcd_cluster, patiently, until
 
 
@@ -152,8 +152,8 @@ async def test_a_watch_waits_for_its_own_key(ledger, connect):
 
 async def test_a_node_that_remembers_a_later_revision_stops_before_it_writes(ledger, place, tmp_path):
     revision = await ledger.swap("k", 0, b"")
-    await until(lambda: Memory(tmp_path / "seen0").recall() == revision)
-    memory = Memory(tmp_path / "ahead")
+    await until(lambda: SeenRevision(tmp_path / "seen0").recall() == revision)
+    memory = SeenRevision(tmp_path / "ahead")
     memory.keep(revision + 1)
     await until(memory.recall)
     async with closing(open_ledger(*place, tmp_path / "ahead")) as ahead:
@@ -171,4 +171,4 @@ async def test_a_damaged_memory_raises_no_alarm(ledger, place, tmp_path, content
     (tmp_path / "damaged").write_bytes(content)
     async with closing(open_ledger(*place, tmp_path / "damaged")) as node:
         revision = await node.swap("k", 0, b"")
-        await until(lambda: Memory(tmp_path / "damaged").recall() == revision)
+        await until(lambda: SeenRevision(tmp_path / "damaged").recall() == revision)

@@ -6,7 +6,8 @@ from typing import Annotated
 
 import msgspec
 
-from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, LONGEST_NAME, LONGEST_TEXT, NOT_UTF8, Rejected
+from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, LONGEST_NAME, LONGEST_TEXT, NOT_UTF8
+from shoal.records.receipt import RejectedLine
 from shoal.records.record import Alias, Message, fold
 from shoal.records.times import epoch_seconds
 
@@ -60,7 +61,7 @@ def parse(body):
             nick = "" if fields.nick is None else _string("nick", fields.nick)
             accepted.append((number, _record(fields, user, ts, nick), relay or None))
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
-            rejected.append(Rejected(number, _reason(error, line)))
+            rejected.append(RejectedLine(number, _reason(error, line)))
     return accepted, rejected
 
 

@@ -5,9 +5,8 @@ from shoal import __version__
 from shoal.node.gauges import MOST_REASONS, Gauges
 from shoal.node.health import Signs, silent_since, summary, troubles, unclosed_since
 from shoal.node.status import NodeStatus
-from shoal.records.parse import Rejected
+from shoal.records.receipt import Receipt, RejectedLine
 from shoal.windows.calendar import Page
-from shoal.windows.save.intake import Receipt
 from shoal.windows.settings import Settings
 from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import END, START, sighting
@@ -76,7 +75,7 @@ def test_a_calendar_that_stands_still_is_unhealthy(closed, opened, now, sentence
 def test_reasons_are_counted_by_kind_in_bounded_space():
     gauges = Gauges()
     old = [f"ts is {age} s old, and the limit is 3600 s" for age in (4000, 5000)]
-    gauges.note_receipt(Receipt(0, 0, [Rejected(1, reason) for reason in [*old, *map(str, range(100))]]), 0.1)
+    gauges.note_receipt(Receipt(0, 0, [RejectedLine(1, reason) for reason in [*old, *map(str, range(100))]]), 0.1)
     assert gauges.rejections["ts is N s old, and the limit is 3600 s"] == 2
     assert (len(gauges.rejections), gauges.rejections.total()) == (MOST_REASONS + 1, 102)
 

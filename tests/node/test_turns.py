@@ -8,7 +8,7 @@ from shoal.node.http import records as api_records
 from shoal.node.http.records import SLICE_BYTES, SLICE_LINES
 from shoal.node.turns import Turns
 from shoal.records.parse import parse
-from shoal.windows.save.intake import Receipt
+from shoal.records.receipt import Receipt
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ import pytest
 from shoal.traffic import couriers
 from shoal.traffic.feed import Feed
 from shoal.traffic.network import Network
-from shoal.traffic.report import Report, Second, merge
+from shoal.traffic.report import FeedReport, Second, merge
 from shoal.traffic.scenario import DEFAULT_START as START
 from shoal.traffic.scenario import Scenario
 from shoal.traffic.truth import truth
@@ -97,14 +97,14 @@ async def test_a_refusal_ends_the_feed():
 
 
 def test_reports_merge_through_json():
-    one, two = Report(relays=1, start=0, end=10, backlog=30), Report(relays=2, start=1, end=12, backlog=40)
+    one, two = FeedReport(relays=1, start=0, end=10, backlog=30), FeedReport(relays=2, start=1, end=12, backlog=40)
     for _ in range(98):
         one.note_answer(5.5, 0.0123, 10, 1, 0)
     two.note_answer(5.9, 2.0, 7, 0, 2)
     two.note_answer(6.0, 2.001, 1, 0, 0)
     one.note_backlog(5.0, 0.5)
     two.note_backlog(5.0, 0.25)
-    both = merge([msgspec.json.decode(msgspec.json.encode(report), type=Report) for report in (one, two)])
+    both = merge([msgspec.json.decode(msgspec.json.encode(report), type=FeedReport) for report in (one, two)])
     assert (both.relays, both.start, both.end, both.sent, both.late, both.rejected) == (3, 1, 10, 988, 98, 2)
     assert [both.ack_s(share) for share in (0.5, 0.99, 1)] == [0.013, 2.0, 2.1]
     assert both.seconds[5] == Second(sent=987, late=98, worst_ack_s=2.0, backlog=70, behind_s=0.5)

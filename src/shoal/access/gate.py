@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Callable, Iterator
 
-from shoal.access.table import STAMP, Table, Token, change_table, read_table, sha256_of
+from shoal.access.table import STAMP, AccessTable, Token, change_table, read_table, sha256_of
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import PASSING, Once
@@ -54,7 +54,7 @@ class Gate:
     def has_revoked(self, serial: str) -> bool:
         return serial in self._revoked_certificates
 
-    async def change(self, change: Callable[[Table], Table]) -> Table:
+    async def change(self, change: Callable[[AccessTable], AccessTable]) -> AccessTable:
         table = await change_table(self._ledger, change)
         await self.require(0)
         return table

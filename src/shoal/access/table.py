@@ -55,7 +55,7 @@ def first_tokens(secrets: Mapping[Role, str], exposed: bool = False) -> list[Tok
     return [Token(role, role, sha256_of(secret), exposed=exposed) for role, secret in secrets.items() if secret]
 
 
-class Table(msgspec.Struct, frozen=True, kw_only=True):
+class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
     """Certificates are named by their serial numbers, in hexadecimal. `members` has that of each etcd member."""
 
     format: Literal[1] = 1
@@ -69,7 +69,7 @@ class Table(msgspec.Struct, frozen=True, kw_only=True):
         """A drained node may have shared its certificate with a member, which runs on."""
         return set(self.revoked_certificates) - set(self.members.values())
 
-    def with_token(self, token: Token) -> "Table":
+    def with_token(self, token: Token) -> "AccessTable":
         if any(each.sha256 == token.sha256 for each in self.revoked_tokens):
             raise BadChange("that token has been revoked; make a new one")
         for each in self.tokens:
@@ -81,45 +81,45 @@ class Table(msgspec.Struct, frozen=True, kw_only=True):
             raise BadChange(f"a cluster takes {MOST_TOKENS:,} tokens; revoke some first")
         return replace(self, tokens=(*self.tokens, token))
 
-    def without_token(self, name: str) -> "Table":
+    def without_token(self, name: str) -> "AccessTable":
         kept = tuple(each for each in self.tokens if each.name != name)
         if not any(each.role == "admin" for each in kept):
             raise BadChange(f"{name} is the only admin token; add another first")
         revoked = (*self.revoked_tokens, *(each for each in self.tokens if each.name == name))
         return replace(self, tokens=kept, revoked_tokens=revoked[-MOST_REVOKED_TOKENS:])
 
-    def barring_from_nodes(self, serials: Iterable[str]) -> "Table":
+    def barring_from_nodes(self, serials: Iterable[str]) -> "AccessTable":
         if len(revoked := {*self.revoked_certificates, *serials}) > MOST_REVOKED_CERTIFICATES:
             raise BadChange(f"a cluster can revoke {MOST_REVOKED_CERTIFICATES:,} certificates")
         return replace(self, revoked_certificates=tuple(sorted(revoked)))
 
-    def barring_everywhere(self, serials: Iterable[str]) -> "Table":
+    def barring_everywhere(self, serials: Iterable[str]) -> "AccessTable":
         barred = set(serials)
         members = {name: serial for name, serial in self.members.items() if serial not in barred}
         return replace(self.barring_from_nodes(barred), members=members)
 
-    def with_member(self, name: str, serial: str) -> "Table":
+    def with_member(self, name: str, serial: str) -> "AccessTable":
         return self if serial in self.revoked_certificates else replace(self, members=self.members | {name: serial})
 
 
-async def read_table(ledger: Ledger) -> tuple[Table, int]:
+async def read_table(ledger: Ledger) -> tuple[AccessTable, int]:
     if (entry := await ledger.get(TABLE)) is None:
         raise Unavailable("the ledger has no tokens yet")
-    return msgspec.json.decode(entry.value, type=Table), entry.revision
+    return msgspec.json.decode(entry.value, type=AccessTable), entry.revision
 
 
 async def found_table(ledger: Ledger, tokens: Iterable[Token]) -> None:
     """Only a ledger that never had a table takes these, so no host's folder can bring a revoked token back."""
     if await ledger.get(STAMP) is None:
-        await _write(ledger, Table(tokens=tuple(tokens)), 0)
+        await _write(ledger, AccessTable(tokens=tuple(tokens)), 0)
 
 
-async def change_table(ledger: Ledger, change: Callable[[Table], Table]) -> Table:
+async def change_table(ledger: Ledger, change: Callable[[AccessTable], AccessTable]) -> AccessTable:
     while True:
         old, revision = await read_table(ledger)
         if (new := change(old)) == old or await _write(ledger, new, revision):
             return new
 
 
-async def _write(ledger: Ledger, table: Table, revision: int) -> int | None:
+async def _write(ledger: Ledger, table: AccessTable, revision: int) -> int | None:
     return await ledger.swap(TABLE, revision, msgspec.json.encode(table), {STAMP: b""})

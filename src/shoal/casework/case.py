@@ -21,7 +21,7 @@ class Origin(msgspec.Struct):
     filter: Filter
 
 
-class Case(msgspec.Struct, kw_only=True):
+class CaseFile(msgspec.Struct, kw_only=True):
     """`report` has the group and the coverage, and `allowlisted` says why any members are left out.
 
     `messages` has the members' every counted message, oldest first. It and `evidence` are null once those expire.

@@ -137,7 +137,7 @@ def _row_of_word(table: Table) -> Rows:
 
 
 @dataclass(frozen=True)
-class Tally:
+class EvidenceTally:
     """`holds` is messages x the group's keywords, and `spoke` is the table's names x bins."""
 
     table: Table
@@ -148,7 +148,7 @@ class Tally:
     spoke: NDArray[np.bool_]
 
     @classmethod
-    def of(cls, table: Table, group: Group, start: int, end: int) -> "Tally":
+    def of(cls, table: Table, group: Group, start: int, end: int) -> "EvidenceTally":
         bin_s = -((start - end) // MOST_BINS)
         bins = (table.ts.astype(np.intp) - start) // bin_s
         row_of_word = _row_of_word(table)

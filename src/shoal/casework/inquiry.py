@@ -8,7 +8,16 @@ from operator import attrgetter
 import numpy as np
 from msgspec.structs import asdict
 
-from shoal.casework.evidence import Evidence, MissingWindow, Said, Sample, SilentRelay, Tally, is_active, marks_in
+from shoal.casework.evidence import (
+    Evidence,
+    EvidenceTally,
+    MissingWindow,
+    Said,
+    Sample,
+    SilentRelay,
+    is_active,
+    marks_in,
+)
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.sightings import Sightings
 from shoal.detector.findings import Group
@@ -56,7 +65,7 @@ class Inquiry:
         self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
     ) -> Evidence:
         table = await self._messages(result, group.members, rooms)
-        tally = await asyncio.to_thread(Tally.of, table, group, result.start, result.end)
+        tally = await asyncio.to_thread(EvidenceTally.of, table, group, result.start, result.end)
         members, (samples, carriers) = await asyncio.gather(
             asyncio.to_thread(tally.members, result), self._samples(tally, result, member)
         )
@@ -89,7 +98,7 @@ class Inquiry:
         key = result.signature, result.start, result.end, result.read_through, rooms, people
         return self._cache[key] if key in self._cache else await self._fetching.run(key, fetch)
 
-    async def _samples(self, tally: Tally, result: Result, member: str | None) -> tuple[list[Sample], set[str]]:
+    async def _samples(self, tally: EvidenceTally, result: Result, member: str | None) -> tuple[list[Sample], set[str]]:
         """Also the relays that carry members, which are traced further only when some relay was silent."""
         table, rows = tally.table, tally.sampled(member).tolist()
         traced = tally.one_each()[:MOST_TRACED].tolist() if any(slot.silent for slot in result.coverage.relays) else []

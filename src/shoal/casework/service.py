@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
-from shoal.casework.case import Case, Origin
+from shoal.casework.case import CaseFile, Origin
 from shoal.casework.decisions import AllowlistChange, ChangedAllowlist, Decisions
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
@@ -72,7 +72,7 @@ class Casework:
         groups = by.passed(report, {id: ruling.verdict for id, ruling in (report.verdicts or {}).items()}, in_room)
         return replace(report, groups=groups, filter=Filtered(by, len(report.groups) - len(groups), has_expired))
 
-    async def case(self, report: Report, origin: Origin) -> Case:
+    async def case(self, report: Report, origin: Origin) -> CaseFile:
         """Of a report's one group."""
         (group,), rooms = report.groups, origin.rooms or None
         try:
@@ -82,7 +82,7 @@ class Casework:
             evidence, messages = None, None
         hidden = {name for each in report.hidden or () for name in each.members}
         entries = (await self.decisions.allowlist()).entries
-        return Case(
+        return CaseFile(
             group=group.id,
             made_at=int(self._wall()),
             origin=origin,

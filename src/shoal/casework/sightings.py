@@ -19,7 +19,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays.counts import counts_of
-from shoal.records.parse import Parsed, Rejected
+from shoal.records.parse import Parsed
+from shoal.records.receipt import RejectedLine
 from shoal.records.record import mixed
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, Network
@@ -66,7 +67,7 @@ class Sightings:
         self._unwritten = defaultdict[int, list[bytes]](list)
         self._writing = asyncio.Lock()
 
-    def note(self, parsed: Parsed, rejected: Sequence[Rejected]) -> None:
+    def note(self, parsed: Parsed, rejected: Sequence[RejectedLine]) -> None:
         """For records that have been saved."""
         if not 1 < len(parsed.relay_names) <= 1 << RELAY_BITS:
             return

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from shoal import __version__
-from shoal.central.recount import Scope, by_lane, recounted
+from shoal.central.recount import RecountScope, by_lane, recounted
 from shoal.central.seats import on_seats
 from shoal.collectives.team import Team
 from shoal.detector.agreement import FIT_TOLERANCE, LEAST_F1, Agreement, compare
@@ -20,14 +20,14 @@ from shoal.runtime.terminal import progress
 from shoal.windows.settings import Settings
 
 
-class Totals(msgspec.Struct):
+class RunTotals(msgspec.Struct):
     messages: int
     users: int
     groups: int
     fit: float
 
 
-class Report(msgspec.Struct, kw_only=True):
+class Verification(msgspec.Struct, kw_only=True):
     """`ok` means that the groups and the fit are within the tolerance, and the counts are equal.
 
     Only the counts are compared if the result is of another `release`, whose detector this one does not have.
@@ -41,8 +41,8 @@ class Report(msgspec.Struct, kw_only=True):
     tolerance: dict[str, float]
     sealed_windows: int
     missing_windows: int
-    result: Totals
-    central: Totals
+    result: RunTotals
+    central: RunTotals
     agreement: Agreement
 
 
@@ -53,7 +53,7 @@ class Central(NamedTuple):
 
 
 def central_run(result: Result, settings: Settings, files: list[list[Path]], workers: Workers) -> Central:
-    scope = Scope.of(result, settings, workers.folder)
+    scope = RecountScope.of(result, settings, workers.folder)
     lanes, size_bytes = by_lane(files, scope, workers)
     with progress("running centrally"):
         central = on_seats(workers, scope.lanes, lanes, size_bytes, partial(_run, scope))
@@ -61,18 +61,18 @@ def central_run(result: Result, settings: Settings, files: list[list[Path]], wor
     return central
 
 
-def _run(scope: Scope, lanes: list[list[Path]], team: Team) -> Central | None:
+def _run(scope: RecountScope, lanes: list[list[Path]], team: Team) -> Central | None:
     people = recounted(lanes, scope, team)
     messages, users = team.sum(np.array([people.messages, people.users])).tolist()
     findings = detect_in_range(people.table, scope.question, team)
     return None if findings is None else Central(messages, users, findings)
 
 
-def report_on(result: Result, central: Central) -> Report:
+def report_on(result: Result, central: Central) -> Verification:
     groups, fit = central.findings.groups, central.findings.fit
     agreement = compare(result.groups, result.fit, groups, fit)
     same_counts = (result.messages, result.users) == (central.messages, central.users)
-    return Report(
+    return Verification(
         ok=same_counts and (agreement.agrees or result.release != __version__),
         release=result.release,
         version=result.version,
@@ -81,7 +81,7 @@ def report_on(result: Result, central: Central) -> Report:
         tolerance={"member_f1": LEAST_F1, "fit": FIT_TOLERANCE},
         sealed_windows=result.coverage.sealed,
         missing_windows=sum(window.state == "missing" for window in result.coverage.windows),
-        result=Totals(result.messages, result.users, len(result.groups), result.fit),
-        central=Totals(central.messages, central.users, len(groups), fit),
+        result=RunTotals(result.messages, result.users, len(result.groups), result.fit),
+        central=RunTotals(central.messages, central.users, len(groups), fit),
         agreement=agreement,
     )

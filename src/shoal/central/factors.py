@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges
-from shoal.central.recount import Scope, by_lane, recounted
+from shoal.central.recount import RecountScope, by_lane, recounted
 from shoal.collectives.team import Team
 from shoal.detector.factors import factors_of
 from shoal.detector.index.spelling import SAMPLED_USES, shown_spellings, spellings
@@ -19,7 +19,7 @@ from shoal.windows.settings import Settings
 
 
 @dataclass(frozen=True)
-class Block:
+class NamedBlock:
     """A core (P, Q, R), and factors (users, P), (keywords, Q) and (bins, R).
 
     A keyword that is also half of a phrase has two rows.
@@ -37,14 +37,14 @@ class Block:
 class Tucker3:
     """The core is block diagonal, so the model is the sum of its blocks. `bins` are their starts, in epoch seconds."""
 
-    blocks: list[Block]
+    blocks: list[NamedBlock]
     bins: list[float]
     bin_s: float
     fit: float
 
 
 def factors_behind(result: Result, settings: Settings, lanes: list[list[Path]], workers: Workers) -> Tucker3:
-    scope = Scope.of(result, settings, workers.folder)
+    scope = RecountScope.of(result, settings, workers.folder)
     people = recounted(by_lane(lanes, scope, workers)[0], scope, Team.solo())
     index = Index.of(people.table, scope.question, Team.solo())
     bins, names = index.bins, index.table.names
@@ -52,7 +52,7 @@ def factors_behind(result: Result, settings: Settings, lanes: list[list[Path]], 
         return Tucker3([], [], bins.length_s, 0.0)
     model = factors_of(index)
     blocks = [
-        Block(
+        NamedBlock(
             [names[user] for user in each.users.tolist()],
             _spelt(index, each.words),
             each.core,

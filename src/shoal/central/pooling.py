@@ -10,11 +10,13 @@ import msgspec
 
 from shoal.client.cluster import Cluster
 from shoal.client.results import published
+from shoal.node.status import Timetable
 from shoal.refresh.result import Result
 from shoal.refresh.work.reading import listed_in_full
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, moment, progress
 from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.listing import SealedWindow
 from shoal.windows.settings import Settings
 
 FETCHES_AT_ONCE = 8
@@ -27,19 +29,6 @@ class SavedObject(NamedTuple):
     holders: list[str]
 
 
-class _Seal(msgspec.Struct):
-    lane: int
-    start: int
-    digest: str
-    aliases: str | None
-    holders: list[str]
-    late: list[int] = []
-
-
-class _Status(msgspec.Struct):
-    settings: Settings
-
-
 class _Range(msgspec.Struct):
     to: int
 
@@ -49,7 +38,7 @@ async def saved_data(cluster: Cluster, version: int | None, folder: Path) -> tup
     result = msgspec.json.decode(await published(cluster, version, wait_s=0), type=Result)
     if result.failure:
         raise CommandError(harmless(f"version {result.version} could not be analysed: {result.failure}"))
-    settings = (await cluster.get("/v1/status", _Status)).settings
+    settings = (await cluster.get("/v1/status", Timetable)).settings
     newest = result.end if version is None else (await cluster.get("/v1/results/latest", _Range)).to
     if settings.slot(result.since) < settings.floor_at(newest):
         raise CommandError(f"the messages behind version {result.version} are no longer retained")
@@ -63,7 +52,7 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
     listed = sorted((window.start, window.lane) for window in windows)
     slots = listed_in_full(result.start, result.end, result.read_through, settings)
     earliest = max(0, settings.slot(result.since - settings.alias_life_s) * settings.window_s)
-    seals = await cluster.get("/v1/seals", list[_Seal], {"from": earliest, "to": result.read_through})
+    seals = await cluster.get("/v1/seals", list[SealedWindow], {"from": earliest, "to": result.read_through})
     owed = {(slot * settings.window_s, lane) for lane, slot in settings.windows_in(slots)}
     own = range(slots.start * settings.window_s, result.end)
     owed.update((seal.start, seal.lane) for seal in seals if any(start in own for start in seal.late))

@@ -20,7 +20,7 @@ from shoal.native import blobs
 from shoal.records.question import Question
 from shoal.records.record import Alias, Stamp, encode
 from shoal.records.stubs import Stubs
-from shoal.records.table import Store, Table
+from shoal.records.table import RecordStore, Table
 from shoal.records.workers import Parcel, Workers
 from shoal.refresh.result import Result
 from shoal.refresh.work.reading import look_ahead
@@ -33,7 +33,7 @@ from shoal.windows.settings import Settings, Window
 _UNPACKED_PER_BYTE = 3  # about what compression saves
 
 
-class Scope(NamedTuple):
+class RecountScope(NamedTuple):
     """Copies from `since` to `until` take part. `folder` is for scratch files."""
 
     question: Question
@@ -44,13 +44,13 @@ class Scope(NamedTuple):
     folder: Path
 
     @classmethod
-    def of(cls, result: Result, settings: Settings, folder: Path) -> "Scope":
+    def of(cls, result: Result, settings: Settings, folder: Path) -> "RecountScope":
         until = look_ahead(result.end, result.read_through, settings)
         lanes = settings.lanes_in(settings.slots(result.start, result.end)[-1])
         return cls(Question(result.start, result.end), result.since, until, settings, lanes, folder)
 
 
-def by_lane(files: list[list[Path]], scope: Scope, workers: Workers) -> tuple[list[list[Path]], int]:
+def by_lane(files: list[list[Path]], scope: RecountScope, workers: Workers) -> tuple[list[list[Path]], int]:
     """The files of each of the scope's lanes, going by the names in them; and about how many bytes they unpack to."""
     lanes, size_bytes = [list[Path]() for _ in scope.lanes.all], sum(map(_size_bytes, files))
     with progress("reading", len(files), " lanes") as bar:
@@ -65,7 +65,7 @@ def _size_bytes(files: list[Path]) -> int:
     return _UNPACKED_PER_BYTE * sum(file.stat().st_size for file in files)
 
 
-def _placed(scope: Scope, files: list[Path]) -> list[tuple[int, Path]]:
+def _placed(scope: RecountScope, files: list[Path]) -> list[tuple[int, Path]]:
     """An object that holds the users of several lanes, as one saved before the cluster grew does, is cut up."""
     placed = list[tuple[int, Path]]()
     for file in files:
@@ -82,7 +82,7 @@ def _placed(scope: Scope, files: list[Path]) -> list[tuple[int, Path]]:
     return placed
 
 
-def recounted(lanes: Sequence[list[Path]], scope: Scope, team: Team) -> Counted:
+def recounted(lanes: Sequence[list[Path]], scope: RecountScope, team: Team) -> Counted:
     """Each seat passes the files of its own lanes, which are used up. A collective operation."""
     people = _counted(lanes, scope, team)
     return replace(people, table=_on_disk(people.table, scope.folder))
@@ -103,7 +103,7 @@ def _on_disk(table: Table, folder: Path) -> Table:
     )
 
 
-def _counted(lanes: Sequence[list[Path]], scope: Scope, team: Team) -> Counted:
+def _counted(lanes: Sequence[list[Path]], scope: RecountScope, team: Team) -> Counted:
     read = [_read_lane(files, scope, team.seat) for files in lanes if files]
     stamps = (stamp for lane in read for stamp in lane.outside.stamps)
     wrong_clocks = team.agree(clocks.outvoted(stamps, scope.since, scope.until), clocks.joined)
@@ -118,7 +118,7 @@ class _Lane(NamedTuple):
     aliases: list[Alias]
 
 
-def _read_lane(files: list[Path], scope: Scope, seat: int) -> _Lane:
+def _read_lane(files: list[Path], scope: RecountScope, seat: int) -> _Lane:
     inside, outside, stamps, aliases = list[bytes](), list[bytes](), list[Stamp](), list[Alias]()
     for file in files:
         contents = unpack(file.read_bytes())
@@ -133,7 +133,7 @@ def _read_lane(files: list[Path], scope: Scope, seat: int) -> _Lane:
     table, stubs = Table.of_blob(blobs.ordered(b"".join(inside))), Stubs.of_blob(b"".join(outside))
     shelf = scope.folder / f"{seat}.shelf"
     # Only the table's stores outlive the counting, so they are not in the parcel.
-    stores = [Store(data, mapped(starts, scope.folder)) for data, starts in shelved(table.stores, shelf)]
+    stores = [RecordStore(data, mapped(starts, scope.folder)) for data, starts in shelved(table.stores, shelf)]
     parts = replace(table, stores=[]), stubs._replace(stores=shelved(stubs.stores, shelf))
     table, stubs = Parcel.of(parts, scope.folder / f"{seat}.table").open()
     return _Lane(replace(table, stores=stores), stubs._replace(stamps=stamps), aliases)

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
-from shoal.collectives.threads import Abandoned
+from shoal.collectives.threads import SeatEnded
 from shoal.records.workers import Workers
 from shoal.windows.lanes import Lanes
 
@@ -37,7 +37,7 @@ class _FolderPost:
         path, nap_s = self._folder / f"{seat}-{self._seat}-{step}", SHORTEST_NAP_S
         while not path.exists():
             if (self._folder / _ABANDONED).exists():
-                raise Abandoned(f"The run ended before seat {seat} sent step {step} to seat {self._seat}.")
+                raise SeatEnded(f"The run ended before seat {seat} sent step {step} to seat {self._seat}.")
             time.sleep(nap_s := min(1.2 * nap_s, LONGEST_NAP_S))
         payload = path.read_bytes()
         path.unlink()

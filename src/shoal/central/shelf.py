@@ -11,7 +11,7 @@ import numpy as np
 import zstandard
 
 from shoal.arrays import Array
-from shoal.records.table import Store
+from shoal.records.table import RecordStore
 
 BLOCK_BYTES = 1 << 14  # read back in about 20 microseconds
 _ITEMS_AT_ONCE = 1 << 18
@@ -29,7 +29,7 @@ def mapped(column: Array, folder: Path, first: Array | None = None) -> Array:
         return np.asarray(np.memmap(file, column.dtype, "r")) if len(column) else column
 
 
-def shelved(stores: list[Store], path: Path) -> list[Store]:
+def shelved(stores: list[RecordStore], path: Path) -> list[RecordStore]:
     """The same stores, whose data can then only be measured and sliced."""
     compress, kept = zstandard.ZstdCompressor(level=1).compress, []
     with path.open("ab") as file:
@@ -37,7 +37,7 @@ def shelved(stores: list[Store], path: Path) -> list[Store]:
             blocks = [compress(data[first : first + BLOCK_BYTES]) for first in range(0, len(data), BLOCK_BYTES)]
             shelf = _Shelf(path, list(accumulate(map(len, blocks), initial=file.tell())), len(data))
             file.writelines(blocks)
-            kept.append(Store(cast(bytes, shelf), starts))
+            kept.append(RecordStore(cast(bytes, shelf), starts))
     return kept
 
 

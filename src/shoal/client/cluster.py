@@ -19,6 +19,7 @@ import aiohttp
 import msgspec
 
 from shoal.client.manifest import read_manifest
+from shoal.records.receipt import Receipt
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, note
 
@@ -47,24 +48,6 @@ class Refused(CommandError):
 
 class Unavailable(CommandError):
     """No node could answer in time."""
-
-
-class RejectedLine(msgspec.Struct):
-    line: int
-    reason: str
-
-
-class Receipt(msgspec.Struct):
-    """The answer to a save. Lines are numbered from 1 within the request.
-
-    `untimely` of the rejected lines were refused only for their time, and `over_quota` only for their user's volume.
-    """
-
-    saved: int
-    late: int
-    rejected: list[RejectedLine]
-    untimely: int = 0
-    over_quota: int = 0
 
 
 @dataclass

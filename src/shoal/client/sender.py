@@ -10,9 +10,10 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from shoal.client.cluster import Cluster, Receipt
+from shoal.client.cluster import Cluster
 from shoal.client.rejects import Rejects
 from shoal.records.files import Chunk
+from shoal.records.receipt import Receipt
 from shoal.runtime.terminal import progress
 
 CHUNK_BYTES = 1 << 20
@@ -80,7 +81,7 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: flo
 
 
 def _in_flight(nodes: int) -> int:
-    """A wave that is not full waits longer in a larger cluster. In a small one, more would only delay other senders."""
+    """A convoy that is not full waits longer in a larger cluster. In a small one, more would only delay others."""
     return min(nodes * max(2, nodes - 1), MOST_IN_FLIGHT)
 
 

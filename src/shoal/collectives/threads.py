@@ -10,7 +10,7 @@ from shoal.collectives.team import Team
 T = TypeVar("T")
 
 
-class Abandoned(RuntimeError):
+class SeatEnded(RuntimeError):
     """A seat waited for one that had already ended."""
 
 
@@ -35,7 +35,7 @@ class _ThreadPost:
         with mailbox.changed:
             mailbox.changed.wait_for(lambda: (seat, step) in mailbox.payloads or seat in self._ended)
             if (seat, step) not in mailbox.payloads:
-                raise Abandoned(f"Seat {seat} ended before it sent step {step} to seat {self._seat}.")
+                raise SeatEnded(f"Seat {seat} ended before it sent step {step} to seat {self._seat}.")
             return mailbox.payloads.pop((seat, step))
 
     def end(self) -> None:
@@ -60,6 +60,6 @@ def run_team(size: int, work: Callable[[Team], T], lanes: Sequence[int] | None =
     with ThreadPoolExecutor(size) as pool:
         seats = [pool.submit(sit, seat) for seat in range(size)]
     for seat in seats:
-        if (error := seat.exception()) and not isinstance(error, Abandoned):
+        if (error := seat.exception()) and not isinstance(error, SeatEnded):
             raise error
     return [seat.result() for seat in seats]

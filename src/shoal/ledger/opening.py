@@ -15,12 +15,12 @@ from shoal.ledger.sqlite.ledger import SqliteLedger
 
 def open_ledger(where: str | list[str], ssl_context: ssl.SSLContext | None, memory_file: Path) -> Ledger:
     """`where` is a SQLite file's path, or etcd's client URLs. Call this inside the running loop."""
-    memory = Memory(memory_file)
+    memory = SeenRevision(memory_file)
     guard = Guard(memory.recall(), memory.keep)
     return SqliteLedger(where, guard) if isinstance(where, str) else EtcdLedger(where, ssl_context, guard)
 
 
-class Memory:
+class SeenRevision:
     """The highest revision seen, as one line in a file: format, revision, checksum.
 
     It is written off the loop and never synced. An old or damaged file weakens the guard, but raises no false alarm.

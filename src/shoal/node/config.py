@@ -1,10 +1,13 @@
 """A node's configuration file. It lives outside the node's folder, so a node can start on an empty disk."""
 
+from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import astuple, replace
 
 from shoal.access.table import Role, Token
+from shoal.runtime.configs import read_config
 from shoal.windows.settings import Member, Settings
 
 
@@ -40,3 +43,19 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     peer_token: str = ""
     settings: Settings
     founders: list[Member]
+
+
+def read_node_config(path: Path) -> NodeConfig:
+    """With its relative paths taken from the file's folder."""
+    config = read_config(path, NodeConfig, "a node's configuration")
+
+    def located(relative: str) -> str:
+        return str(path.absolute().parent / relative)
+
+    return replace(
+        config,
+        dir=located(config.dir),
+        ledger=located(config.ledger) if isinstance(config.ledger, str) else config.ledger,
+        tls=config.tls and Tls(*map(located, astuple(config.tls))),
+        ledger_tls=config.ledger_tls and Tls(*map(located, astuple(config.ledger_tls))),
+    )

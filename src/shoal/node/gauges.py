@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from prometheus_client import Histogram
 
-from shoal.windows.save.intake import Receipt
+from shoal.records.receipt import Receipt
 
 ACKNOWLEDGEMENT_BUCKETS_S = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10)
 MOST_REASONS = 40

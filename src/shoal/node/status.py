@@ -91,3 +91,10 @@ class Status(msgspec.Struct, kw_only=True):
     slots: list[Slot]
     settings: Settings
     nodes: list[NodeStatus]
+
+
+class Timetable(msgspec.Struct):
+    """The part of `Status` that places a time in a slot, for clients that need no more."""
+
+    now: float
+    settings: Settings

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from shoal.records.parse import Rejected
+from shoal.records.receipt import RejectedLine
 
 
 class BadFile(OSError):
@@ -21,7 +21,7 @@ class Chunk:
     source: str
     body: bytes
     lines: Sequence[int]
-    rejected: list[Rejected] = field(default_factory=list)
+    rejected: list[RejectedLine] = field(default_factory=list)
     is_sampled: bool = False
 
     def file_line(self, line: int) -> int:

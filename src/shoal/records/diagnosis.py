@@ -4,7 +4,8 @@ from collections.abc import Iterator
 
 from shoal.records.chunk import BadFile, Chunk
 from shoal.records.jsonlines import sample
-from shoal.records.parse import Rejected, parse
+from shoal.records.parse import parse
+from shoal.records.receipt import RejectedLine
 from shoal.records.record import Message, decode
 from shoal.records.rows import OnNote
 
@@ -14,7 +15,7 @@ HOPELESS_FILE, HOPELESS_PIPE = 100_000, 100  # bad lines before the first good o
 
 def diagnosed(source: str, chunks: Iterator[Chunk], hopeless: int, on_note: OnNote) -> Iterator[Chunk]:
     """The same chunks. From the first message with a text on, they cost nothing."""
-    bad, held, readable, blank = list[Rejected](), list[Chunk](), False, False
+    bad, held, readable, blank = list[RejectedLine](), list[Chunk](), False, False
     for chunk in chunks:
         if _has_text(parse(sample(chunk.body)).records) or _has_text((parsed := parse(chunk.body)).records):
             yield from (*held, chunk)
@@ -23,7 +24,9 @@ def diagnosed(source: str, chunks: Iterator[Chunk], hopeless: int, on_note: OnNo
         readable |= bool(parsed.records)
         blank = blank or any(isinstance(decode(record), Message) for record in parsed.records)
         if not readable:
-            rejected = [Rejected(chunk.file_line(each.line), each.reason) for each in parsed.rejected] + chunk.rejected
+            rejected = [
+                RejectedLine(chunk.file_line(each.line), each.reason) for each in parsed.rejected
+            ] + chunk.rejected
             bad += rejected
             chunk = Chunk(source, b"", [], rejected)
         held.append(chunk)

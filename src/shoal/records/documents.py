@@ -12,7 +12,7 @@ import ijson
 from shoal.records.chunk import BadFile, Chunk
 from shoal.records.jsonlines import UNDECODABLE, decode
 from shoal.records.layout import Layout
-from shoal.records.objects import Objects, is_message
+from shoal.records.objects import ObjectReader, is_message
 from shoal.records.parse import LONGEST_LINE_BYTES
 from shoal.records.rows import Converter
 
@@ -42,7 +42,7 @@ def _decoded(line: bytes) -> object:
 
 def chunks(converter: Converter, head: bytes, read: Callable[[int], bytes]) -> Iterator[Chunk]:
     """Items are numbered from 1, in place of lines."""
-    objects, numbers, batch = Objects(converter), count(1), list[tuple[int, Any]]()
+    objects, numbers, batch = ObjectReader(converter), count(1), list[tuple[int, Any]]()
     room = None
     try:
         for room, items in _arrays(converter, head, _Rejoined(head, read)):

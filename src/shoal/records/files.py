@@ -15,7 +15,8 @@ from shoal.records.chunk import BadFile, Chunk
 from shoal.records.diagnosis import HOPELESS_FILE, HOPELESS_PIPE, diagnosed
 from shoal.records.jsonlines import JsonLines
 from shoal.records.layout import OWN_LAYOUT, Layout
-from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, Rejected
+from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
+from shoal.records.receipt import RejectedLine
 from shoal.records.rows import Converter, OnNote
 from shoal.runtime.terminal import note
 
@@ -147,7 +148,7 @@ def _numbered(source: str, blocks: Iterable[bytes], size_bytes: int) -> Iterator
             lines = range(line, line + _line_feeds(body) + (not body.endswith(b"\n")))
             line = lines.stop
             if len(lines) == 1 and len(body.removesuffix(b"\n")) > LONGEST_LINE_BYTES:
-                yield Chunk(source, b"", [], [Rejected(lines.start, LINE_TOO_LONG)])
+                yield Chunk(source, b"", [], [RejectedLine(lines.start, LINE_TOO_LONG)])
             else:
                 yield Chunk(source, body, lines)
 

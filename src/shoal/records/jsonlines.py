@@ -7,7 +7,7 @@ from decimal import Decimal
 import msgspec
 
 from shoal.records.chunk import Chunk
-from shoal.records.objects import Objects
+from shoal.records.objects import ObjectReader
 from shoal.records.parse import LONGEST_LINE_BYTES, parse
 from shoal.records.rows import Converter
 
@@ -22,7 +22,7 @@ class JsonLines:
     """`samples` spares a parse of each chunk, for a caller that parses it anyway and hands back what was rejected."""
 
     def __init__(self, converter: Converter, samples: bool = False) -> None:
-        self._converter, self._objects, self._samples = converter, Objects(converter), samples
+        self._converter, self._objects, self._samples = converter, ObjectReader(converter), samples
 
     def converted(self, chunk: Chunk, last: bool = False) -> Iterator[Chunk]:
         """`last` is as in `Converter.chunks`."""

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from shoal.records.layout import Layout, Places, joined
-from shoal.records.parse import Rejected
+from shoal.records.receipt import RejectedLine
 from shoal.records.rows import Converter, Fields, Row
 
 MOST_SHAPES = 1000
@@ -17,7 +17,7 @@ _NOTICES = {
 }
 
 
-class Objects:
+class ObjectReader:
     """Finds the places once for each set of keys."""
 
     def __init__(self, converter: Converter) -> None:
@@ -31,9 +31,9 @@ class Objects:
         self._converter.has_rooms |= any(isinstance(row, dict) and row.get("room") is not None for _, row in rows)
         return rows
 
-    def _row(self, number: int, value: Any, room: str | None) -> Fields | Rejected | bytes:
+    def _row(self, number: int, value: Any, room: str | None) -> Fields | RejectedLine | bytes:
         if not isinstance(value, dict):
-            return value if isinstance(value, bytes) else Rejected(number, _NOT_AN_OBJECT)
+            return value if isinstance(value, bytes) else RejectedLine(number, _NOT_AN_OBJECT)
         if any(value.get(key) in kinds for key, kinds in _NOTICES.items()):
             self._converter.notices += 1
             return b""
@@ -51,13 +51,13 @@ class Objects:
             fields["room"] = room
         return fields
 
-    def _lacking(self, number: int, value: dict[str, Any], places: Places, names: list[str]) -> Fields | Rejected:
+    def _lacking(self, number: int, value: dict[str, Any], places: Places, names: list[str]) -> Fields | RejectedLine:
         """The parser has the better words for a row that has Shoal's own names."""
         if not self._layout.names and len(value.keys() & {"ts", "user", "text", "same_as"}) >= 2:
             fields = {name: value[name] for name in value.keys() & {*places, "ts", "user", "text"}}
             if self._converter.has_ids or "id" in value:
                 return fields
-        return Rejected(number, f"the record has {self._layout.advice(places, names, 'field')}")
+        return RejectedLine(number, f"the record has {self._layout.advice(places, names, 'field')}")
 
 
 def is_message(value: object, layout: Layout) -> bool:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from shoal.native import dealing, lines
 from shoal.records.folding import fold, starts_piece
+from shoal.records.receipt import RejectedLine
 from shoal.records.record import MESSAGE_PREFIXES
 from shoal.records.times import LATEST_S, epoch_seconds
 
@@ -26,11 +27,6 @@ ROW = np.dtype(
 )
 
 
-class Rejected(msgspec.Struct, frozen=True, gc=False):
-    line: int
-    reason: str
-
-
 @dataclass(frozen=True)
 class Parsed:
     """A row for each accepted line, and the rejected ones. The first relay's name is None, for lines that give none."""
@@ -38,7 +34,7 @@ class Parsed:
     blob: bytes
     rows: NDArray[np.void]
     relay_names: list[str | None]
-    rejected: list[Rejected]
+    rejected: list[RejectedLine]
     _spans: dict[int, NDArray[np.int64]] = field(default_factory=dict, init=False)
 
     @property
@@ -113,7 +109,7 @@ _check_syntax = msgspec.json.Decoder(msgspec.defstruct("_Line", [(name, Any, Non
 def parse(body: bytes, first_line: int = 1) -> Parsed:
     """Blank lines are skipped, but numbered."""
     blob, rows, relay_names, problems = lines.parse(body, first_line, _RULES)
-    rejected = [Rejected(number, _reason(problem, detail)) for number, problem, detail in problems]
+    rejected = [RejectedLine(number, _reason(problem, detail)) for number, problem, detail in problems]
     return Parsed(blob, np.frombuffer(rows, ROW), relay_names, rejected)
 
 

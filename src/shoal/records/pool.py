@@ -19,8 +19,9 @@ from shoal.native.copies import distinct
 from shoal.records.files import Chunk, converted, converter_for
 from shoal.records.jsonlines import JsonLines
 from shoal.records.layout import OWN_LAYOUT, Layout
-from shoal.records.parse import Rejected, parse
+from shoal.records.parse import parse
 from shoal.records.periods import by_period
+from shoal.records.receipt import RejectedLine
 from shoal.records.record import ALIAS_PREFIX, Alias, Heard, Stamp
 from shoal.records.stamps import Sampler
 from shoal.records.table import Table
@@ -95,7 +96,7 @@ class _Dealt:
     hands: list[bytes]
     heard: list[Heard]
     stamps: list[Stamp]
-    rejected: list[Rejected]
+    rejected: list[RejectedLine]
     unconverted: Chunk | None
 
 
@@ -122,7 +123,7 @@ def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
     for (lane, _), blob in dealt:
         hands[lane].append(blob)
     odd = [each.line for each in parsed.rejected if chunk.is_sampled]
-    rejected = [] if odd else [Rejected(chunk.file_line(each.line), each.reason) for each in parsed.rejected]
+    rejected = [] if odd else [RejectedLine(chunk.file_line(each.line), each.reason) for each in parsed.rejected]
     return _Dealt(
         source=chunk.source,
         size_bytes=len(chunk.body),

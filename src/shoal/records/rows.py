@@ -13,12 +13,13 @@ import xxhash
 from shoal.records.cells import name_cell, time_cell
 from shoal.records.chunk import Chunk
 from shoal.records.layout import DayOrder, Layout, Places, plain
-from shoal.records.parse import NOT_UTF8, Rejected
+from shoal.records.parse import NOT_UTF8
+from shoal.records.receipt import RejectedLine
 from shoal.records.times import epoch_seconds
 from shoal.runtime.terminal import counted
 
 Fields = dict[str, Any]
-Row = tuple[int, Fields | Rejected | bytes]  # its number in the file; bytes are a line that needs no change
+Row = tuple[int, Fields | RejectedLine | bytes]  # its number in the file; bytes are a line that needs no change
 OnNote = Callable[[str], object]
 
 REPEATS_WITHIN = 500_000  # rows; equal rows have equal times, so in an export they lie close together
@@ -57,13 +58,13 @@ class Converter:
 
     def chunks(self, rows: Iterable[Row], last: bool = False) -> Iterator[Chunk]:
         """Unless these are the `last` rows, one whose date reads in two ways is kept for `finish`."""
-        body, numbers, rejected = bytearray(), list[int](), list[Rejected]()
+        body, numbers, rejected = bytearray(), list[int](), list[RejectedLine]()
         for number, row in rows:
             try:
                 line = self._line(number, row, last) if isinstance(row, dict) else row
             except ValueError as error:
-                line = Rejected(number, NOT_UTF8 if isinstance(error, UnicodeError) else str(error))
-            if isinstance(line, Rejected):
+                line = RejectedLine(number, NOT_UTF8 if isinstance(error, UnicodeError) else str(error))
+            if isinstance(line, RejectedLine):
                 rejected.append(line)
             elif line:
                 if body and len(body) + len(line) > self.size_bytes:

@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from shoal.records.cells import name_cell
 from shoal.records.chunk import BadFile, Chunk
 from shoal.records.layout import Layout, Places, joined, plain
-from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES, Rejected
+from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
+from shoal.records.receipt import RejectedLine
 from shoal.records.rows import Converter, Fields, Row
 
 _DELIMITERS = ",;\t|"
@@ -114,7 +115,7 @@ def _find_header(source: str, lines: _Lines, layout: Layout) -> _Header:
     raise BadFile(f"{source} has {layout.advice(nearest.places, nearest.names, 'column')}")
 
 
-def _rows(lines: _Lines, header: _Header) -> Iterator[Fields | Rejected | bytes]:
+def _rows(lines: _Lines, header: _Header) -> Iterator[Fields | RejectedLine | bytes]:
     """For each row, its fields, its rejection, or no bytes if it holds no record."""
     reader = csv.reader(lines, delimiter=header.delimiter, strict=True, skipinitialspace=True)
     columns = {field: list(map(header.names.index, names)) for field, names in header.places.items()}
@@ -126,9 +127,11 @@ def _rows(lines: _Lines, header: _Header) -> Iterator[Fields | Rejected | bytes]
             return
         except csv.Error as error:
             lines.put_back_all_but_first()
-            yield Rejected(lines.row_line, f"a quote is misplaced or never closed, or the row is too long ({error})")
+            yield RejectedLine(
+                lines.row_line, f"a quote is misplaced or never closed, or the row is too long ({error})"
+            )
         except ValueError as error:
-            yield Rejected(lines.row_line, str(error))
+            yield RejectedLine(lines.row_line, str(error))
 
 
 def _fields(cells: list[str], columns: dict[str, list[int]], names: list[str]) -> Fields | None:

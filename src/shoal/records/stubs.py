@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.records.record import Stamp
-from shoal.records.table import Columns, Store, Table, records_at
+from shoal.records.table import Columns, RecordStore, Table, records_at
 
 
 class Stubs(NamedTuple):
@@ -18,7 +18,7 @@ class Stubs(NamedTuple):
     id: NDArray[np.uint64]
     ts: NDArray[np.float64]
     places: NDArray[np.int64]
-    stores: list[Store]
+    stores: list[RecordStore]
     stamps: Sequence[Stamp]
 
     @classmethod

@@ -20,7 +20,7 @@ _READ_AT_ONCE = 256  # of a loud sender's texts, which may each have 512 kB
 _STORE = 1 << 32  # a row's place is its store's number times this, plus its record's number in that store
 
 
-class Store(NamedTuple):
+class RecordStore(NamedTuple):
     """Record i is `data[starts[i] : starts[i + 1]]`."""
 
     data: bytes
@@ -39,7 +39,7 @@ class Columns(NamedTuple):
     ts: NDArray[np.float64]
     room: NDArray[np.uint64]
     places: NDArray[np.int64]
-    store: Store
+    store: RecordStore
 
     @classmethod
     def of(cls, blob: bytes) -> "Columns":
@@ -47,10 +47,10 @@ class Columns(NamedTuple):
         starts, places, user = np.empty(size + 1, np.int64), np.empty(size, np.int64), np.empty(size, np.int32)
         id_, ts, room = np.empty(size, np.uint64), np.empty(size, np.float64), np.empty(size, np.uint64)
         rows, names = columns.of_blob(blob, starts, places, user, id_, ts, room)
-        return cls(names, user[:rows], id_[:rows], ts[:rows], room[:rows], places[:rows], Store(blob, starts))
+        return cls(names, user[:rows], id_[:rows], ts[:rows], room[:rows], places[:rows], RecordStore(blob, starts))
 
 
-def records_at(stores: Sequence[Store], places: NDArray[np.int64]) -> list[bytes]:
+def records_at(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> list[bytes]:
     which, numbers = np.divmod(places, _STORE)
     first, last = np.empty_like(numbers), np.empty_like(numbers)
     for store in np.flatnonzero(np.bincount(which)).tolist():
@@ -78,7 +78,7 @@ class Table:
     word_starts: NDArray[np.int64]
     words: NDArray[np.uint64]
     places: NDArray[np.int64]
-    stores: list[Store]
+    stores: list[RecordStore]
 
     @classmethod
     def of(cls, records: Sequence[bytes]) -> "Table":
@@ -237,7 +237,7 @@ class Stack:
         id_, room, text = (np.empty(size, np.uint64) for _ in range(3))
         ts, places, word_starts = np.empty(size), np.empty(size, np.int64), np.zeros(size + 1, np.int64)
         words = np.empty(sum(int(np.diff(table.word_starts)[mask].sum()) for table, mask in parts), np.uint64)
-        stores: list[Store] = []
+        stores: list[RecordStore] = []
         here = slice(0, 0)
         for table, mask in parts:
             here = slice(here.stop, here.stop + int(np.count_nonzero(mask)))

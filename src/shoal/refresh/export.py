@@ -18,37 +18,38 @@ from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.work.reading import Reader, Reading, Scope, look_ahead
 from shoal.runtime.tasks import together
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.seals import Seal
 from shoal.windows.seal.shares import shares_of
+from shoal.windows.settings import Settings
+from shoal.windows.store.objects import Objects
 
 LANES_AT_ONCE = 4  # compressed, these take less memory than the one that is being listed
 FETCHES_AT_ONCE = 32
 
 
-async def survey(keeper: Keeper, reader: Reader, scope: Scope) -> list[Reading[Seal, Seal]]:
+async def survey(calendar: Calendar, objects: Objects, reader: Reader, scope: Scope) -> list[Reading[Seal, Seal]]:
     """Every lane's aliases, and the seals of the windows with its messages or their copies, all readable."""
 
     async def readable(seal: Seal) -> Seal:
-        await keeper.objects.locate(seal.digest, seal.holders, seal.lane)
+        await objects.locate(seal.digest, seal.holders, seal.lane)
         return seal
 
-    last = keeper.calendar.settings.slot(scope.read_through - 1)
-    await keeper.calendar.require(lambda page: page.closed >= last, "the range is not closed")
-    lanes = range(keeper.calendar.settings.lanes)
+    last = calendar.settings.slot(scope.read_through - 1)
+    await calendar.require(lambda page: page.closed >= last, "the range is not closed")
+    lanes = range(calendar.settings.lanes)
     return await together(reader.lane(lane, scope, readable, readable) for lane in lanes)
 
 
 async def lines(
-    keeper: Keeper, scope: Scope, lanes: Sequence[Reading[Seal, Seal]], start: float, end: float
+    settings: Settings, objects: Objects, scope: Scope, lanes: Sequence[Reading[Seal, Seal]], start: float, end: float
 ) -> AsyncIterator[bytes]:
     """The scope's messages with `start <= ts < end`, as JSON Lines.
 
     Only a name in an alias can have a copy in another lane, so only those wait until every lane has been read.
     Where the lanes have grown, it goes by the fewest, so that no window is fetched for more than two.
     """
-    settings = keeper.calendar.settings
     aliases = [alias for lane in lanes for alias in lane.aliases]
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
     question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
@@ -72,7 +73,7 @@ async def lines(
         stamps = (stamp for each in windows_of(lane, blobs) for stamp in each.stamps)
         return clocks.outvoted(stamps, scope.since, until)
 
-    in_turn = partial(_lane_by_lane, keeper, {lane: seals_of[lane] for lane in cut.all})
+    in_turn = partial(_lane_by_lane, objects, {lane: seals_of[lane] for lane in cut.all})
     wrong_clocks = clocks.joined([await asyncio.to_thread(outvoted, *each) async for each in in_turn()])
 
     def count(messages: list[Message], known: list[Alias]) -> list[Message]:
@@ -97,13 +98,13 @@ async def lines(
     yield await asyncio.to_thread(lambda: written(count(waiting, aliases)))
 
 
-async def _lane_by_lane(keeper: Keeper, seals_of: dict[int, list[Seal]]) -> AsyncIterator[tuple[int, list[bytes]]]:
+async def _lane_by_lane(objects: Objects, seals_of: dict[int, list[Seal]]) -> AsyncIterator[tuple[int, list[bytes]]]:
     """Each lane's sealed objects. One by one, they would each cost a round trip, which may be to another region."""
     room, lanes = asyncio.Semaphore(FETCHES_AT_ONCE), list(seals_of)
 
     async def fetch(seal: Seal) -> bytes:
         async with room:
-            return await keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+            return await objects.fetch(seal.digest, seal.holders, seal.lane)
 
     for first in range(0, len(lanes), LANES_AT_ONCE):
         some = lanes[first : first + LANES_AT_ONCE]

@@ -8,7 +8,7 @@ from math import inf
 from typing import NamedTuple
 
 from shoal.traffic.network import Parcel
-from shoal.traffic.report import Report
+from shoal.traffic.report import FeedReport
 
 BATCH_BYTES = 1 << 20
 IN_FLIGHT_PER_RELAY = 8
@@ -24,7 +24,7 @@ class _Queued(NamedTuple):
 
 
 class Couriers:
-    def __init__(self, save: Save, report: Report, tasks: asyncio.TaskGroup) -> None:
+    def __init__(self, save: Save, report: FeedReport, tasks: asyncio.TaskGroup) -> None:
         self._save, self._report, self._tasks = save, report, tasks
         self._queues: dict[int, deque[_Queued]] = defaultdict(deque)
         self._busy: Counter[int] = Counter()

@@ -8,7 +8,7 @@ from math import ceil
 from shoal.traffic.couriers import Couriers, Save
 from shoal.traffic.network import LAST_SECOND, Network, check_range
 from shoal.traffic.outbox import Outbox
-from shoal.traffic.report import Report
+from shoal.traffic.report import FeedReport
 from shoal.traffic.styles import PERIOD_S
 from shoal.windows.settings import Settings
 
@@ -29,7 +29,7 @@ class Feed:
         self._outbox = Outbox()
         seen = network.people.sees[relays.start : relays.stop].any(axis=0).mean()
         self._longest_step_s = network.seconds_for(int(CATCH_UP_MESSAGES / max(seen, 0.01)))
-        self.report = Report(relays=len(relays), start=start, end=start)
+        self.report = FeedReport(relays=len(relays), start=start, end=start)
 
     def stop(self) -> None:
         """Ends the range with the seconds that are already made."""

@@ -1,9 +1,9 @@
 """`shoal generate --cluster`: joins a feed to a cluster, on whichever clock that keeps."""
 
-import argparse
 import asyncio
 import time
 from collections.abc import Awaitable
+from dataclasses import dataclass
 from math import ceil
 from pathlib import Path
 
@@ -11,44 +11,44 @@ import msgspec
 import uvloop
 
 from shoal.client.cluster import Cluster
+from shoal.node.status import Timetable
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS
 from shoal.runtime.terminal import moment, progress
 from shoal.traffic.feed import Feed
 from shoal.traffic.network import Network
-from shoal.traffic.report import Report
+from shoal.traffic.report import FeedReport
 from shoal.windows.settings import Settings
 
 REPORT_EVERY_S = 2.0
 STOP_WITHIN_S = 8.0
 
 
-class _Status(msgspec.Struct):
-    now: float
-    settings: Settings
+@dataclass(frozen=True)
+class FeedOptions:
+    """`wall_clock` takes the cluster to be on one without asking. A `start` of None is the cluster's present."""
+
+    cluster: Path
+    start: float | None
+    seconds: int | None
+    backfill: int
+    wall_clock: bool
+    report: Path | None
 
 
-def feed_cluster(network: Network, relays: range, replay_s: int, arguments: argparse.Namespace) -> int:
-    """A replay lasts `replay_s` unless the arguments say otherwise."""
+def feed_cluster(network: Network, relays: range, replay_s: int, options: FeedOptions) -> FeedReport:
+    """A replay lasts `replay_s` unless the options say otherwise."""
     try:
-        report = uvloop.run(_feed(network, relays, replay_s, arguments))
+        return uvloop.run(_feed(network, relays, replay_s, options))
     except* (CommandError, OSError) as errors:
         error: Exception = errors
         while isinstance(error, ExceptionGroup):
             error = error.exceptions[0]
         raise error from None
-    print(
-        f"{moment(report.start)} to {moment(report.end)}: {report.sent:,} sightings sent ({report.late:,} late, "
-        f"{report.rejected:,} rejected); acknowledged in {report.ack_s(0.5)} s at the median, "
-        f"{report.ack_s(0.99)} s at the 99th percentile and {report.ack_s(1)} s at worst"
-    )
-    if not report.complete:
-        raise CommandError(f"stopped with {report.backlog:,} sightings unacknowledged")
-    return int(report.rejected > 0)
 
 
-async def _feed(network: Network, relays: range, replay_s: int, arguments: argparse.Namespace) -> Report:
-    async with Cluster.open(arguments.cluster) as cluster:
+async def _feed(network: Network, relays: range, replay_s: int, options: FeedOptions) -> FeedReport:
+    async with Cluster.open(options.cluster) as cluster:
 
         async def save(body: bytes, relay: int) -> tuple[int, int]:
             receipt = await cluster.save(body, prefer=relay)
@@ -58,26 +58,26 @@ async def _feed(network: Network, relays: range, replay_s: int, arguments: argpa
             if now > status.now:
                 await cluster.request("POST", "/v1/clock", json={"now": now}, patience_s=float("inf"))
 
-        status = _Status(time.time(), Settings(lanes=1))
-        if not arguments.wall_clock:
-            status = await cluster.get("/v1/status", _Status)
+        status = Timetable(time.time(), Settings(lanes=1))
+        if not options.wall_clock:
+            status = await cluster.get("/v1/status", Timetable)
         is_live = status.settings.clock is None
-        feed = Feed(network, relays, save, *_span(status, None if is_live else replay_s, arguments))
+        feed = Feed(network, relays, save, *_span(status, None if is_live else replay_s, options))
         # A feed of only some relays cannot know when the others are done, so it leaves a replay clock alone.
         mover = move_clock if len(relays) == network.scenario.relays else None
-        await _supervise(feed.live() if is_live else feed.replay(status.settings, mover), feed, arguments.report)
+        await _supervise(feed.live() if is_live else feed.replay(status.settings, mover), feed, options.report)
         return feed.report
 
 
-def _span(status: _Status, usual_s: int | None, arguments: argparse.Namespace) -> tuple[int, int | None]:
+def _span(status: Timetable, usual_s: int | None, options: FeedOptions) -> tuple[int, int | None]:
     settings = status.settings
     # A finished replay leaves the clock one grace past its end, and the next carries on from that end.
     now = ceil(status.now) if settings.clock is None else settings.slot(status.now) * settings.window_s
-    start = now if arguments.start is None else int(arguments.start)
-    if start - arguments.backfill < status.now - settings.oldest_s:
+    start = now if options.start is None else int(options.start)
+    if start - options.backfill < status.now - settings.oldest_s:
         raise CommandError(f"the cluster takes nothing older than {moment(status.now - settings.oldest_s)}")
-    seconds = arguments.seconds or usual_s
-    return start - arguments.backfill, None if seconds is None else start + seconds
+    seconds = options.seconds or usual_s
+    return start - options.backfill, None if seconds is None else start + seconds
 
 
 async def _supervise(feeding: Awaitable[None], feed: Feed, path: Path | None) -> None:
@@ -105,7 +105,7 @@ async def _supervise(feeding: Awaitable[None], feed: Feed, path: Path | None) ->
         _write(feed.report, path)
 
 
-async def _keep_reporting(report: Report, path: Path | None) -> None:
+async def _keep_reporting(report: FeedReport, path: Path | None) -> None:
     with progress("sending", None, " sightings") as bar:
         while True:
             _write(report, path)
@@ -113,7 +113,7 @@ async def _keep_reporting(report: Report, path: Path | None) -> None:
             await asyncio.sleep(REPORT_EVERY_S)
 
 
-def _write(report: Report, path: Path | None) -> None:
+def _write(report: FeedReport, path: Path | None) -> None:
     """A reader never sees half a report."""
     report.cpu_s = round(time.process_time(), 3)
     if path:

@@ -19,7 +19,7 @@ class Second(msgspec.Struct):
     behind_s: float = 0.0  # how long the oldest of them has been due
 
 
-class Report(msgspec.Struct, kw_only=True):
+class FeedReport(msgspec.Struct, kw_only=True):
     """Once `complete`, every sighting of what was said from `start` to `end` has been answered.
 
     `sent` counts answered lines, `late` and `rejected` among them. `ack_ms` counts batches by the time from their
@@ -71,7 +71,7 @@ class Report(msgspec.Struct, kw_only=True):
         return 0.0
 
 
-def merge(reports: Sequence[Report]) -> Report:
+def merge(reports: Sequence[FeedReport]) -> FeedReport:
     """Counts add up, times take the worst, and the range is the part that every report covers."""
     seconds: dict[int, list[Second]] = {}
     ack_ms: Counter[int] = Counter()
@@ -79,7 +79,7 @@ def merge(reports: Sequence[Report]) -> Report:
         ack_ms.update(report.ack_ms)
         for at, second in report.seconds.items():
             seconds.setdefault(at, []).append(second)
-    return Report(
+    return FeedReport(
         relays=sum(report.relays for report in reports),
         start=max(report.start for report in reports),
         end=min(report.end for report in reports),

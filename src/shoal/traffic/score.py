@@ -13,7 +13,7 @@ from shoal.traffic.truth import Planted, Truth
 LEAST_F1 = 0.5
 
 
-class Match(msgspec.Struct):
+class Pairing(msgspec.Struct):
     """A planted group, and the index of the reported group that it is paired with."""
 
     planted: Planted
@@ -30,7 +30,7 @@ class FalseGroup(msgspec.Struct):
 
 
 class Score(msgspec.Struct):
-    matches: list[Match]
+    matches: list[Pairing]
     false_groups: list[FalseGroup]
 
     def mean_f1(self, difficulty: str) -> float:
@@ -48,10 +48,10 @@ def score(truth: Truth, reported: Sequence[Iterable[str]]) -> Score:
     for row, group in enumerate(truth.groups):
         members = _folded(group.members)
         f1[row] = [2 * len(members & other) / (len(members) + len(other)) for other in found]
-    matches = [Match(group, None, 0.0) for group in truth.groups]
+    matches = [Pairing(group, None, 0.0) for group in truth.groups]
     for row, column in zip(*linear_sum_assignment(f1, maximize=True), strict=True):
         if f1[row, column]:
-            matches[row] = Match(truth.groups[row], int(column), float(f1[row, column]))
+            matches[row] = Pairing(truth.groups[row], int(column), float(f1[row, column]))
     right = {match.reported for match in matches if match.f1 >= LEAST_F1}
     wrong = [index for index in range(len(found)) if index not in right]
     return Score(matches, [FalseGroup(index, len(found[index]), _resembles(found[index], truth)) for index in wrong])

@@ -75,13 +75,26 @@ def run(arguments: argparse.Namespace) -> int:
         scenario = replace(preset.scenario, **given)
         relays = arguments.relay or range(scenario.relays)
         if arguments.cluster:
-            from shoal.traffic.feeding import feed_cluster  # files need no HTTP client, which is slow to import
-
-            return feed_cluster(Network(scenario), relays, preset.seconds, arguments)
+            return _feed(Network(scenario), relays, preset.seconds, arguments)
         _write(scenario, relays, arguments.seconds or preset.seconds, arguments)
     except ValueError as error:
         raise CommandError(str(error)) from None
     return 0
+
+
+def _feed(network: Network, relays: range, replay_s: int, arguments: argparse.Namespace) -> int:
+    from shoal.traffic.feeding import FeedOptions, feed_cluster  # files need no HTTP client, which is slow to import
+
+    given = FeedOptions(**{field.name: getattr(arguments, field.name) for field in fields(FeedOptions)})
+    report = feed_cluster(network, relays, replay_s, given)
+    print(
+        f"{moment(report.start)} to {moment(report.end)}: {report.sent:,} sightings sent ({report.late:,} late, "
+        f"{report.rejected:,} rejected); acknowledged in {report.ack_s(0.5)} s at the median, "
+        f"{report.ack_s(0.99)} s at the 99th percentile and {report.ack_s(1)} s at worst"
+    )
+    if not report.complete:
+        raise CommandError(f"stopped with {report.backlog:,} sightings unacknowledged")
+    return int(report.rejected > 0)
 
 
 def _write(scenario: Scenario, relays: range, seconds: int, arguments: argparse.Namespace) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 from shoal.cli import options
 from shoal.cli.commands.send import print_sent
 from shoal.client.feeds.delivery import run_feed, usual_spool
-from shoal.client.feeds.irc.listener import Listener, Server
+from shoal.client.feeds.irc.listener import IrcServer, Listener
 from shoal.client.feeds.irc.session import Login
 from shoal.runtime.errors import CommandError
 
@@ -38,7 +38,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     (host, port), relay, directory = arguments.server, arguments.relay, arguments.cluster
     secure = arguments.tls or arguments.ca or port == TLS_PORT
-    server = Server(host, port, ssl.create_default_context(cafile=arguments.ca) if secure else None)
+    server = IrcServer(host, port, ssl.create_default_context(cafile=arguments.ca) if secure else None)
     nick = arguments.nick or "shoal-" + re.sub(r"[^A-Za-z0-9]", "-", relay)[:10]
     login = Login(nick, os.environ.get(PASSWORD_VARIABLE), arguments.account)
     if login.account and not login.password:

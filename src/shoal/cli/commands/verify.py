@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from shoal import __version__
-from shoal.central.check import Report, central_run, report_on
+from shoal.central.check import Verification, central_run, report_on
 from shoal.central.pooling import saved_data
 from shoal.cli import options
 from shoal.client.cluster import Cluster
@@ -44,7 +44,7 @@ async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Re
         return await saved_data(cluster, version, folder)
 
 
-def _text(report: Report, result: Result, central: Findings) -> str:
+def _text(report: Verification, result: Result, central: Findings) -> str:
     sides = (("cluster", report.result), ("central", report.central))
     rows: list[list[str | int]] = [[name, t.messages, t.users, t.groups, f"{t.fit:.6f}"] for name, t in sides]
     missing = f", {report.missing_windows:,} missing and left out of both runs" if report.missing_windows else ""
@@ -61,7 +61,7 @@ def _text(report: Report, result: Result, central: Findings) -> str:
     )
 
 
-def _conclusion(report: Report) -> list[str]:
+def _conclusion(report: Verification) -> list[str]:
     if report.release == __version__:
         return [
             f"Tolerance: messages and users are equal, {TOLERANCE}.",

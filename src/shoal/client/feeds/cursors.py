@@ -21,18 +21,18 @@ _UNPACKERS[".zst"] = lambda file: zstandard.open(file, closefd=False)
 PACKED_SUFFIXES = tuple(_UNPACKERS)
 
 
-class Mark(msgspec.Struct, frozen=True, array_like=True):
+class FileMark(msgspec.Struct, frozen=True, array_like=True):
     """Stands for some bytes, and keeps users' text out of the checkpoint."""
 
     length: int
     digest: int
 
     @classmethod
-    def of(cls, data: bytes) -> "Mark":
+    def of(cls, data: bytes) -> "FileMark":
         return cls(len(data), xxhash.xxh3_64_intdigest(data))
 
     def starts(self, data: bytes) -> bool:
-        return Mark.of(data[: self.length]) == self
+        return FileMark.of(data[: self.length]) == self
 
 
 class Cursor(msgspec.Struct, eq=False):
@@ -40,8 +40,8 @@ class Cursor(msgspec.Struct, eq=False):
 
     offset: int = 0
     line: int = 1
-    head: Mark = Mark.of(b"")
-    tail: Mark = Mark.of(b"")
+    head: FileMark = FileMark.of(b"")
+    tail: FileMark = FileMark.of(b"")
     old: bool = False
 
 

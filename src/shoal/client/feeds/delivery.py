@@ -9,11 +9,11 @@ from pathlib import Path
 import msgspec
 import xxhash
 
-from shoal.client.cluster import WARN_EVERY_S, Cluster, Receipt, Refused, RejectedLine
+from shoal.client.cluster import WARN_EVERY_S, Cluster, Refused
 from shoal.client.feeds.spool import Spool
 from shoal.client.sender import CHUNK_BYTES, Sent
 from shoal.records.chunk import Chunk
-from shoal.records.parse import Rejected
+from shoal.records.receipt import Receipt, RejectedLine
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS
 from shoal.runtime.tasks import first_done, together
@@ -93,7 +93,8 @@ class Delivery:
         if receipt.rejected:
             lines = batch.body.split(b"\n")
             kept = [
-                (Rejected(batch.file_line(each.line), each.reason), lines[each.line - 1]) for each in receipt.rejected
+                (RejectedLine(batch.file_line(each.line), each.reason), lines[each.line - 1])
+                for each in receipt.rejected
             ]
             self._spool.keep_rejected(batch.source, kept)
 

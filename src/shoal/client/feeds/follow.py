@@ -10,13 +10,13 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, Cursor, LogFile, Mark
+from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, Cursor, FileMark, LogFile
 from shoal.client.feeds.spool import Spool
 from shoal.client.sender import CHUNK_BYTES
 from shoal.records.chunk import Chunk
 from shoal.records.jsonlines import JsonLines
 from shoal.records.layout import OWN_LAYOUT, Layout
-from shoal.records.parse import Rejected
+from shoal.records.receipt import RejectedLine
 from shoal.records.rows import Converter
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note
@@ -37,13 +37,13 @@ def rotated_names(path: Path) -> re.Pattern[str]:
 
 
 async def follow(path: Path, layout: Layout, spool: Spool) -> None:
-    with contextlib.closing(Follower(path, spool, layout)) as follower:
+    with contextlib.closing(LogFollower(path, spool, layout)) as follower:
         while True:
             more = spool.waiting_bytes < MOST_SPOOLED_BYTES and follower.step()
             await asyncio.sleep(0 if more else POLL_S)
 
 
-class Follower:
+class LogFollower:
     """Reads the log and its rotated files, each from the furthest cursor that its bytes match.
 
     In doubt it reads a file from the start, since a line that is sent twice counts once.
@@ -97,7 +97,7 @@ class Follower:
         for file in self._files.values():
             with contextlib.suppress(*UNFINISHED):
                 if file is not self._live:
-                    self._cursors.append(Cursor(head=Mark.of(file.head()), old=True))
+                    self._cursors.append(Cursor(head=FileMark.of(file.head()), old=True))
         self._spool.add([], msgspec.json.encode(self._cursors))
 
     def _scan(self, any_name: bool) -> None:
@@ -176,14 +176,14 @@ class Follower:
 
     def _take(self, file: LogFile, cursor: Cursor, block: bytes) -> None:
         """`block` starts with the cursor's tail."""
-        read, tail = block[cursor.tail.length :], Mark.of(block[-MARK_BYTES:])
+        read, tail = block[cursor.tail.length :], FileMark.of(block[-MARK_BYTES:])
         body = read.lstrip(b"\0")
         if not cursor.head.length:
             body = self._mended(body)
         elif not body.endswith(b"\n"):
             self._fragment = body
         if cursor.head.length < MARK_BYTES and body:
-            cursor.head = Mark.of(block.lstrip(b"\0")[:MARK_BYTES])
+            cursor.head = FileMark.of(block.lstrip(b"\0")[:MARK_BYTES])
         lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
         cursor.offset, cursor.line, cursor.tail = cursor.offset + len(read), cursor.line + body.count(b"\n"), tail
         self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
@@ -191,7 +191,7 @@ class Follower:
         self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
         self._spool.add(chunks, msgspec.json.encode(self._cursors))
 
-    def _keep_unconverted(self, file: LogFile, body: bytes, lines: range, rejected: list[Rejected]) -> None:
+    def _keep_unconverted(self, file: LogFile, body: bytes, lines: range, rejected: list[RejectedLine]) -> None:
         if rejected:
             texts = body.split(b"\n")
             self._spool.keep_rejected(str(file.path), [(each, texts[lines.index(each.line)]) for each in rejected])

@@ -11,7 +11,7 @@ import msgspec
 
 from shoal.node.locks import sole_use
 from shoal.records.chunk import Chunk
-from shoal.records.parse import Rejected
+from shoal.records.receipt import RejectedLine
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, note
 
@@ -80,7 +80,7 @@ class Spool:
             self._database.executemany("DELETE FROM waiting WHERE number = ?", [[number] for number in chunks])
         self.waiting_bytes -= sum(len(each.body) for each in chunks.values())
 
-    def keep_rejected(self, source: str, lines: Sequence[tuple[Rejected, bytes]]) -> None:
+    def keep_rejected(self, source: str, lines: Sequence[tuple[RejectedLine, bytes]]) -> None:
         with self._rejected_file.open("ab") as file:
             file.writelines(line + b"\n" for _, line in lines)
             file.flush()

@@ -34,7 +34,7 @@ Json = dict[str, Any]
 PROOF: Json = {"key": b"/", "count_only": True}  # the cheapest read that needs a quorum
 
 
-class Pair(msgspec.Struct):
+class KeyValue(msgspec.Struct):
     """The gateway leaves out whatever is false, zero or empty, and writes 64-bit integers as strings."""
 
     key: bytes
@@ -48,7 +48,7 @@ class Header(msgspec.Struct):
 
 class Answer(msgspec.Struct):
     header: Header
-    kvs: list[Pair] = []
+    kvs: list[KeyValue] = []
     more: bool = False
     succeeded: bool = False
 

@@ -9,7 +9,7 @@ from contextlib import aclosing, suppress
 import msgspec
 
 from shoal.ledger.calls import writes_of
-from shoal.ledger.etcd.gateway import RETRY_S, Gateway, Pair
+from shoal.ledger.etcd.gateway import RETRY_S, Gateway, KeyValue
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Entry
 from shoal.runtime.errors import LedgerUnavailable
@@ -67,13 +67,13 @@ class EtcdLedger:
         await self._gateway.close()
 
 
-class Event(msgspec.Struct):
-    kv: Pair
+class WatchEvent(msgspec.Struct):
+    kv: KeyValue
     type: str = "PUT"
 
 
 class Events(msgspec.Struct):
-    events: list[Event] = []
+    events: list[WatchEvent] = []
     canceled: bool = False
 
 
@@ -152,7 +152,7 @@ class Follower:
                     self._publish(_entry(event.kv) if event.type == "PUT" else None)
 
 
-def _entry(pair: Pair) -> Entry:
+def _entry(pair: KeyValue) -> Entry:
     return Entry(pair.value, pair.mod_revision)
 
 

@@ -6,31 +6,31 @@ from pathlib import Path
 import msgspec
 
 
-class Call(msgspec.Struct, frozen=True, array_like=True, tag=True):
+class LedgerCall(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """Answered with the MessagePack of what the ledger's method of the same name returns."""
 
 
-class Get(Call, frozen=True):
+class Get(LedgerCall, frozen=True):
     key: str
 
 
-class Scan(Call, frozen=True):
+class Scan(LedgerCall, frozen=True):
     start: str
     stop: str
 
 
-class Swap(Call, frozen=True):
+class Swap(LedgerCall, frozen=True):
     key: str
     expected: int
     writes: dict[str, bytes]
 
 
-class Delete(Call, frozen=True):
+class Delete(LedgerCall, frozen=True):
     start: str
     stop: str
 
 
-class Watch(Call, frozen=True):
+class Watch(LedgerCall, frozen=True):
     """A Get that is held back until the key's revision is above `seen`, or for a while."""
 
     key: str

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from shoal.access.calls import MOST_EVENTS, USUAL_EVENTS, ListedToken, NewToken, Revocation
-from shoal.access.table import NAME, BadChange, Table, Token, read_table
+from shoal.access.table import NAME, AccessTable, BadChange, Token, read_table
 from shoal.node.http.records import Epoch
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
@@ -43,7 +43,7 @@ async def add_token(request: web.Request) -> web.Response:
 async def revoke_token(request: web.Request) -> web.Response:
     name = request.match_info["token"]
 
-    def revoke(table: Table) -> Table:
+    def revoke(table: AccessTable) -> AccessTable:
         if all(token.name != name for token in (*table.tokens, *table.revoked_tokens)):
             raise Refusal(404, f"there is no token named {name}")
         return table.without_token(name)
@@ -62,7 +62,7 @@ async def list_revocations(request: web.Request) -> web.Response:
 @allow("admin")
 async def revoke_certificates(request: web.Request) -> web.Response:
     asked = await read_json(request, Revocation)
-    bar = Table.barring_everywhere if asked.members else Table.barring_from_nodes
+    bar = AccessTable.barring_everywhere if asked.members else AccessTable.barring_from_nodes
     await _change(request, lambda table: bar(table, asked.serials))
     return json(asked)
 
@@ -76,12 +76,12 @@ async def read_audit(request: web.Request) -> web.Response:
     return json(await access.log.read(asked.start, end, asked.name, asked.limit))
 
 
-async def _change(request: web.Request, change: Callable[[Table], Table]) -> Table:
+async def _change(request: web.Request, change: Callable[[AccessTable], AccessTable]) -> AccessTable:
     try:
         return await parts_of(request).access.gate.change(change)
     except BadChange as error:
         raise Refusal(400, str(error)) from error
 
 
-def _listed(table: Table) -> web.Response:
+def _listed(table: AccessTable) -> web.Response:
     return json([ListedToken(each.name, each.role, each.by, each.at, each.exposed) for each in table.tokens])

@@ -79,12 +79,12 @@ class EvidenceAsked(Source, kw_only=True):
     member: Text | None = None
 
 
-class Page(msgspec.Struct, forbid_unknown_fields=True):
+class Paging(msgspec.Struct, forbid_unknown_fields=True):
     before: Number | None = None
     limit: Annotated[int, msgspec.Meta(ge=1, le=PAGE_VERSIONS)] = PAGE_VERSIONS
 
 
-class LookUp(Page):
+class LookUp(Paging):
     user: Text | None = None
     keyword: Text | None = None
     group: Text | None = None
@@ -159,7 +159,7 @@ async def read_evidence(request: web.Request) -> web.Response:
 @routes.get("/v1/results")
 @allow("analyst", "admin")
 async def list_versions(request: web.Request) -> web.Response:
-    asked = read_parameters(request, Page)
+    asked = read_parameters(request, Paging)
     return json(await parts_of(request).casework.history.versions(asked.before, asked.limit))
 
 

@@ -7,22 +7,23 @@ import msgspec
 
 from shoal.access.audit import Event
 from shoal.access.calls import ListedToken, NewToken, Revocation
-from shoal.casework.case import Case
+from shoal.casework.case import CaseFile
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, NewVerdict, Verdicts
 from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.report import Report
 from shoal.casework.webhooks import Webhook
 from shoal.node.http.access import AuditAsked
-from shoal.node.http.casework import CaseAsked, EvidenceAsked, LookUp, Page, ReportAsked, Revision
+from shoal.node.http.casework import CaseAsked, EvidenceAsked, LookUp, Paging, ReportAsked, Revision
 from shoal.node.http.cluster import Newcomers
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
 from shoal.node.http.webhooks import NewWebhook
 from shoal.node.status import Status
+from shoal.records.receipt import Receipt
 from shoal.refresh.result import Result
 from shoal.windows.placement import Roster
-from shoal.windows.save.intake import Receipt
+from shoal.windows.seal.listing import SealedWindow
 
 ANYONE, ADMIN, READERS, SENDERS = (), ("admin",), ("analyst", "admin"), ("relay", "admin")
 MONITORS = ("metrics", *READERS)
@@ -31,17 +32,6 @@ MONITORS = ("metrics", *READERS)
 class Health(msgspec.Struct):
     ready: bool
     node: str
-
-
-class SealedWindow(msgspec.Struct):
-    """`aliases` is the digest of its aliases' object, and `late` has the slots that its late records belong to."""
-
-    lane: int
-    start: int
-    digest: str
-    aliases: str | None
-    holders: list[str]
-    late: list[int]
 
 
 class Holders(msgspec.Struct):
@@ -76,7 +66,7 @@ OPERATIONS = [
     Operation("saveRecords", "POST /v1/records", "Save sightings and aliases: 16 MiB of JSON Lines or an array",
               SENDERS, Receipt, body="application/jsonl", errors=(422,)),
     Operation("listVersions", "GET /v1/results", "List the retained versions",
-              READERS, Versions, query=Page),
+              READERS, Versions, query=Paging),
     Operation("readResult", "GET /v1/results/{version}", "Read a version exactly as it was published",
               READERS, Result, errors=(404,)),
     Operation("runQuery", "POST /v1/queries", "Find the groups in a sealed range, maybe inside some rooms",
@@ -87,7 +77,7 @@ OPERATIONS = [
     Operation("readEvidence", "GET /v1/evidence", "Recount one group's messages, with samples",
               READERS, Evidence, query=EvidenceAsked, errors=(404, 409, 410, 422)),
     Operation("readCase", "GET /v1/case", "Export one group's case file, with all its messages",
-              READERS, Case, query=CaseAsked, errors=(404, 409, 410, 422)),
+              READERS, CaseFile, query=CaseAsked, errors=(404, 409, 410, 422)),
     Operation("lookUp", "GET /v1/lookup", "Find one of a user, a keyword or a group in the retained versions",
               READERS, Matches, query=LookUp),
     Operation("listVerdicts", "GET /v1/verdicts", "List every group's verdicts",

@@ -19,9 +19,9 @@ from shoal.node.http.web import Refusal, allow, json, read_body, read_json
 from shoal.node.parts import Parts, parts_of
 from shoal.records.files import GZIP_MARK
 from shoal.records.parse import Parsed, parse
+from shoal.records.receipt import Receipt
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import spawn
-from shoal.windows.save.intake import Receipt
 from shoal.windows.save.quota import over_quota
 
 MOST_BODY_BYTES = 16 << 20

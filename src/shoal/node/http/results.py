@@ -12,6 +12,7 @@ from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
 from shoal.runtime.tasks import PASSING, together
 from shoal.runtime.terminal import moment
+from shoal.windows.seal.listing import SealedWindow
 
 routes = web.RouteTableDef()
 
@@ -71,14 +72,16 @@ async def run_query(request: web.Request) -> web.Response:
 async def list_messages(request: web.Request) -> web.StreamResponse:
     parts, asked = parts_of(request), read_parameters(request, Export)
     scope = await parts.refresher.queries.scope(*asked.seconds)
-    lanes = await export.survey(parts.keeper, parts.refresher.reader, scope)
+    lanes = await export.survey(parts.keeper.calendar, parts.keeper.objects, parts.refresher.reader, scope)
     # A list has no coverage to name them in, so a missing window that may hold an alias or a late record counts too.
     missing = sum(len(lane.alias_gaps) + sum(each.state == "missing" for each in lane.windows) for lane in lanes)
     await parts.refresher.queries.confirm(scope, 0 if asked.allow_missing else missing)
     response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
     await response.prepare(request)
     try:
-        async for lines in export.lines(parts.keeper, scope, lanes, asked.start, asked.end):
+        async for lines in export.lines(
+            parts.keeper.calendar.settings, parts.keeper.objects, scope, lanes, asked.start, asked.end
+        ):
             await response.write(lines)
     except (*PASSING, ConnectionError):
         if request.transport:
@@ -92,21 +95,7 @@ async def list_seals(request: web.Request) -> web.Response:
     keeper, asked = parts_of(request).keeper, read_parameters(request, Range)
     settings = (await keeper.calendar.refresh()).settings
     lanes = await together(keeper.seals.scan(lane, settings.slots(*asked.seconds)) for lane in range(settings.lanes))
-    return json(
-        [
-            {
-                "lane": seal.lane,
-                "start": seal.slot * settings.window_s,
-                "digest": seal.digest,
-                "aliases": seal.aliases,
-                "holders": seal.holders,
-                "late": [slot * settings.window_s for run in seal.late_runs for slot in run],
-            }
-            for seals in lanes
-            for seal in seals
-            if seal.records
-        ]
-    )
+    return json([SealedWindow.of(seal, settings) for seals in lanes for seal in seals if seal.records])
 
 
 @routes.get("/v1/objects/{digest:[0-9a-f]+}")

@@ -5,13 +5,13 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Callable
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
-from shoal.records.parse import Parsed, Rejected
+from shoal.records.parse import Parsed
+from shoal.records.receipt import Receipt, RejectedLine
 from shoal.records.record import Heard, encode
 from shoal.records.stamps import Sampler
 from shoal.runtime.network import Unavailable
@@ -27,20 +27,6 @@ RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
 
 
-class Receipt(msgspec.Struct, omit_defaults=True):
-    """`late` counts the saved records that went to a later window than their own.
-
-    `untimely` counts the rejected lines that were sound, but too old or too far ahead, and `over_quota` those whose
-    user had saved all that one name may in a window. Each is absent when 0.
-    """
-
-    saved: int
-    late: int
-    rejected: list[Rejected]
-    untimely: int = 0
-    over_quota: int = 0
-
-
 class Intake:
     def __init__(self, calendar: Calendar, router: Router, now: Callable[[], float]) -> None:
         self._calendar, self._router, self._now = calendar, router, now
@@ -49,7 +35,7 @@ class Intake:
     async def take(self, parsed: Parsed) -> Receipt:
         """Returns only when every record is saved or rejected; otherwise raises, and all may be sent again."""
         untimely = self._untimely(parsed)
-        refused = [Rejected(parsed.rows["line"].item(row), reason) for row, reason in untimely.items()]
+        refused = [RejectedLine(parsed.rows["line"].item(row), reason) for row, reason in untimely.items()]
         if untimely:
             parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), list(untimely)))
         while True:
@@ -58,7 +44,7 @@ class Intake:
                 break
         if over := parsed.rows["line"][is_over].tolist():
             reason = over_quota(self._calendar.settings)
-            refused += [Rejected(line, reason) for line in over]
+            refused += [RejectedLine(line, reason) for line in over]
         rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
         return Receipt(len(parsed.rows) - len(over), late, rejected, len(untimely), len(over))
 

@@ -32,7 +32,7 @@ def accounts_of(parsed: Parsed) -> NDArray[np.uint64]:
 
 
 class Quota:
-    """One window's. The wave in which an account passes the limit is its last."""
+    """One window's. The convoy in which an account passes the limit is its last."""
 
     def __init__(self, settings: Settings) -> None:
         self._most, self._spent = quota_bytes(settings), dict[int, int]()

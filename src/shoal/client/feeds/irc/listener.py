@@ -24,7 +24,7 @@ FORGET_EVERY_S = 3600.0
 
 
 @dataclass(frozen=True)
-class Server:
+class IrcServer:
     host: str
     port: int
     tls: ssl.SSLContext | None = None
@@ -36,7 +36,7 @@ class Server:
 class Listener:
     """Its checkpoint holds the addresses that have had clones."""
 
-    def __init__(self, server: Server, login: Login, relay: str, rooms: Sequence[str], spool: Spool) -> None:
+    def __init__(self, server: IrcServer, login: Login, relay: str, rooms: Sequence[str], spool: Spool) -> None:
         self._server, self._login, self._relay, self._rooms, self._spool = server, login, relay, rooms, spool
         self._shared = msgspec.json.decode(spool.checkpoint or b"{}", type=dict[str, float])
         self._shared_saved = len(self._shared)

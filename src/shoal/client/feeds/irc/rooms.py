@@ -14,7 +14,7 @@ REJOIN_S = 30.0
 JOIN_BYTES = 400  # a line holds 512
 
 
-class Rooms:
+class JoinedRooms:
     """The named rooms or, if none is named, all that the server lists or invites the listener to."""
 
     def __init__(self, named: Sequence[str], fold: Callable[[str], str]) -> None:

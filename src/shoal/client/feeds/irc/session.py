@@ -12,7 +12,7 @@ import xxhash
 from irctokens.hostmask import Hostmask, hostmask
 from irctokens.line import Line, build
 
-from shoal.client.feeds.irc.rooms import Rooms
+from shoal.client.feeds.irc.rooms import JoinedRooms
 from shoal.client.feeds.irc.speakers import Record, Speakers
 from shoal.records.times import epoch_seconds
 from shoal.runtime.errors import CommandError
@@ -59,7 +59,7 @@ class Session:
             self.replies.append(build("PASS", [login.password]))
         self.replies += build("NICK", [login.nick]), build("USER", ["shoal", "0", "*", "Shoal listener"])
         self.speakers = Speakers(shared, self.records)
-        self.rooms = Rooms(rooms, self._fold)
+        self.rooms = JoinedRooms(rooms, self._fold)
         self._handlers: dict[str, Callable[[Line, float], object]] = {
             "PRIVMSG": self._message,
             "NOTICE": self._message,
