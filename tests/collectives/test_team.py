@@ -1,4 +1,5 @@
 from collections import Counter
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -185,3 +186,21 @@ def test_every_seat_agrees_on_each_part_once_in_two_hops(size):
         assert team.hops <= 4
 
     run_team(size, work)
+
+
+@pytest.mark.parametrize(("size", "width"), [(6, 1), (11, 2), (17, 3), (20, 6), (25, 9), (50, 6)])
+def test_a_grid_of_any_width_gives_the_same_answers(size, width):
+    def split(part, edges, shares):
+        return [[item for item in part if first <= item % shares < last] for first, last in pairwise(edges)]
+
+    def work(team):
+        return (
+            team.sum(np.array([team.seat])).tolist(),
+            keyed_sum(team, *zipf_keys(team.seat)).tolist(),
+            team.exchange({target: [team.seat] for target in range(size)}),
+            sorted(team.agree([team.seat], joined)),
+            sorted(joined(team.shared([team.seat], joined, split, list))),
+        )
+
+    for root in 0, size - 1:
+        assert run_team(size, work, root=root, width=width) == run_team(size, work)

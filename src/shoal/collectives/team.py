@@ -46,7 +46,7 @@ class Team:
         self.seat, self.lanes, self.size, self.root = seat, tuple(lanes), size, root
         self.is_root = seat == root
         self.seconds: dict[str, float] = {}
-        grid = Grid(size, width) if width else Grid.of(size)
+        grid = Grid.of(size, width)
         self._wire = Wire(post, seat)
         self._grid, self._branch = grid, Branch.of(grid, root, seat)
         self._hops = AllToAll(self._wire, grid)

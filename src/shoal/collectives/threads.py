@@ -45,7 +45,9 @@ class _ThreadPost:
                 mailbox.changed.notify()
 
 
-def run_team(size: int, work: Callable[[Team], T], lanes: Sequence[int] | None = None, root: int = 0) -> list[T]:
+def run_team(
+    size: int, work: Callable[[Team], T], lanes: Sequence[int] | None = None, root: int = 0, width: int = 0
+) -> list[T]:
     """Each seat's answer, with one lane a seat unless `lanes` says otherwise. A seat's error is raised here."""
     mailboxes = [_Mailbox() for _ in range(size)]
     ended: set[int] = set()
@@ -53,7 +55,7 @@ def run_team(size: int, work: Callable[[Team], T], lanes: Sequence[int] | None =
     def sit(seat: int) -> T:
         post = _ThreadPost(seat, mailboxes, ended)
         try:
-            return work(Team(post, seat, range(size) if lanes is None else lanes, size, root))
+            return work(Team(post, seat, range(size) if lanes is None else lanes, size, root, width))
         finally:
             post.end()
 

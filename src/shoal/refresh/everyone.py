@@ -38,10 +38,11 @@ class Route(msgspec.Struct, array_like=True):
     names: list[str]
     root: int
     seats: list[int]
+    width: int = 0
 
     @classmethod
-    def from_root(cls, names: list[str], root: int) -> "Route":
-        return cls(names, root, [root, *(seat for seat in range(len(names)) if seat != root)])
+    def from_root(cls, names: list[str], root: int, width: int = 0) -> "Route":
+        return cls(names, root, [root, *(seat for seat in range(len(names)) if seat != root)], width)
 
     @classmethod
     def everywhere(cls, keeper: Keeper) -> "Route":
@@ -50,7 +51,7 @@ class Route(msgspec.Struct, array_like=True):
     @classmethod
     def from_node(cls, name: str, calendar: Calendar) -> "Route":
         layout = calendar.placement()
-        return cls.from_root(layout.names, layout.seats.get(name, 0))
+        return cls.from_root(layout.names, layout.seats.get(name, 0), layout.grid.width)
 
     @property
     def asked(self) -> str:
@@ -66,7 +67,7 @@ async def ask_the_rest(
         return list(chain.from_iterable(await together(map(ask, parts))))
 
     async def ask(seats: list[int]) -> list[T]:
-        onward = Route(route.names, route.root, seats)
+        onward = Route(route.names, route.root, seats, route.width)
         is_away = onward.asked in away
         if is_away and seats[1:]:
             return await ask_each([seats[:1], seats[1:]])
@@ -76,4 +77,4 @@ async def ask_the_rest(
         except (Unavailable, TimeoutError):
             return await ask_each([seat] for seat in seats[1:])  # all at once, since more of them may be silent
 
-    return await ask_each(branches(Grid.of(len(route.names)), route.root, route.seats))
+    return await ask_each(branches(Grid.of(len(route.names), route.width), route.root, route.seats))

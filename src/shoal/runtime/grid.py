@@ -14,9 +14,9 @@ class Grid:
     width: int
 
     @classmethod
-    def of(cls, size: int) -> "Grid":
-        """A small grid is one row, so that every seat reaches every other directly."""
-        return cls(size, size if size <= DIRECT_UP_TO else math.isqrt(size - 1) + 1)
+    def of(cls, size: int, width: int = 0) -> "Grid":
+        """Without a `width`, a small grid is one row, so that every seat reaches every other directly."""
+        return cls(size, width or (size if size <= DIRECT_UP_TO else math.isqrt(size - 1) + 1))
 
     def row(self, seat: int) -> range:
         first = seat - seat % self.width

@@ -56,7 +56,7 @@ class Plan(msgspec.Struct, frozen=True):
 
     @property
     def grid(self) -> Grid:
-        return Grid(len(self.hosts), self.width) if self.width else Grid.of(len(self.hosts))
+        return Grid.of(len(self.hosts), self.width)
 
     def neighbours(self, seat: int) -> list[int]:
         return [*self.grid.corners(seat), *self.grid.column(seat)]
