@@ -22,7 +22,7 @@ node in flight on 10 nodes.
 
 ## Batches in flight
 
-While it sent, the ten nodes used 26 core-seconds in 17 s. A wave leaves early only once it holds 10,000 records, and a
+While it sent, the ten nodes used 26 core-seconds in 17 s. A convoy leaves early only once it holds 10,000 records, and a
 batch holds about 7,000. Otherwise it waits out the [gap](routing.md), which is 8 ms at 3 nodes and 242 ms at 12. So each
 node that we added made sending slower. Seconds to send the large input, one run each:
 

@@ -50,17 +50,17 @@ The pyarrow figures leave out making its array from the wire's bytes.
   an analysis thread can take five. Sorting and framing a window release it.
 - **XXH3 is written out**, in 140 lines, since the Python package ships no header. A test holds it to the package's.
 
-## What was left was waves
+## What was left was convoys
 
 I expected the blobs to be the whole gain. With them, six nodes at 42,000 sightings a second each still used 0.40 core a
-node, and the native code was 6% of that. The rest was each wave's calls, thread wake-ups and syncs: a small cluster
-started a wave every 18 ms. These runs were on a machine with one to five times as many busy processes as cores.
+node, and the native code was 6% of that. The rest was each convoy's calls, thread wake-ups and syncs: a small cluster
+started a convoy every 18 ms. These runs were on a machine with one to five times as many busy processes as cores.
 
 | Six nodes | Sightings a core-second |
 |---|---|
 | Blobs | 104,600 |
 | With a gap of 128 ms; ingest alone | 169,200 |
-| With 250 ms, waves sized in bytes, prefetching in the owner's set | 172,000 |
+| With 250 ms, convoys sized in bytes, prefetching in the owner's set | 172,000 |
 | With tables in C and fewer passes over a request; other scripts | 238,800 |
 
 Each is one run. In the last two the relays fell 11 s behind, which makes their requests larger and flatters the figure.

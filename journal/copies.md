@@ -9,7 +9,7 @@ which came first. So the offer has to be a hash of the whole canonical record.
 ## What was built
 
 Offers are at 3becc4a, and the code that they were measured against at 0717b1a. The entering node sends 128-bit hashes
-over the grid, in waves of their own, and the owner says which it has not saved.
+over the grid, in convoys of their own, and the owner says which it has not saved.
 
 A plain "have it or not" would save little, since a message's copies arrive within about half a second of each other,
 mostly before the first is saved. So the owner asks for each record once, and tells later offerers that it is promised.
@@ -31,7 +31,7 @@ turn, 7 s each. Bytes and messages are those that the median node received from 
 Send every copy. Offers cut the bytes by 55%, not by 95%: a chat record is only about 100 bytes, and its hash travels
 out, often back, and often out again. They add three quarters to the messages, and messages are what a node pays for
 (see [routing](routing.md)). The median run cost about a fifth more CPU at either rate, though at 2,500 a second the
-ranges overlap. Acknowledgements took twice as long, which in a large cluster, with its longer waves, would use up the
+ranges overlap. Acknowledgements took twice as long, which in a large cluster, with its longer convoys, would use up the
 2 s of grace.
 
 The bytes saved are worth little: at Lanternet's rate a node receives under 4 Mbit/s from its peers. Offers would also

@@ -91,7 +91,7 @@ nodes took at most 3.3 s and 7.7 s. At `--rate 2500`, with one of 5 or 21 nodes 
 acknowledgement took 2.6 s and the longest refresh 2.7 s in eight trials on seed 9303.
 
 These scenarios do not add a node or run long enough for `--retain` to expire. `tests/cluster/` and the simulator do.
-Their ranges do not overlap, and their waves are too small to bypass a working hub. They set no verdicts, and in
+Their ranges do not overlap, and their convoys are too small to bypass a working hub. They set no verdicts, and in
 `short-of-cpu` no refresh was late enough for a node to shed work.
 
 ## While nodes shed work

@@ -54,7 +54,7 @@ and 24 without, from the same data. At aff27b0 the scores were equal with and wi
 ## Sending became twice as slow
 
 `send` at aff27b0 keeps 16 batches of 1 MiB in flight, so its speed is set by how long an acknowledgement takes. At 25
-nodes the [gap between waves](routing.md) had grown from 48 ms to 128 ms, which saves the nodes' CPU under live traffic
+nodes the [gap between convoys](routing.md) had grown from 48 ms to 128 ms, which saves the nodes' CPU under live traffic
 and costs a bulk sender its speed. To test that reading, we let it keep two batches a node in flight, 50 in all
 (`MOST_IN_FLIGHT = 64`). The two took turns on 8.7 million generated lines, and every run counted every message:
 

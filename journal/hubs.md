@@ -1,10 +1,10 @@
-# Hubs: a few calls a wave, however wide the grid
+# Hubs: a few calls a convoy, however wide the grid
 
 ## The problem
 
 On 319 one-core machines, a node that took 2,500 sightings a second used 0.14 core. That is 18,300 sightings a
 core-second, against a target of 40,000, and most of it was ingest. Sixteen busy nodes manage 140,000, so the records
-were not the cost. On the [grid](routing.md), every wave is a call to each node of a row, and then of a column. At 196
+were not the cost. On the [grid](routing.md), every convoy is a call to each node of a row, and then of a column. At 196
 nodes a node received 185 calls and replies a second, and its machine sent 380 packets for it.
 
 ## The options
@@ -12,12 +12,12 @@ nodes a node received 185 calls and replies a second, and its machine sent 380 p
 | Option | Outcome |
 |---|---|
 | Longer gaps | Already tried: a quarter less CPU, and acknowledgements past 2 s. |
-| Three or four hops | Not built. For the same delay, a wave at 400 nodes costs about three quarters of the calls, by arithmetic. |
+| Three or four hops | Not built. For the same delay, a convoy at 400 nodes costs about three quarters of the calls, by arithmetic. |
 | Cheaper calls | Not built. The profile is flat. |
 | Fewer probes and timers | Not built. An idle node with TLS uses 0.004 core. It makes 4 probes a second, and 0.5 calls to etcd. |
 | **Hubs** | Built. A third of the CPU, and a ninth of the calls. |
 
-A node gives its whole wave to one node of its row, the hub. All hubs are in one column. They exchange what they have,
+A node gives its whole convoy to one node of its row, the hub. All hubs are in one column. They exchange what they have,
 drop copies, and deliver along their own rows. That is three hops, but one call a node for each, at any size. The columns
 take turns, half a second each, so no node is a collector and bytes stay even. Only the grid's own links are used.
 
@@ -49,19 +49,19 @@ each in turn), the median node went from 0.129 and 0.103 core to 0.093 and 0.065
 **There is no figure for 400 nodes at the full rate.** They do not start cleanly on 32 cores. With TLS, neither route
 ever caught up. With hubs, the logs showed why: handshakes timed out on the saturated machine, and were begun again, over
 70,000 times. Without TLS, one run with hubs used 0.058 core a node while it was up to 8.5 s behind. Another took a minute to
-clear its first backlog, and was stopped before it gave figures. A backlog travels in large waves, which take the old route
+clear its first backlog, and was stopped before it gave figures. A backlog travels in large convoys, which take the old route
 at its old cost.
 
 ## What went wrong on the way
 
-- **One node off the beat costs everyone.** At first a wave skipped the hub above 20 kB for each node of its row. At 64
-  nodes, hot relays passed that. Each of their waves reaches every owner, out of step, and makes it sync again. A node used
+- **One node off the beat costs everyone.** At first a convoy skipped the hub above 20 kB for each node of its row. At 64
+  nodes, hot relays passed that. Each of their convoys reaches every owner, out of step, and makes it sync again. A node used
   0.057 core and synced 19 times a second. With a flat limit of 500 kB it used 0.038, and synced 5 times.
 - **Idle links hide a pause.** On the grid every link is busy, so all nodes find a silent one within the same 2 s. Each
   new hub had to find it out afresh. The paused node's own relay takes 2 to 3 s to move on, then waited as long again, and
   one acknowledgement took 4.96 s. Now a hub sounds its links 2 s before its turn ends, and its row sounds the hub. That
   costs 13 packets a second, and no CPU that I could measure. Nodes that are away are also tried last.
-- **A lone sender has nobody to wait for.** A hub holds its first wave back only if its recent waves had company.
+- **A lone sender has nobody to wait for.** A hub holds its first convoy back only if its recent convoys had company.
 
 Seven pauses and one kill, at 52 nodes with a relay each, gave these slowest acknowledgements:
 

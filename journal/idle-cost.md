@@ -6,7 +6,7 @@ A node with almost no traffic used 0.04 core, which is most of the bill at 400 n
 
 ## Where it goes
 
-It is paid for each request, wave and frame, whatever they hold. 25 nodes with TLS used 0.082 core each at 42 sightings a
+It is paid for each request, convoy and frame, whatever they hold. 25 nodes with TLS used 0.082 core each at 42 sightings a
 second from 16 relays each, and 0.072 at 2,500 a second from 4. (All figures are from a 32-core machine with a load of
 80 to 160, which inflates them. Compare only those that were run together.) Each wake-up finds the caches cold: the same
 call costs 70 µs in a tight loop, and 550 µs when calls are 10 ms apart.
@@ -17,7 +17,7 @@ One node of 49, with four relays, under a profiler that doubled its cost to 84 m
 |---|---|---|
 | Writing and reading frames, with TLS and a task for each call | 50 out and 50 in, about half of them probes and pings | About a third |
 | Relays' requests, from HTTP to dealing | 6 | About a third |
-| Waves, owners and appends | 11 waves, 10 appends | About a sixth |
+| Convoys, owners and appends | 11 convoys, 10 appends | About a sixth |
 | The links' ticks, checkups and the watch on mates | | 4% |
 
 ## Options
@@ -29,7 +29,7 @@ One node of 49, with four relays, under a profiler that doubled its cost to 84 m
 | No walk of the ring each second | Built. 194 µs became 18 at 1,000 nodes. I had guessed a millisecond. |
 | Probing one mate a second, not four | Not built. About 4% by the counts above, and a cut-off node would learn later that it is alone. |
 | Not sounding a hub's links | Not built. It keeps acknowledgements quick [when a node pauses](hubs.md#what-went-wrong-on-the-way). |
-| Longer gaps between waves | Not built. They come out of the 2 s of grace. |
+| Longer gaps between convoys | Not built. They come out of the 2 s of grace. |
 | Fewer wake-ups of a seat's thread | Not built. It is woken only for the payload that it awaits, and the loop once for a burst. |
 
 The websocket came from a well-kept library, and I had [thought the profile flat](hubs.md#the-options). But it took a task

@@ -69,8 +69,8 @@ What we found were loops that each made a slow cluster slower:
 
 | Loop | Fix |
 |---|---|
-| One slice a turn, the fix above, also let only one *small* request through in two turns. So waves shrank just when they should grow. | A turn has an allowance, which small bodies share. |
-| Once an acknowledgement takes a second, clients send to up to three nodes. | Longer gaps between waves while shedding, so that copies cost little |
+| One slice a turn, the fix above, also let only one *small* request through in two turns. So convoys shrank just when they should grow. | A turn has an allowance, which small bodies share. |
+| Once an acknowledgement takes a second, clients send to up to three nodes. | Longer gaps between convoys while shedding, so that copies cost little |
 | A save that took longer than a window always found its next window closed. | It aims at the slot in which it expects to end. |
 | A refresh needs half a second of CPU but about 150 steps in a row. Each queued behind the queries, so it took 8 to 14 s. | Queries are refused while it is late. |
 | A node with a full disk fetched all that it lacked in every pass, and its mates reread every seal. | One failed write ends the fetching for that pass. |
@@ -121,5 +121,5 @@ The share that a build bears depends on what else the machine is doing. When it 
 and with shorter lags than a2d25b5. Past its limit the new build stays within about a minute of the clock, but cannot finish the
 scenario's reissues in time.
 
-Shedding does nothing for a cluster whose waves are already full. With a million sightings a second on 24 nodes and a 60 s
+Shedding does nothing for a cluster whose convoys are already full. With a million sightings a second on 24 nodes and a 60 s
 range, forcing it on gave lags of 8.0 s, and 15.0 s with an owner killed, against 7.5 and 10.5 s. That is one run of each.

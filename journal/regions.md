@@ -89,7 +89,7 @@ With the lead's region paused at the period's end, the 9 nodes published in 4.9 
 A record crosses regions up to four times: to its hub, the next hub, its owner and a mate. That is up to 0.7 s, and it stays.
 Two waits went:
 
-- A wave sent late in a hub's turn arrived after it, and waited half a second for the next. It now goes to the hub whose
+- A convoy sent late in a hub's turn arrived after it, and waited half a second for the next. It now goes to the hub whose
   turn it will be on arrival.
 - At each slot's start every node asked the ledger to open it, while its senders waited. It is now opened ahead. Not timed.
 

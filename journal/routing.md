@@ -6,13 +6,13 @@ Sent directly, that is a call to each of 399 peers for about three records. On a
 nodes and 4% for the grid, from a cost of about 25 us a call.
 
 That cost was the first wrong guess. In a running node, with cold caches on a busy machine, a call cost about 600 us.
-So both sides were measured on real clusters. The grid now carries only large waves: small ones go through
+So both sides were measured on real clusters. The grid now carries only large convoys: small ones go through
 [hubs](hubs.md), which came after the figures here.
 
 ## What was built
 
-Direct routing is at f93da78, and the grid that it was measured against at 0717b1a. Direct has one wave fewer on a
-record's way, so its entering wave gathers for twice as long, which gives about the same acknowledgement time.
+Direct routing is at f93da78, and the grid that it was measured against at 0717b1a. Direct has one convoy fewer on a
+record's way, so its entering convoy gathers for twice as long, which gives about the same acknowledgement time.
 
 `python -m benchmarks.ingest --nodes N --rate R`: the generator's uneven traffic from 400 relays, three copies on disk,
 no sealing and no refresh. One quiet 32-core AMD EPYC machine, three runs of each side in turn, 7 s each after a
@@ -31,11 +31,11 @@ warm-up. Ranges cover the three runs. Messages and bytes are those that the medi
 | 400, slowed | 500 | **grid** | 16,300 to 18,100 | 54 | 99 to 103 | 2.6 to 2.7 |
 | | | direct | never caught up | | | |
 
-The 25-node grid costs more than the 64-node one because its waves are 128 ms apart and not 250, and because each node
+The 25-node grid costs more than the 64-node one because its convoys are 128 ms apart and not 250, and because each node
 takes the requests of 16 relays and not 6. On the grid the busiest node never received over 1.3 times the median's bytes.
 
 400 nodes at full rate do not fit in 32 cores, so that row is slowed five times: a fifth of the rate, with relays'
-batches and waves five times as far apart. Probes and timers were not slowed, so it overstates the cost of a sighting.
+batches and convoys five times as far apart. Probes and timers were not slowed, so it overstates the cost of a sighting.
 The grid kept up on 0.031 core a node. Direct routing used all 32 cores in all three runs, and after 100 s its relays
 were still being refused. It needs 160,000 links where the grid needs 15,000. I did not separate the cost of opening
 them from that of using them, so this does not show that 400 machines could not do it. A rate of 30,000 a node was run
@@ -47,7 +47,7 @@ The grid stays. Direct routing wins by about a tenth at 25 nodes, and always mov
 64 nodes on, and at 144 it costs 1.6 times the CPU. Up to 16 nodes the grid is one row, which is direct routing. Raising
 that limit for ingest alone would save about a hundredth of a core a node, and need a second grid beside the analysis's.
 
-## Calls are the cost, so the gap between waves is the lever
+## Calls are the cost, so the gap between convoys is the lever
 
 At 25 nodes, twelve times the traffic took a node from 0.12 to 0.28 core. A sighting therefore costs about 6 us, and at
 2,500 a second most of the CPU goes on calls, requests and commits, whatever they carry. A node's profile is flat: the

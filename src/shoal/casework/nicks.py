@@ -66,7 +66,9 @@ class Nicks:
     async def names_showing(self, nick: str) -> set[str]:
         """In every retained message that has been acknowledged. Raises Unavailable if some could not be searched."""
         page = await self._calendar.refresh()
-        found = await self._search_share(WhoShowed(Route.everywhere(self._keeper), nick, page.closed))
+        found = await self._search_share(
+            WhoShowed(Route.from_node(self._keeper.name, self._keeper.calendar), nick, page.closed)
+        )
         votes = Counter((each.lane, each.open_slot) for each in found)
         for lane, slot in page.settings.windows_in(page.opened_in(page.closed + 1, sys.maxsize)):
             if votes[lane, slot] < quorum(self._calendar.placement(slot).crews[lane]):

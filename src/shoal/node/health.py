@@ -10,7 +10,7 @@ from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page
 
 MOST_NAMED = 5
-LONG_BACKLOG = 500_000  # records; a wave refuses more at about twice as many
+LONG_BACKLOG = 500_000  # records; a convoy refuses more at about twice as many
 CLOSING_PATIENCE_S = 15
 """By then every stand-in has had its turn to close a slot."""
 SILENCE_S = 120

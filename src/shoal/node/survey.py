@@ -98,7 +98,8 @@ async def cluster_status(parts: Parts) -> Status:
     closed_through = (page.closed + 1) * settings.window_s
     stop = max(settings.slot(now), page.closed + 1) + 1
     slots = range(max(settings.slot(head.done), page.first, stop - MOST_SLOTS), stop)
-    answers = await keeper.network.call(keeper.name, AskStatus(Route.everywhere(keeper), slots.start, slots.stop))
+    route = Route.from_node(keeper.name, keeper.calendar)
+    answers = await keeper.network.call(keeper.name, AskStatus(route, slots.start, slots.stop))
     heard, sealed = {each.node.name: each.node for each in answers}, {w for each in answers for w in each.sealed}
     members = keeper.calendar.placement().roster.members
     nodes = [heard.get(member.name) or NodeStatus(name=member.name, url=member.url, state="down") for member in members]

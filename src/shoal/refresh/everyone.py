@@ -11,7 +11,6 @@ from shoal.runtime.grid import Grid
 from shoal.runtime.network import Call, Network, Unavailable
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
-from shoal.windows.keeper import Keeper
 
 T = TypeVar("T")
 
@@ -43,10 +42,6 @@ class Route(msgspec.Struct, array_like=True):
     @classmethod
     def from_root(cls, names: list[str], root: int, width: int = 0) -> "Route":
         return cls(names, root, [root, *(seat for seat in range(len(names)) if seat != root)], width)
-
-    @classmethod
-    def everywhere(cls, keeper: Keeper) -> "Route":
-        return cls.from_node(keeper.name, keeper.calendar)
 
     @classmethod
     def from_node(cls, name: str, calendar: Calendar) -> "Route":

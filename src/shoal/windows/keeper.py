@@ -77,12 +77,12 @@ class Keeper:
         }
 
     def _gap_s(self) -> float:
-        """A wave costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
+        """A convoy costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
         grid = self.calendar.placement().grid
         return min(GAP_UNIT_S * (len(grid.row(0)) + len(grid.column(0)) - 2) ** 2, LONGEST_GAP_S)
 
     def _own_gap_s(self) -> float:
-        """For the waves that need not keep step with other nodes', as the hubs' must."""
+        """For the convoys that need not keep step with other nodes', as the hubs' must."""
         return SHEDDING_GAP_S if self.is_shedding else self._passing_gap_s()
 
     def _passing_gap_s(self) -> float:
@@ -95,7 +95,7 @@ class Keeper:
 
     @property
     def backlog(self) -> int:
-        return self.router.backlog + self.owner.waves.backlog
+        return self.router.backlog + self.owner.convoys.backlog
 
     async def _while_listed(self, handler: Callable[[Any], Any], call: object) -> object:
         """A replaced node must not answer for its successor. It learns of the move with any later slot's fate."""

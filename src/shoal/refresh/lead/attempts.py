@@ -55,7 +55,7 @@ class Attempts:
         layout = calendar.placement()
         if name not in layout.seats:
             raise Unavailable(f"{name} has left the cluster")
-        route = Route.everywhere(self._keeper)
+        route = Route.from_node(name, calendar)
         absent, blamed = set(calendar.page.away), set(casualties.names)
         errors = 0
         for number in range(1, MOST_ATTEMPTS + 1):

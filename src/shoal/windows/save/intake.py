@@ -16,11 +16,11 @@ from shoal.records.record import Heard, encode
 from shoal.records.stamps import Sampler
 from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
+from shoal.windows.save.convoys import Parcels
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
 from shoal.windows.save.quota import accounts_of, over_quota
 from shoal.windows.save.routing import Router
-from shoal.windows.save.waves import Parcels
 from shoal.windows.settings import MOST_SKIPPED, Window
 
 RETRY_FOR_S = 4.0

@@ -14,9 +14,9 @@ from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.tasks import PASSING, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
+from shoal.windows.save.convoys import Convoys, Fate, Parcels, Unsaved
 from shoal.windows.save.crew import Append
 from shoal.windows.save.quota import Quota
-from shoal.windows.save.waves import Fate, Parcels, Unsaved, Waves
 from shoal.windows.settings import Window
 
 MOST_REMEMBERED_BYTES = 128 << 20
@@ -29,13 +29,13 @@ class Save(Call[Unsaved]):
 
 class Owner:
     def __init__(self, calendar: Calendar, network: Network, gap_s: Callable[[], float]) -> None:
-        self.waves = Waves(self._save_wave, gap_s)
-        self.handlers: Handlers = {Save: lambda call: self.waves.submit(call.parcels)}
+        self.convoys = Convoys(self._save_convoy, gap_s)
+        self.handlers: Handlers = {Save: lambda call: self.convoys.submit(call.parcels)}
         self._calendar, self._network = calendar, network
         self._saved: dict[Window, RecordSet] = {}  # only spares the crew a copy: sealing takes a union anyway
         self._quotas: dict[Window, Quota] = {}
 
-    async def _save_wave(self, parcels: Parcels) -> Unsaved:
+    async def _save_convoy(self, parcels: Parcels) -> Unsaved:
         closed = self._calendar.page.closed
         self._saved = {window: records for window, records in self._saved.items() if window.slot > closed}
         self._quotas = {window: quota for window, quota in self._quotas.items() if window.slot > closed}

@@ -23,7 +23,7 @@ class Put(Call[bool]):
     objects: list[tuple[Copy, bytes]]
 
 
-class GetObject(Call[bytes]):
+class Get(Call[bytes]):
     traffic = "sealing"
     digest: str
 
@@ -37,7 +37,7 @@ class Holds(Call[list[str]]):
 class Objects:
     def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk) -> None:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
-        self.handlers: Handlers = {Put: self._put, GetObject: lambda call: self.read(call.digest), Holds: self._holds}
+        self.handlers: Handlers = {Put: self._put, Get: lambda call: self.read(call.digest), Holds: self._holds}
 
     async def _put(self, call: Put) -> bool:
         for copy, blob in call.objects:
@@ -77,7 +77,7 @@ class Objects:
 
     async def fetch(self, digest: str, holders: Sequence[str], lane: int | None = None) -> bytes:
         """From this node if it can, else from a holder or the lane's present crew."""
-        sources = (partial(self._network.call, name, GetObject(digest)) for name in self._sources(holders, lane))
+        sources = (partial(self._network.call, name, Get(digest)) for name in self._sources(holders, lane))
         return await first_answer(sources, FETCH_PATIENCE_S)
 
     async def locate(self, digest: str, holders: Sequence[str], lane: int | None = None) -> str:

@@ -1,4 +1,4 @@
-"""Batching: everything that arrives within a short while moves on as one wave."""
+"""Batching: everything that arrives within a short while moves on as one convoy."""
 
 import asyncio
 from collections import defaultdict
@@ -15,14 +15,14 @@ Fate = Literal["closed", "unknown"] | frozenset[int]  # or saved, but for the re
 Unsaved = dict[Window, Fate]
 
 MOST_HELD_BYTES = 100 << 20  # about a million records
-FULL_WAVE_BYTES = 2 << 20
-LONE_WAVES = 2
+FULL_CONVOY_BYTES = 2 << 20
+LONE_CONVOYS = 2
 
 
-class Waves:
-    """Starts a wave at once when idle, and otherwise at most one in each gap. Waves may overlap.
+class Convoys:
+    """Starts a convoy at once when idle, and otherwise at most one in each gap. Convoys may overlap.
 
-    Where senders come in bursts, the first of them lingers for the rest, unless the last few waves had one sender each.
+    Where senders come in bursts, the first of them lingers for the rest, unless the last few had one sender each.
     It stops lingering once `senders` have come.
     """
 
@@ -31,14 +31,14 @@ class Waves:
         send: Callable[[Parcels], Awaitable[Unsaved]],
         gap_s: Callable[[], float],
         linger_s: Callable[[], float] | None = None,
-        full_bytes: int = FULL_WAVE_BYTES,
+        full_bytes: int = FULL_CONVOY_BYTES,
         senders: Callable[[], int] | None = None,
     ) -> None:
         self._senders, self._is_lingering = senders, False
         self._held_bytes = 0
         self._under_way: dict[int, Parcels] = {}  # by id
         self._send, self._gap_s, self._linger_s, self._full = send, gap_s, linger_s, full_bytes
-        self._lone_waves = LONE_WAVES
+        self._lone_convoys = LONE_CONVOYS
         self._gathered = defaultdict[Window, list[bytes]](list)
         self._waiters: list[asyncio.Future[Unsaved]] = []
         self._size = 0
@@ -47,8 +47,8 @@ class Waves:
     @property
     def backlog(self) -> int:
         """The records that are gathered or under way."""
-        waves = *self._gathered.values(), *(parcels.values() for parcels in self._under_way.values())
-        return sum(map(blobs.count, waves))
+        convoys = *self._gathered.values(), *(parcels.values() for parcels in self._under_way.values())
+        return sum(map(blobs.count, convoys))
 
     async def submit(self, parcels: Parcels) -> Unsaved:
         """The windows whose records are not known to be saved."""
@@ -61,7 +61,12 @@ class Waves:
         self._held_bytes += size
         waiter: asyncio.Future[Unsaved] = asyncio.get_running_loop().create_future()
         self._waiters.append(waiter)
-        if self._timer is None and self._linger_s and self._lone_waves < LONE_WAVES and (linger_s := self._linger_s()):
+        if (
+            self._timer is None
+            and self._linger_s
+            and self._lone_convoys < LONE_CONVOYS
+            and (linger_s := self._linger_s())
+        ):
             self._timer, self._is_lingering = asyncio.get_running_loop().call_later(linger_s, self._start), True
         has_all = self._is_lingering and self._senders and len(self._waiters) >= self._senders()
         if self._timer is None or has_all or self._size >= self._full:
@@ -76,7 +81,7 @@ class Waves:
         if self._waiters:
             parcels = {window: b"".join(some) for window, some in self._gathered.items()}
             spawn(self._run(parcels, self._waiters, self._size))
-            self._lone_waves = self._lone_waves + 1 if len(self._waiters) == 1 else 0
+            self._lone_convoys = self._lone_convoys + 1 if len(self._waiters) == 1 else 0
             self._gathered, self._waiters, self._size = defaultdict(list), [], 0
             self._timer = asyncio.get_running_loop().call_later(self._gap_s(), self._start)
 
