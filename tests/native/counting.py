@@ -1,7 +1,6 @@
 """Random input for the native loops of the analysis, with every answer checked against plain Python."""
 
 import contextlib
-import functools
 import math
 from collections import Counter, defaultdict
 from itertools import groupby
@@ -175,8 +174,13 @@ def plain_odds(index, talk, signature):
             yield message, min(LONGEST_ODDS, odds - hits * math.log(max(1, length / index.totals.length)))
 
 
+def native_odds(index, talk, each):
+    signatures = Signatures.of(each, 3)
+    return Matcher(index, talk).odds(signatures, np.column_stack(Index.spans(index, signatures.words)))
+
+
 def some_signature(rng):
-    words = rng.permutation(14)[: rng.integers(1, 9)].astype(np.uint64)
+    words = rng.permutation(14)[: rng.choice([1, 2, 8])].astype(np.uint64)
     weights, rates = rng.integers(-8, 40, (len(words), 2)) / 4, rng.choice([0, 2**-9, 0.5], 3)
     rules = {"base": -int(rng.integers(9)), "fewest_words": rng.integers(1, 3), "text": rng.integers(4)}
     return Signature(words, weights, rates, no_leaning(3), 0, 5, 1.0, **rules)
@@ -190,19 +194,18 @@ def check_matching(rng):
     index.table = SimpleNamespace(text=rng.integers(1, 4, size, np.uint64) << np.uint64(64 - ID_BITS))
     index.bins = SimpleNamespace(shares=np.array([0.21, 0.33, 0.46]))
     index.starts = np.append(np.searchsorted(word_of(index.tokens), index.words), len(index.tokens))
-    index.spans = functools.partial(Index.spans, index)
     each, expected = [some_signature(rng) for _ in range(3)], []
     for number, one in enumerate(each):
         for user, theirs in groupby(plain_odds(index, talk, one), lambda row: index.user[row[0]]):
             rows, lift = list(theirs), one.rates / index.bins.shares
             if any(math.exp(odds) * lift[index.bin[message]] > index.activity[user] for message, odds in rows):
                 expected += [(number, *row) for row in rows]
-    found = np.column_stack(Matcher(index, talk).odds(Signatures.of(each, 3)))
+    found = np.column_stack(native_odds(index, talk, each))
     np.testing.assert_allclose(found, np.reshape(expected, (-1, 3)), atol=1e-9)
     spoilt = rng.choice(["tokens", "starts", "user", "bin"])
     setattr(index, spoilt, getattr(index, spoilt) + 2)
     with contextlib.suppress(ValueError):
-        Matcher(index, talk).odds(Signatures.of(each, 3))
+        native_odds(index, talk, each)
 
 
 def check_counting(seed):

@@ -72,10 +72,8 @@ class Ask:
         keys, totals, *values = zip(*pieces, strict=True)
         ends = np.cumsum(list(map(len, keys)))
         all_keys = np.concatenate(keys) if self.field is None else _restored(keys, values[0], self.field, ends)
-        distinct, place = np.empty_like(all_keys), np.empty(len(all_keys), np.int32)
-        count = merging.merge(all_keys, ends, distinct, place)
-        sums = _added(np.concatenate(totals), place, count)
-        return replace(self, keys=distinct[:count], totals=sums, finish=lambda rows: rows.take(place, axis=0))
+        distinct, sums, place = merge_runs(all_keys, ends, np.concatenate(totals))
+        return replace(self, keys=distinct, totals=narrowed(sums), finish=lambda rows: rows.take(place, axis=0))
 
     def then(self, step: Callable[[Array], Array]) -> "Ask":
         """The same ask, with `step` applied to its result."""
@@ -87,6 +85,13 @@ class Ask:
         wide = _wide(self.totals)
         spans = blocks(self.keys, self.route_shift)
         return self.finish(np.concatenate([self.answer(self.keys[at], self.totals[at].astype(wide)) for at in spans]))
+
+
+def merge_runs(keys: Keys, ends: Array, values: Array) -> tuple[Keys, Array, Array]:
+    """For sorted runs that stop at `ends`: the distinct keys, their values' totals, and each given key's place."""
+    distinct, place = np.empty_like(keys), np.empty(len(keys), np.int32)
+    count = merging.merge(keys, ends, distinct, place)
+    return distinct[:count], _added(values, place, count), place
 
 
 def _restored(ranked: Sequence[Keys], values: Sequence[Array], field: tuple[int, int], ends: Array) -> Keys:
@@ -104,7 +109,7 @@ def _add_up(keys: Keys, values: Array, route_shift: int) -> tuple[Keys, Array, A
     is_first[:1] = False
     place = np.empty(len(keys), np.int32)
     place[order] = np.cumsum(is_first, dtype=np.int32)
-    return distinct, _added(values, place, len(distinct)), place
+    return distinct, narrowed(_added(values, place, len(distinct))), place
 
 
 def _added(values: Array, place: Array, count: int) -> Array:
@@ -116,7 +121,7 @@ def _added(values: Array, place: Array, count: int) -> Array:
     is_small = values.dtype.kind in "bu" and values.itemsize <= 2
     values = np.ascontiguousarray(values, None if is_small else np.int64)
     merging.add(values, math.prod(values.shape[1:]), values.itemsize, place, totals)
-    return narrowed(totals)
+    return totals
 
 
 def _wide(values: Array) -> np.dtype[np.generic]:

@@ -48,6 +48,7 @@ class _Zstd(threading.local):
 
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(_Packed).decode
+_decode_form = msgspec.msgpack.Decoder(tuple[str, tuple[int, ...]]).decode
 _zstd = _Zstd()
 
 
@@ -70,12 +71,11 @@ def plain(array: Array) -> bytes:
 
 
 def from_plain(data: memoryview) -> Array:
-    items = bytearray(data)
-    end = items[0] + 1
-    dtype, shape, size = _form(bytes(items[1:end]))
-    if len(items) - end != size:
+    end = data[0] + 1
+    dtype, shape, size = _form(data[1:end].tobytes())
+    if len(data) - end != size:
         raise ValueError("an array's body does not fit its shape")
-    return np.ndarray(shape, dtype, items[end:])
+    return np.ndarray(shape, dtype, bytearray(data[end:]))
 
 
 @functools.lru_cache(_FORMS_KEPT)
@@ -88,7 +88,7 @@ def _header(dtype: np.dtype[np.generic], shape: tuple[int, ...]) -> bytes:
 
 @functools.lru_cache(_FORMS_KEPT)
 def _form(header: bytes) -> tuple[np.dtype[np.generic], tuple[int, ...], int]:
-    name, shape = msgspec.msgpack.decode(header, type=tuple[str, tuple[int, ...]])
+    name, shape = _decode_form(header)
     dtype, count = _allowed(name, shape)
     return dtype, shape, count * dtype.itemsize
 

@@ -35,14 +35,22 @@ def describe(
 ) -> tuple[list[Group], list[Rejected]] | None:
     """Groups strongest first, and rejections in their order. None except on the root."""
     own = [*(_part(index, one) for one in found), *(_unnamed(index, one) for one in rejected)]
+    reasons = [_reasons(found, reported=True), _reasons(rejected, reported=False)] if team.is_root else []
     parts = team.collect(own, lambda seats: list(map(_merged, zip(*seats, strict=True))))
     if parts is None:
         return None
-    groups = [_group(index, one, part) for one, part in zip(found, parts, strict=False) if part]
+    groups = [_group(index, one, part, why) for one, part, why in zip(found, parts, reasons[0], strict=False) if part]
     campaigns = [set(group.members) for group in groups if group.probability is not None]
     kept = [group for group in groups if group.probability is not None or not _is_one_of(group, campaigns)]
-    rejections = [_rejection(one, part) for one, part in zip(rejected, parts[len(found) :], strict=True) if part]
+    doubted = zip(rejected, parts[len(found) :], reasons[1], strict=True)
+    rejections = [_rejection(one, part, why) for one, part, why in doubted if part]
     return sorted(kept, key=lambda group: (-group.score, group.members)), rejections
+
+
+def _reasons(found: list[Found], *, reported: bool) -> list[list[str]]:
+    """The root works them out while the parts are on their way."""
+    features = (one.verdict.features for one in found)
+    return [judge().reasons(values, reported=reported) if len(values) else [] for values in features]
 
 
 def _is_one_of(conversation: Group, campaigns: list[set[str]]) -> bool:
@@ -93,7 +101,7 @@ def _merged(seats: tuple[_Part | None, ...]) -> _Part | None:
     )
 
 
-def _group(index: Index, found: Found, part: _Part) -> Group:
+def _group(index: Index, found: Found, part: _Part, reasons: list[str]) -> Group:
     theirs, others = part.said[0], part.said[1] - part.said[0]
     rates = [
         KeywordRate(text, _share(theirs[shown], theirs[-1]), _share(others[shown], others[-1]))
@@ -109,17 +117,17 @@ def _group(index: Index, found: Found, part: _Part) -> Group:
         rates=rates,
         timeline=_timeline(index, part.acts_by_bin),
         probability=round(found.verdict.probability, 3) if len(found.verdict.features) else None,
-        reasons=judge().reasons(found.verdict.features, reported=True) if len(found.verdict.features) else [],
+        reasons=reasons,
     )
 
 
-def _rejection(found: Found, part: _Part) -> Rejected:
+def _rejection(found: Found, part: _Part, reasons: list[str]) -> Rejected:
     return Rejected(
         size=found.verdict.size,
         keywords=list(shown_spellings(part.words).values()),
         rooms=[text for _, text in sorted(part.rooms.items())],
         probability=round(found.verdict.probability, 3),
-        reasons=judge().reasons(found.verdict.features, reported=False),
+        reasons=reasons,
     )
 
 

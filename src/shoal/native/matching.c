@@ -1,8 +1,9 @@
 /* Adds up signatures' weights by message, and drops the users who cannot have acted. detector/confirm/match.py goes on. */
 #include "buffers.h"
 
-enum { TOKENS, TALK, USER, BIN, LENGTH, DILUTION, LOG_ACTIVITY, SUMS, WORDS, CANDIDATES, LIFTS, COPIES, KEYS, ODDS, BUFFERS };
-enum { MESSAGE_BITS = 28, HIT_BITS = 16, IS_COPY = 1 << (HIT_BITS - 1) };
+enum { TOKENS, TALK, MESSAGES, DILUTION, LOG_ACTIVITY, WORDS, CANDIDATES, LIFTS, COPIES, KEYS, ODDS, BUFFERS };
+enum { MESSAGE_BITS = 28, HIT_BITS = 16, IS_COPY = 1 << (HIT_BITS - 1), AHEAD = 16 };
+enum { FAVOURS = 1 << MESSAGE_BITS, MAY_ACT = 2 << MESSAGE_BITS };
 #define MESSAGE_MASK ((1U << MESSAGE_BITS) - 1)
 #define WEIGHT_UNIT 0x1p-24 /* any number of half precision is a whole number of these */
 
@@ -15,17 +16,32 @@ typedef struct {
     double base;
 } Candidate;
 
-/* A sum holds a message's weights above its hits. `seen` has a bit for each message, and `blocks` for each 64. */
+/* `sum` holds the weights above the hits, and is 0 between candidates. One fetch brings all that a token needs. */
 typedef struct {
-    uint64_t *sums, *seen, *blocks;
+    uint64_t sum;
+    uint32_t user;
+    uint16_t length, bin;
+} Message;
+
+/* `seen` has a bit for each message, and `blocks` for each 64. */
+typedef struct {
+    Message *all;
+    uint64_t *seen, *blocks;
     size_t messages;
 } Sums;
 
 static inline bool add(Sums sums, uint64_t message, uint64_t amount) {
     if (message >= sums.messages) return false;
-    sums.sums[message] += amount;
+    sums.all[message].sum += amount;
     sums.seen[message >> 6] |= 1ULL << (message & 63);
+    sums.blocks[message >> 12] |= 1ULL << (message >> 6 & 63);
     return true;
+}
+
+static inline void fetch_early(const Py_buffer *b, Sums sums, size_t token) {
+    if (token >= (size_t)b[TALK].len) return;
+    size_t message = ((const uint64_t *)b[TOKENS].buf)[token] & MESSAGE_MASK;
+    __builtin_prefetch(sums.all + (message < sums.messages ? message : 0));
 }
 
 static inline bool is_within(uint64_t first, uint64_t count, size_t size) { return first <= size && count <= size - first; }
@@ -37,15 +53,13 @@ static bool add_all(const Py_buffer *b, Sums sums, const Candidate *candidate, c
         if (!is_within(word->first, word->count, b[TALK].len)) return false;
         uint64_t amounts[2] = {word->weights[0] << HIT_BITS | 1, word->weights[1] << HIT_BITS | 1};
         for (size_t at = word->first, end = at + word->count; at < end; at++) {
+            fetch_early(b, sums, at + AHEAD);
             if (!add(sums, tokens[at] & MESSAGE_MASK, amounts[talk[at] & 1])) return false;
-            sums.blocks[(tokens[at] & MESSAGE_MASK) >> 12] |= 1ULL << (tokens[at] >> 6 & 63);
         }
     }
     if (!is_within(candidate->first_copy, candidate->copies, ITEMS(b[COPIES], uint64_t))) return false;
-    for (size_t at = candidate->first_copy, end = at + candidate->copies; at < end; at++) {
+    for (size_t at = candidate->first_copy, end = at + candidate->copies; at < end; at++)
         if (!add(sums, copies[at], IS_COPY)) return false;
-        sums.blocks[copies[at] >> 12] |= 1ULL << (copies[at] >> 6 & 63);
-    }
     return true;
 }
 
@@ -69,47 +83,76 @@ static Py_ssize_t list_seen(Sums sums, uint64_t *messages, size_t room) {
     return count;
 }
 
+/* Does for `add_all` and `list_seen` where there is one word and no copy, so that the messages come in order. */
+static Py_ssize_t list_word(const Py_buffer *b, Sums sums, const Word *word, uint64_t *messages, size_t room) {
+    if (!is_within(word->first, word->count, b[TALK].len) || word->count > room) return -1;
+    const uint64_t *tokens = (const uint64_t *)b[TOKENS].buf + word->first;
+    const uint8_t *talk = (const uint8_t *)b[TALK].buf + word->first;
+    for (size_t at = 0, count = word->count; at < count; at++) {
+        fetch_early(b, sums, word->first + at + AHEAD);
+        if ((messages[at] = tokens[at] & MESSAGE_MASK) >= sums.messages) return -1;
+        sums.all[messages[at]].sum = word->weights[talk[at] & 1] << HIT_BITS | 1;
+    }
+    return word->count;
+}
+
+/* Clears the listed messages' sums and gives their odds. Each `item` gains its user and flags above its message.
+ * No store's place waits for a result here, since later loads would have to wait with it. */
+static bool weigh(const Py_buffer *b, Sums sums, const Candidate *candidate, const double *lifts, size_t bins, double longest,
+                  uint64_t *items, double *all_odds, size_t count) {
+    const double *dilution = b[DILUTION].buf, *log_activity = b[LOG_ACTIVITY].buf, base = candidate->base;
+    size_t users = ITEMS(b[LOG_ACTIVITY], double), lengths = ITEMS(b[DILUTION], double), fewest = candidate->fewest_words;
+    for (size_t at = 0; at < count; at++) {
+        Message message = sums.all[items[at]];
+        if (message.user >= users || message.length >= lengths || message.bin >= bins) return false;
+        uint32_t hits = message.sum & (IS_COPY - 1);
+        double odds = ((int64_t)message.sum >> HIT_BITS) * WEIGHT_UNIT + base;
+        uint64_t favours = (odds > 0) & (hits >= fewest);
+        odds -= (int32_t)hits * dilution[message.length];
+        if (odds > longest || message.sum & IS_COPY) odds = longest, favours |= (message.sum & IS_COPY) > 0;
+        uint64_t may_act = favours & (odds + lifts[message.bin] > log_activity[message.user]);
+        all_odds[at] = odds;
+        items[at] |= (uint64_t)message.user << 32 | favours * FAVOURS | may_act * MAY_ACT;
+    }
+    for (size_t at = 0; at < count; at++) sums.all[items[at] & MESSAGE_MASK].sum = 0;
+    return true;
+}
+
+/* Keeps the messages that favour the candidate, of users with one that may be an act. Returns how many. */
+static size_t keep_actors(uint64_t candidate, uint64_t *items, double *odds, size_t count) {
+    size_t kept = 0;
+    for (size_t at = 0, done = 0; at < count; at++) {
+        if (!(items[at] & MAY_ACT)) continue;
+        uint64_t user = items[at] >> 32;
+        while (at > done && items[at - 1] >> 32 == user) at--;
+        for (done = at; done < count && items[done] >> 32 == user; done++) {
+            if (!(items[done] & FAVOURS)) continue;
+            items[kept] = candidate << 32 | (items[done] & MESSAGE_MASK);
+            odds[kept++] = odds[done];
+        }
+        at = done - 1;
+    }
+    return kept;
+}
+
 HOT static Py_ssize_t match_all(const Py_buffer *b, Sums sums, size_t bins, double longest) {
     const Candidate *candidates = b[CANDIDATES].buf;
-    const uint32_t *users = b[USER].buf, *lengths = b[LENGTH].buf;
-    const uint8_t *bin = b[BIN].buf;
-    const double *dilution = b[DILUTION].buf, *log_activity = b[LOG_ACTIVITY].buf, *lifts = b[LIFTS].buf;
+    const double *lifts = b[LIFTS].buf;
     uint64_t *keys = b[KEYS].buf;
     double *all_odds = b[ODDS].buf;
     size_t found = 0, first_word = 0;
     for (size_t number = 0; number < ITEMS(b[CANDIDATES], Candidate); number++, lifts += bins) {
         Candidate candidate = candidates[number];
         if (!is_within(first_word, candidate.words, ITEMS(b[WORDS], Word)) || candidate.words >= IS_COPY) return -1;
-        if (!add_all(b, sums, &candidate, (const Word *)b[WORDS].buf + first_word)) return -1;
+        const Word *words = (const Word *)b[WORDS].buf + first_word;
         first_word += candidate.words;
-        Py_ssize_t seen = list_seen(sums, keys + found, ITEMS(b[KEYS], uint64_t) - found);
+        size_t room = ITEMS(b[KEYS], uint64_t) - found;
+        Py_ssize_t seen = -1;
+        if (candidate.words == 1 && !candidate.copies) seen = list_word(b, sums, words, keys + found, room);
+        else if (add_all(b, sums, &candidate, words)) seen = list_seen(sums, keys + found, room);
         if (seen < 0) return -1;
-        size_t favoured = found, user_start = found;
-        for (size_t at = found; at < found + seen; at++) {
-            uint64_t message = keys[at], sum = sums.sums[message], hits = sum & (IS_COPY - 1), is_copy = sum & IS_COPY;
-            double odds = ((int64_t)sum >> HIT_BITS) * WEIGHT_UNIT + candidate.base;
-            sums.sums[message] = 0;
-            keys[favoured] = (sum & (2 * IS_COPY - 1)) << 32 | message;
-            all_odds[favoured] = odds;
-            favoured += (is_copy > 0) | ((odds > 0) & (hits >= candidate.fewest_words));
-        }
-        uint32_t last_user = UINT32_MAX;
-        bool acted = false;
-        for (size_t at = found; at < favoured; at++) {
-            uint32_t message = keys[at], hits = keys[at] >> 32, user = users[message];
-            if (user >= ITEMS(b[LOG_ACTIVITY], double) || lengths[message] >= ITEMS(b[DILUTION], double) || bin[message] >= bins)
-                return -1;
-            size_t same_user = -(size_t)(user == last_user), stays = same_user | -(size_t)acted;
-            found = (found & stays) | (user_start & ~stays);
-            user_start = (user_start & same_user) | (found & ~same_user);
-            double odds = hits & IS_COPY ? longest : all_odds[at] - (int32_t)hits * dilution[lengths[message]];
-            odds = odds < longest ? odds : longest;
-            acted = (acted & same_user) | (odds + lifts[bin[message]] > log_activity[user]);
-            keys[found] = (uint64_t)number << 32 | message;
-            all_odds[found++] = odds;
-            last_user = user;
-        }
-        if (!acted) found = user_start;
+        if (!weigh(b, sums, &candidate, lifts, bins, longest, keys + found, all_odds + found, seen)) return -1;
+        found += keep_actors(number, keys + found, all_odds + found, seen);
     }
     return found;
 }
@@ -118,19 +161,17 @@ static PyObject *odds(PyObject *module, PyObject *args) {
     Py_buffer b[BUFFERS];
     unsigned char bins;
     double longest;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*y*w*y*y*y*y*bdw*w*", b + TOKENS, b + TALK, b + USER, b + BIN, b + LENGTH,
-                          b + DILUTION, b + LOG_ACTIVITY, b + SUMS, b + WORDS, b + CANDIDATES, b + LIFTS, b + COPIES,
-                          &bins, &longest, b + KEYS, b + ODDS))
+    if (!PyArg_ParseTuple(args, "y*y*w*y*y*y*y*y*y*bdw*w*", b + TOKENS, b + TALK, b + MESSAGES, b + DILUTION, b + LOG_ACTIVITY,
+                          b + WORDS, b + CANDIDATES, b + LIFTS, b + COPIES, &bins, &longest, b + KEYS, b + ODDS))
         return NULL;
-    size_t messages = b[BIN].len, blocks = (messages >> 6) + 1;
+    size_t messages = ITEMS(b[MESSAGES], Message), blocks = (messages >> 6) + 1;
     uint64_t *bits = PyMem_Calloc(blocks + (messages >> 12) + 1, sizeof *bits);
     if (!bits) return released(b, BUFFERS, PyErr_NoMemory(), NULL);
     Py_ssize_t found = -1;
-    if (ITEMS(b[TOKENS], uint64_t) == (size_t)b[TALK].len && ITEMS(b[USER], uint32_t) == messages &&
-        ITEMS(b[LENGTH], uint32_t) == messages && ITEMS(b[SUMS], uint64_t) == messages && b[KEYS].len == b[ODDS].len &&
+    if (ITEMS(b[TOKENS], uint64_t) == (size_t)b[TALK].len && b[KEYS].len == b[ODDS].len &&
         ITEMS(b[LIFTS], double) == bins * ITEMS(b[CANDIDATES], Candidate)) {
         Py_BEGIN_ALLOW_THREADS
-        found = match_all(b, (Sums){b[SUMS].buf, bits, bits + blocks, messages}, bins, longest);
+        found = match_all(b, (Sums){b[MESSAGES].buf, bits, bits + blocks, messages}, bins, longest);
         Py_END_ALLOW_THREADS
     }
     PyMem_Free(bits);

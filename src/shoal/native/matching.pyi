@@ -3,12 +3,9 @@ from shoal.arrays import Array
 def odds(
     tokens: Array,
     talk: Array,
-    user: Array,
-    bin: Array,
-    length: Array,
+    messages: Array,
     dilution: Array,
     log_activity: Array,
-    sums: Array,
     words: Array,
     candidates: Array,
     lifts: Array,

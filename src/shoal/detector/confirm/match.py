@@ -26,6 +26,7 @@ ID_BITS = 48
 _WEIGHT_BITS = 24
 """Any number of half precision is whole, shifted by this many bits."""
 _TINY = 1e-9
+_MESSAGE = np.dtype([("sum", "i8"), ("user", "u4"), ("length", "u2"), ("bin", "u2")])
 
 
 class Matches(NamedTuple):
@@ -81,25 +82,29 @@ class Matcher:
         self._copies = copies[order]
         dilution = np.log(np.maximum(1, np.arange(index.length.max(initial=0) + 1) / max(index.totals.length, _TINY)))
         to_beat = np.log(np.maximum(index.activity, 1)) - _TINY
-        sums = np.zeros(len(index.user), np.int64)
-        self._seat = index.tokens, talk, index.user, index.bin, index.length, dilution, to_beat, sums
+        messages = np.zeros(len(index.user), _MESSAGE)
+        messages["user"], messages["length"], messages["bin"] = index.user, index.length, index.bin
+        self._seat = index.tokens, talk, messages, dilution, to_beat
 
     def match(self, signatures: Signatures) -> Matches:
         if not len(signatures.key):
             return Matches.of([])
-        load = np.add.reduceat(self._index.spans(signatures.words)[1], signatures.starts)
-        batches = np.split(np.arange(len(load)), runs(np.cumsum(load) // TOKENS_AT_ONCE)[0][1:])
-        some = map(signatures.take, batches)
-        return Matches.joined(list(zip(batches, (_members(self._index, s, *self.odds(s)) for s in some), strict=True)))
+        spans, starts = np.column_stack(self._index.spans(signatures.words)), signatures.starts
+        cuts = runs(np.cumsum(np.add.reduceat(spans[:, 1], starts)) // TOKENS_AT_ONCE)[0][1:]
+        parts = []
+        for batch, own in zip(np.split(np.arange(len(starts)), cuts), np.split(spans, starts[cuts]), strict=True):
+            some = signatures.take(batch)
+            parts.append((batch, _members(self._index, some, *self.odds(some, own))))
+        return Matches.joined(parts)
 
-    def odds(self, signatures: Signatures) -> tuple[Array, Array, Array]:
+    def odds(self, signatures: Signatures, spans: Array) -> tuple[Array, Array, Array]:
         """The candidates and messages whose words favour the signature, in order, and their log odds. Users with
-        nothing that could be an act are left out.
+        nothing that could be an act are left out. `spans` has each word's first token, and how many it has.
 
         A long message is that much likelier to hold any word by chance. A copy of its text has the longest odds.
         """
         weights = (signatures.weights.astype(np.float64) * (1 << _WEIGHT_BITS)).astype(np.int64)
-        words = np.column_stack([*self._index.spans(signatures.words), weights])
+        words = np.column_stack([spans, weights])
         first, end = (np.searchsorted(self._texts, signatures.text, side) for side in ("left", "right"))
         base = signatures.base.astype(np.float64).view(np.int64)
         candidates = np.column_stack([signatures.lengths, signatures.fewest_words, first, end - first, base])

@@ -14,7 +14,7 @@ from shoal.detector.confirm import tally
 from shoal.detector.confirm.match import Matches
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.confirm.tally import Tallies, Tally
-from shoal.detector.confirm.verdict import Verdict
+from shoal.detector.confirm.verdict import Verdict, as_columns, from_columns
 from shoal.detector.index.tokens import Index
 from shoal.detector.propose import Seed
 
@@ -37,13 +37,13 @@ class Model(Protocol):
 
 
 class Rider(NamedTuple):
-    """Counts that travel with the first round, and the further candidates that their sum gives."""
+    """Counts that travel with the first round, and the further candidates that each row of their sum gives."""
 
     counts: Array
     signatures: Callable[[Array], list[Signature]]
 
 
-NO_RIDER = Rider(np.zeros(0, np.int32), lambda _: [])
+NO_RIDER = Rider(np.zeros((0, 0), np.int32), lambda _: [])
 
 
 def confirm(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER) -> tuple[list[Verdict], Matches]:
@@ -58,8 +58,8 @@ def confirm(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER
         if not len(signatures.key):
             return [], matches
     tallies = model.count(matches, signatures, judging=True)
-    shares = _shared(tallies, signatures, NO_RIDER, team, lambda each, _: model.verdicts(each))
-    return [Verdict(*verdict) for share in shares for verdict in share], matches
+    shares = _shared(tallies, signatures, NO_RIDER, team, lambda each, _: as_columns(model.verdicts(each)))
+    return [verdict for share in shares for verdict in from_columns(share)], matches
 
 
 def _learned(
@@ -67,7 +67,7 @@ def _learned(
 ) -> Signatures:
     def learn(each: list[Tally], ridden: Array) -> Signatures:
         learned = [signature for one in each for signature in model.signatures(one, rounds_left)]
-        return Signatures.of(learned + (rider.signatures(ridden) if len(ridden) else []), len(model.index.bins))
+        return Signatures.of(learned + [one for row in ridden for one in rider.signatures(row)], len(model.index.bins))
 
     return Signatures.joined(_shared(model.count(matches, signatures, judging=False), signatures, rider, team, learn))
 
@@ -75,18 +75,24 @@ def _learned(
 def _shared(
     tallies: Tallies, signatures: Signatures, rider: Rider, team: Team, finish: Callable[[list[Tally], Array], R]
 ) -> list[R]:
-    """`finish` of each share of the candidates. The rider has a share to itself, if there are several."""
+    """`finish` of each share of the candidates. Each row of the rider has a share to itself, if there are enough."""
 
     def merge(parts: list[_Part]) -> _Part:
         return Tallies.merged([part[0] for part in parts]), add([part[1] for part in parts])
 
     def split(part: _Part, edges: Sequence[int], shares: int) -> list[_Part]:
-        for_candidates = max(1, shares - (len(rider.counts) > 0))
+        for_candidates = max(1, shares - len(rider.counts))
         bounds = np.minimum(edges, for_candidates) * len(signatures.key) // for_candidates
-        ridden = [part[1] if edge == shares else part[1][:0] for edge in edges[1:]]
+        ridden = np.split(part[1], _rows_before(edges, shares, len(rider.counts))[1:-1])
         return list(zip(part[0].split(bounds), ridden, strict=True))
 
     def finished(part: _Part) -> R:
         return finish(tally.each(part[0], signatures, FEWEST_FOLLOWED), part[1])
 
     return team.shared((tallies, rider.counts), merge, split, finished)
+
+
+def _rows_before(edges: Sequence[int], shares: int, rows: int) -> Array:
+    """How many of the rider's rows lie between the first edge and each. They go to the last shares."""
+    before = np.maximum(np.array(edges) - max(0, shares - rows), 0) * rows // max(1, min(shares, rows))
+    return np.asarray(before - before[0])

@@ -9,6 +9,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.runs import merge_rows
+from shoal.collectives.keyed_sum import merge_runs
 from shoal.detector.confirm.manner import Manner
 from shoal.detector.confirm.match import FIXED_POINT, ID_BITS
 from shoal.detector.confirm.signature import Signatures
@@ -89,7 +90,7 @@ class Tallies(NamedTuple):
     def merged(cls, parts: Sequence["Tallies"]) -> "Tallies":
         *counted, traits = zip(*parts, strict=True)
         rows = np.concatenate(traits)
-        return cls._make([*map(merge_rows, counted), rows[np.argsort(rows[:, 0], kind="stable")]])
+        return cls._make([*map(_merged, counted), rows[np.argsort(rows[:, 0], kind="stable")]])
 
     def split(self, bounds: Array) -> list["Tallies"]:
         """The candidates between each bound and the next."""
@@ -197,6 +198,17 @@ def rows_of(candidate: Array, ids: Array, counts: Sequence[Array], facts: Array 
 def no_rows(columns: int) -> Rows:
     nothing = np.zeros(0, np.int32)
     return rows_of(nothing, nothing, [nothing] * columns)
+
+
+def _merged(parts: Sequence[Rows]) -> Rows:
+    if len(some := [part for part in parts if len(part[0])]) <= 1:
+        return (some or parts)[0]
+    keys, counts, facts = zip(*some, strict=True)
+    merged, totals, place = merge_runs(np.concatenate(keys), np.cumsum(list(map(len, keys))), np.concatenate(counts))
+    all_facts = np.concatenate(facts)
+    known = np.empty(len(merged), all_facts.dtype)
+    known[place] = all_facts
+    return merged, totals.astype(counts[0].dtype), known
 
 
 def _commonest(rows: Rows, total: int) -> int:

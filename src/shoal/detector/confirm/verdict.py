@@ -1,7 +1,9 @@
 """What every seat learns of a candidate once it is judged."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -80,6 +82,24 @@ class Verdict(NamedTuple):
             others=self.others[near],
             common=self.common[near],
         )
+
+
+_ARRAYS = [at for at, kind in enumerate(Verdict.__annotations__.values()) if kind is Array]
+
+
+def as_columns(verdicts: Sequence[Verdict]) -> list[Any]:
+    """For the journey to every seat. Each array costs more to open than to carry, so they are laid end to end."""
+    columns: list[Any] = list(map(list, zip(*verdicts, strict=True)))
+    for at in _ARRAYS if verdicts else ():
+        columns[at] = [np.concatenate(columns[at], axis=-1), [one.shape[-1] for one in columns[at]]]
+    return columns
+
+
+def from_columns(columns: list[Any]) -> list[Verdict]:
+    for at in _ARRAYS if columns else ():
+        whole, lengths = columns[at]
+        columns[at] = [whole[..., start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
+    return list(map(Verdict._make, zip(*columns, strict=True)))
 
 
 def _route(profile: Profile) -> Array:

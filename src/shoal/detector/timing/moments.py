@@ -56,9 +56,9 @@ def _by_spells(keys: Array, per_bin: int, starts: Array, lengths: Array) -> Arra
     return np.asarray(share * np.repeat(np.add.reduceat(share, starts) ** 2, lengths) // (16 * _SPELL**3))
 
 
-def shared_moments(between: Array, bins: int, per_bin: int) -> list[tuple[Array, Array]]:
+def shared_moments(triangle: Array, bins: int, per_bin: int) -> list[tuple[Array, Array]]:
     """Each set that stands above noise: its ticks, and a guess at the share of its members who speak in each."""
-    return [one for triangle in between for one in _sets(_beyond_chance(triangle, bins, per_bin))]
+    return _sets(_beyond_chance(triangle, bins, per_bin))
 
 
 def waves_of(ticks: Array) -> Array:
@@ -119,6 +119,6 @@ def _sharpened(matrix: Array, sets: Array) -> Array:
         spilled = BLUR * pulls
         pulls[1:] += spilled[:-1]
         pulls[:-1] += spilled[1:]
-        sets = np.maximum(pulls - np.partition(pulls, cut, axis=0)[cut], 0)
+        sets = np.maximum(pulls - np.sort(pulls.T)[:, cut], 0)
         sets /= np.maximum(np.linalg.norm(sets, axis=0), 1e-12)
     return sets

@@ -60,11 +60,11 @@ class Rhythms:
         between = between_ticks(self._index, self._tick, self._per_bin, ~explained)
 
         def signatures(sums: Array) -> list[Signature]:
-            volume, triangles = np.split(sums, [len(self._volume)])
-            sets = shared_moments(triangles.reshape(between.shape), bins, self._per_bin)
+            volume, triangle = np.split(sums, [len(self._volume)])
+            sets = shared_moments(triangle, bins, self._per_bin)
             return [self._signature(at, extra, volume[at] / volume.sum(), FIRST_GUESS, 0) for at, extra in sets]
 
-        return Rider(np.concatenate([self._volume, between.ravel()]), signatures)
+        return Rider(np.hstack([np.tile(self._volume.astype(np.int32), (len(between), 1)), between]), signatures)
 
     def signatures(self, tally: Tally) -> list[Signature]:
         """The ticks in which the members speak far more than others do."""
