@@ -21,13 +21,17 @@ from shoal.detector.judge.model import judge
 
 
 class _Part(NamedTuple):
-    """`said` is the members' messages and everyone's: with each keyword, and then in all."""
+    """`said` is the members' messages and everyone's: with each keyword, and then in all.
+
+    A rejection's `reasons` come from the seat that judged it.
+    """
 
     members: list[str]
     said: Array
     acts_by_bin: Array
     words: Spellings
     rooms: dict[int, str]
+    reasons: list[str]
 
 
 def describe(
@@ -35,22 +39,19 @@ def describe(
 ) -> tuple[list[Group], list[Rejected]] | None:
     """Groups strongest first, and rejections in their order. None except on the root."""
     own = [*(_part(index, one) for one in found), *(_unnamed(index, one) for one in rejected)]
-    reasons = [_reasons(found, reported=True), _reasons(rejected, reported=False)] if team.is_root else []
+    reasons = [_reasons(one, reported=True) for one in found] if team.is_root else []  # while the parts travel
     parts = team.collect(own, lambda seats: list(map(_merged, zip(*seats, strict=True))))
     if parts is None:
         return None
-    groups = [_group(index, one, part, why) for one, part, why in zip(found, parts, reasons[0], strict=False) if part]
+    groups = [_group(index, one, part, why) for one, part, why in zip(found, parts, reasons, strict=False) if part]
     campaigns = [set(group.members) for group in groups if group.probability is not None]
     kept = [group for group in groups if group.probability is not None or not _is_one_of(group, campaigns)]
-    doubted = zip(rejected, parts[len(found) :], reasons[1], strict=True)
-    rejections = [_rejection(one, part, why) for one, part, why in doubted if part]
+    rejections = [_rejection(one, part) for one, part in zip(rejected, parts[len(found) :], strict=True) if part]
     return sorted(kept, key=lambda group: (-group.score, group.members)), rejections
 
 
-def _reasons(found: list[Found], *, reported: bool) -> list[list[str]]:
-    """The root works them out while the parts are on their way."""
-    features = (one.verdict.features for one in found)
-    return [judge().reasons(values, reported=reported) if len(values) else [] for values in features]
+def _reasons(found: Found, *, reported: bool) -> list[str]:
+    return judge().reasons(found.verdict.features, reported=reported) if len(found.verdict.features) else []
 
 
 def _is_one_of(conversation: Group, campaigns: list[set[str]]) -> bool:
@@ -59,11 +60,12 @@ def _is_one_of(conversation: Group, campaigns: list[set[str]]) -> bool:
 
 
 def _unnamed(index: Index, found: Found) -> _Part | None:
-    if not len(found.acts):
+    reasons = _reasons(found, reported=False)
+    if not len(found.acts) and not reasons:
         return None
     words, rooms = found.verdict.words, found.verdict.rooms
     nothing = np.zeros(0, np.int64)
-    return _Part([], nothing, nothing, spellings(index, found.acts, words), _rooms(index, found.acts, rooms))
+    return _Part([], nothing, nothing, spellings(index, found.acts, words), _rooms(index, found.acts, rooms), reasons)
 
 
 def _part(index: Index, found: Found) -> _Part:
@@ -78,7 +80,7 @@ def _part(index: Index, found: Found) -> _Part:
     rooms = _rooms(index, acts, verdict.rooms)
     names = [table.names[user] for user in users.tolist()]
     said += index.left_out.said(verdict.words, names)
-    return _Part(names, said, np.bincount(index.bin[acts], minlength=len(index.bins)), words, rooms)
+    return _Part(names, said, np.bincount(index.bin[acts], minlength=len(index.bins)), words, rooms, [])
 
 
 def _rooms(index: Index, acts: Array, wanted: Array) -> dict[int, str]:
@@ -91,13 +93,14 @@ def _rooms(index: Index, acts: Array, wanted: Array) -> dict[int, str]:
 def _merged(seats: tuple[_Part | None, ...]) -> _Part | None:
     if not (parts := [part for part in seats if part]):
         return None
-    members, said, acts_by_bin, words, rooms = zip(*parts, strict=True)
+    members, said, acts_by_bin, words, rooms, reasons = zip(*parts, strict=True)
     return _Part(
         [name for names in members for name in names],
         add(list(said)),
         add(list(acts_by_bin)),
         merged_spellings(words),
         {shown: text for part in rooms for shown, text in part.items()},
+        max(reasons),
     )
 
 
@@ -121,13 +124,13 @@ def _group(index: Index, found: Found, part: _Part, reasons: list[str]) -> Group
     )
 
 
-def _rejection(found: Found, part: _Part, reasons: list[str]) -> Rejected:
+def _rejection(found: Found, part: _Part) -> Rejected:
     return Rejected(
         size=found.verdict.size,
         keywords=list(shown_spellings(part.words).values()),
         rooms=[text for _, text in sorted(part.rooms.items())],
         probability=round(found.verdict.probability, 3),
-        reasons=reasons,
+        reasons=part.reasons,
     )
 
 

@@ -112,8 +112,8 @@ class Matcher:
             lifts = np.log(signatures.rates / self._index.bins.shares)
         most = words[:, 1].sum() + (end - first).sum()
         keys, odds = np.empty(most, np.int64), np.empty(most)
-        given = words, candidates, lifts, self._copies, lifts.shape[1], LONGEST_ODDS
-        found = matching.odds(*self._seat, *given, keys, odds)
+        given = *self._seat, words, candidates, lifts, self._copies
+        found = matching.odds(*given, lifts.shape[1], LONGEST_ODDS, keys, odds)
         return keys[:found] >> 32, keys[:found] & 0xFFFFFFFF, odds[:found]
 
 

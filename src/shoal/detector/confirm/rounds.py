@@ -4,7 +4,7 @@ A round is one trip through the team, in which each of several seats adds up and
 """
 
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
@@ -47,7 +47,7 @@ NO_RIDER = Rider(np.zeros((0, 0), np.int32), lambda _: [])
 
 
 def confirm(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER) -> tuple[list[Verdict], Matches]:
-    """A verdict on each candidate that lasted, and this seat's acts."""
+    """A verdict on each candidate that lasted, and this seat's acts. Only its judge has a rejection's features."""
     bins = len(model.index.bins)
     nothing = np.zeros(0, np.uint64), np.zeros((0, 2)), np.zeros(bins), no_leaning(bins)
     signatures = Signatures.of([Signature(*nothing, key=0, size=int(s.size), least_evidence=0) for s in seeds], bins)
@@ -57,9 +57,14 @@ def confirm(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER
         matches, rider = model.match(signatures), NO_RIDER
         if not len(signatures.key):
             return [], matches
-    tallies = model.count(matches, signatures, judging=True)
-    shares = _shared(tallies, signatures, NO_RIDER, team, lambda each, _: as_columns(model.verdicts(each)))
-    return [verdict for share in shares for verdict in from_columns(share)], matches
+    own: dict[int, Verdict] = {}
+
+    def judge(each: list[Tally], _: Array) -> list[Any]:
+        own.update((one.candidate, one) for one in model.verdicts(each))
+        return as_columns([one.for_others() for one in own.values()])
+
+    shares = _shared(model.count(matches, signatures, judging=True), signatures, NO_RIDER, team, judge)
+    return [own.get(one.candidate, one) for share in shares for one in from_columns(share)], matches
 
 
 def _learned(

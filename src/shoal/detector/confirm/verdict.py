@@ -45,6 +45,7 @@ class Verdict(NamedTuple):
     route: Array
     others: Array
     common: Array
+    rejected: bool = False
 
     @classmethod
     def of(cls, profile: Profile, pattern: str, probability: float, features: Array, *, divisible: bool) -> "Verdict":
@@ -81,7 +82,14 @@ class Verdict(NamedTuple):
             route=self.route[:0],
             others=self.others[near],
             common=self.common[near],
+            rejected=True,
         )
+
+    def for_others(self) -> "Verdict":
+        """If a rejection is shown, the seat that judged it gives the reasons."""
+        if not self.rejected:
+            return self
+        return self._replace(features=self.features[:0], strength=0.0, repeats=0.0, anchor=0.0, site=0)
 
 
 _ARRAYS = [at for at, kind in enumerate(Verdict.__annotations__.values()) if kind is Array]
