@@ -12,7 +12,7 @@ from shoal.windows.calendar import Page, Span
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member, Settings, Window
 
-NODES, JOB, HEAVY = 100, Job(Question(0, 900), 900), 100_000
+NODES, JOB, HEAVY = 100, Job(Question(0, 900), 900), 200_000
 
 
 def keeper_of(name, zones=3, trip_s=0.1, records=4_000, nodes=NODES):

@@ -9,6 +9,7 @@ from collections.abc import Collection
 from itertools import islice
 
 from shoal.refresh.work.plan import Job, Plan
+from shoal.runtime.grid import DIRECT_UP_TO
 from shoal.windows.keeper import Keeper
 from shoal.windows.placement import Placement
 from shoal.windows.seating import ZoneGrid
@@ -17,6 +18,7 @@ from shoal.windows.settings import CREW_SIZE, Window
 FAR_S = 0.01  # racks, and a cloud's zones in one region, are a few milliseconds apart at most
 ROUND_TRIPS = 15  # between regions, one after another, in an analysis on a grid by zone
 SEAT_S_A_RECORD = 30e-6  # on a one-core virtual machine that also takes in records
+ONE_ROW_S_A_RECORD = 13e-6  # likewise, where seats are so few that none merges for others
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
 
 
@@ -120,7 +122,8 @@ def _is_light(slots: range, keeper: Keeper, region: int) -> bool:
     """Whether the hops that a region of this size saves would take longer than the work that it adds."""
     layout = keeper.calendar.placement()
     added_lanes = len(layout.crews) * (1 / region - 1 / len(layout.names))
-    added_s = added_lanes * _records_a_lane(slots, keeper) * SEAT_S_A_RECORD
+    record_s = ONE_ROW_S_A_RECORD if region <= DIRECT_UP_TO else SEAT_S_A_RECORD
+    added_s = added_lanes * _records_a_lane(slots, keeper) * record_s
     return added_s < ROUND_TRIPS * max(_zone_trips_s(keeper).values())
 
 
