@@ -7,6 +7,7 @@ from itertools import groupby
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from shoal.collectives import codec
 from shoal.detector.chance import largest_means
@@ -194,15 +195,16 @@ def check_matching(rng):
     index.table = SimpleNamespace(text=rng.integers(1, 4, size, np.uint64) << np.uint64(64 - ID_BITS))
     index.bins = SimpleNamespace(shares=np.array([0.21, 0.33, 0.46]))
     index.starts = np.append(np.searchsorted(word_of(index.tokens), index.words), len(index.tokens))
-    each, expected = [some_signature(rng) for _ in range(3)], []
+    each = [some_signature(rng) for _ in range(3)]
+    candidate, message, odds = native_odds(index, talk, each)
+    assert (np.diff(candidate << 32 | message) > 0).all()
     for number, one in enumerate(each):
-        for user, theirs in groupby(plain_odds(index, talk, one), lambda row: index.user[row[0]]):
-            rows, lift = list(theirs), one.rates / index.bins.shares
-            if any(math.exp(odds) * lift[index.bin[message]] > index.activity[user] for message, odds in rows):
-                expected += [(number, *row) for row in rows]
-    found = np.column_stack(native_odds(index, talk, each))
-    np.testing.assert_allclose(found, np.reshape(expected, (-1, 3)), atol=1e-9)
-    spoilt = rng.choice(["tokens", "starts", "user", "bin"])
+        plain, lift = dict(plain_odds(index, talk, one)), one.rates / index.bins.shares
+        found = dict(zip(message[candidate == number].tolist(), odds[candidate == number], strict=True))
+        acts = [at for at in plain if math.exp(plain[at]) * lift[index.bin[at]] > index.activity[index.user[at]]]
+        users = set(index.user[[*acts, *found]].tolist())
+        assert found == pytest.approx({at: value for at, value in plain.items() if index.user[at] in users})
+    spoilt = rng.choice(["tokens", "starts", "activity", "bin"])
     setattr(index, spoilt, getattr(index, spoilt) + 2)
     with contextlib.suppress(ValueError):
         native_odds(index, talk, each)

@@ -25,8 +25,9 @@ ID_BITS = 48
 
 _WEIGHT_BITS = 24
 """Any number of half precision is whole, shifted by this many bits."""
-_TINY = 1e-9
-_MESSAGE = np.dtype([("sum", "i8"), ("user", "u4"), ("length", "u2"), ("bin", "u2")])
+_SLACK = 1e-4
+"""In nats: more than single precision loses."""
+_MESSAGE = np.dtype([("sum", "i8"), ("to_beat", "f4"), ("length", "u2"), ("bin", "u1")], align=True)
 
 
 class Matches(NamedTuple):
@@ -80,11 +81,12 @@ class Matcher:
         copies = np.flatnonzero(index.copied)
         order, self._texts = in_order(id_of(index.table.text[index.row[copies]]))
         self._copies = copies[order]
-        dilution = np.log(np.maximum(1, np.arange(index.length.max(initial=0) + 1) / max(index.totals.length, _TINY)))
-        to_beat = np.log(np.maximum(index.activity, 1)) - _TINY
+        dilution = np.log(np.maximum(1, np.arange(index.length.max(initial=0) + 1) / (index.totals.length or 1)))
         messages = np.zeros(len(index.user), _MESSAGE)
-        messages["user"], messages["length"], messages["bin"] = index.user, index.length, index.bin
-        self._seat = index.tokens, talk, messages, dilution, to_beat
+        messages["length"], messages["bin"] = index.length, index.bin
+        messages["to_beat"] = np.log(np.maximum(index.activity, 1))[index.user] + dilution[index.length] - _SLACK
+        user_starts = np.cumulative_sum(index.activity, dtype=np.int64, include_initial=True)
+        self._seat = index.tokens, talk, messages, index.user, user_starts, dilution
 
     def match(self, signatures: Signatures) -> Matches:
         if not len(signatures.key):
@@ -98,8 +100,8 @@ class Matcher:
         return Matches.joined(parts)
 
     def odds(self, signatures: Signatures, spans: Array) -> tuple[Array, Array, Array]:
-        """The candidates and messages whose words favour the signature, in order, and their log odds. Users with
-        nothing that could be an act are left out. `spans` has each word's first token, and how many it has.
+        """The candidates and messages whose words favour the signature, in order, and their log odds. Most users with
+        no act are left out. `spans` has each word's first token, and how many it has.
 
         A long message is that much likelier to hold any word by chance. A copy of its text has the longest odds.
         """
