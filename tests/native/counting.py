@@ -17,7 +17,7 @@ from shoal.detector.index.tokens import MESSAGE_BITS, Index, word_of
 from shoal.detector.screen import cells
 from shoal.detector.screen.cells import Own
 from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Role, marks, places, room_codes
-from shoal.native import fields, gram, merging, numbers
+from shoal.native import fields, gram, merging, numbers, spans
 from tests.native.plain_marks import plain_marks
 
 
@@ -139,6 +139,17 @@ def check_fields(rng):
         fields.restore(keys, rng.integers(70), rng.integers(30), values[1:], back)
 
 
+def check_spans(rng):
+    items, count, mask = some_numbers(rng), rng.integers(30), int(rng.integers(2**63))
+    starts, tags = rng.integers(len(items) + 1, size=count), rng.integers(9, size=count)
+    lengths = np.minimum(rng.integers(24, size=count), len(items) - starts)
+    out, each = np.empty(lengths.sum(), np.uint64), zip(starts, lengths, tags.tolist(), strict=True)
+    spans.copy(items, starts, lengths, mask, tags, out)
+    assert out.tolist() == [item & mask | tag for at, length, tag in each for item in items[at : at + length].tolist()]
+    with contextlib.suppress(ValueError):
+        spans.copy(items, starts + rng.integers(-1, 2), lengths + rng.integers(-1, 2), mask, b"", out)
+
+
 def check_gram(rng):
     width = int(rng.choice([1, 7, 40]))
     there = rng.random((rng.integers(20), width)) < rng.random()
@@ -212,7 +223,7 @@ def check_matching(rng):
 
 def check_counting(seed):
     rng = np.random.default_rng(seed)
-    for check in check_numbers, check_fields, check_merging, check_adding:
+    for check in check_numbers, check_fields, check_spans, check_merging, check_adding:
         check(rng)
     for check in check_cells, check_marks, check_gram, check_matching:
         check(rng)

@@ -9,13 +9,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.native import blobs, columns
+from shoal.native import blobs, columns, spans
 from shoal.records.caps import beyond_rate
 from shoal.records.keywords import keyword_hashes
 from shoal.records.record import Message, decode_message
 
 UNREAD = np.uint64(1)
 _NAME_BYTES = 72  # a short string and its place in a list
+_WHOLE = 2**64 - 1
 _READ_AT_ONCE = 256  # of a loud sender's texts, which may each have 512 kB
 _STORE = 1 << 32  # a row's place is its store's number times this, plus its record's number in that store
 
@@ -125,13 +126,10 @@ class Table:
         rows = np.asarray(rows) if len(rows) else np.empty(0, np.intp)
         if rows.dtype == np.bool_ and rows[: (size := int(np.count_nonzero(rows)))].all():
             return self if size == len(self) else self._first(size)
-        lengths = np.diff(self.word_starts)
-        word_starts = _offsets(lengths[rows])
-        if rows.dtype == np.bool_:
-            words = self.words[np.repeat(rows, lengths)]
-        else:
-            shifts = np.repeat(self.word_starts[:-1][rows] - word_starts[:-1], lengths[rows])
-            words = self.words[shifts + np.arange(len(shifts))]
+        lengths = np.diff(self.word_starts)[rows]
+        word_starts = _offsets(lengths)
+        words = np.empty(word_starts[-1], np.uint64)
+        spans.copy(self.words, self.word_starts[:-1][rows], lengths, _WHOLE, b"", words)
         names, user = _in_use(self.names, self.user[rows])
         return Table(
             names=names,
@@ -245,9 +243,10 @@ class Stack:
                 column[here] = source[mask]
             places[here] = table.places[mask] + len(stores) * _STORE
             stores += table.stores
-            lengths, first = np.diff(table.word_starts), word_starts[here.start]
-            word_starts[1:][here] = first + np.cumsum(lengths[mask])
-            words[first : word_starts[here.stop]] = table.words[np.repeat(mask, lengths)]
+            lengths, first = np.diff(table.word_starts)[mask], word_starts[here.start]
+            word_starts[1:][here] = first + np.cumsum(lengths)
+            own = words[first : word_starts[here.stop]]
+            spans.copy(table.words, table.word_starts[:-1][mask], lengths, _WHOLE, b"", own)
         names, user = _in_use(list(self.numbers), self.user[keep])
         return Table(names, user, id_, ts, room, text, word_starts, words, places, stores)
 

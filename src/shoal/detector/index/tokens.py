@@ -5,6 +5,7 @@ A token is one keyword in one message, however often the message repeats it. It 
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from shoal.collectives.keyed_sum import Ask, narrowed
 from shoal.collectives.team import Team, add
 from shoal.detector.index.bins import BIN_BITS, Bins, Ticks
 from shoal.detector.index.loud import within_caps
+from shoal.native import spans
 from shoal.records.keywords import ADDRESS
 from shoal.records.question import Question
 from shoal.records.record import stable_hashes
@@ -28,7 +30,6 @@ QUIET_WORDS = 1 << 21
 """The quietest users, up to this many words in the whole team, are searched for fixed lines. A word costs 20 bytes."""
 
 _MESSAGE_MASK = np.uint64((1 << MESSAGE_BITS) - 1)
-_MESSAGES_AT_ONCE = 1 << 12
 _TEXT_MASK = np.uint64(0xFFFFFFFF << 32)
 """Nearly every text is unique, so each bit of its hash travels. A few in a million then pass for a copied one."""
 
@@ -164,9 +165,13 @@ class Index:
 
     def ticks(self, per_bin: int, messages: Array | slice = slice(None)) -> Array:
         """The messages' times, with each bin cut into equal parts."""
-        within = (self.table.ts[self.row[messages]] - self.bins.start) / self.bins.length_s
-        part = ((within - np.floor(within)) * per_bin).astype(np.int32)
+        part = (self._within_bin[messages] * per_bin).astype(np.int32)
         return np.asarray(self.bin[messages].astype(np.int32) * per_bin + part)
+
+    @cached_property
+    def _within_bin(self) -> Array:
+        bins = (self.table.ts.take(self.row) - self.bins.start) / self.bins.length_s
+        return np.asarray(bins - np.floor(bins))
 
     def find(self, words: Array) -> tuple[Array, Array]:
         """Where each word's tokens are, end to end, and how many there are for each."""
@@ -182,9 +187,8 @@ class Index:
 
     def tokens_in(self, messages: Array) -> Array:
         """Sorted, and numbered by their message's place in `messages`."""
-        lengths = self.length[messages]
-        hashes = self.table.words[ranges(self.table.word_starts[self.row[messages]], lengths)]
-        return distinct(key_of(hashes) | np.repeat(np.arange(len(messages), dtype=np.uint64), lengths))
+        starts, lengths = self.table.word_starts[self.row[messages]], self.length[messages].astype(np.int64)
+        return distinct(_numbered(self.table, starts, lengths, np.arange(len(messages))))
 
 
 def sliced(tokens: Array, slices: int) -> list[Array]:
@@ -223,11 +227,7 @@ def _tokens(table: Table, row: Array) -> tuple[Array, Array]:
     """The sorted tokens; and where each word's start, and the last one's end."""
     number = np.empty(len(row), np.uint64)
     number[row] = np.arange(len(row), dtype=np.uint64)
-    tokens = np.empty_like(table.words)
-    for first in range(0, len(row), _MESSAGES_AT_ONCE):
-        starts = table.word_starts[first : first + _MESSAGES_AT_ONCE + 1]
-        at, numbers = slice(starts[0], starts[-1]), number[first : first + _MESSAGES_AT_ONCE]
-        np.bitwise_or(key_of(table.words[at]), np.repeat(numbers, np.diff(starts)), out=tokens[at])
+    tokens = _numbered(table, table.word_starts[:-1], np.diff(table.word_starts), number)
     tokens.sort()
     count, starts_of_words = 0, []
     for at in blocks(tokens, MESSAGE_BITS):
@@ -237,6 +237,13 @@ def _tokens(table: Table, row: Array) -> tuple[Array, Array]:
         starts_of_words.append(count + np.flatnonzero(firsts(once)))
         count += len(once)
     return tokens[:count], np.concatenate([*starts_of_words, [count]])
+
+
+def _numbered(table: Table, starts: Array, lengths: Array, numbers: Array) -> Array:
+    """The tokens of these spans of the table's words, with each span's number for their message."""
+    tokens = np.empty(lengths.sum(), np.uint64)
+    spans.copy(table.words, starts, lengths, int(~_MESSAGE_MASK), numbers, tokens)
+    return tokens
 
 
 def _as_count(_: Array, totals: Array) -> Array:
