@@ -17,7 +17,7 @@ from shoal.detector.index.tokens import MESSAGE_BITS, Index, word_of
 from shoal.detector.screen import cells
 from shoal.detector.screen.cells import Own
 from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Role, marks, places, room_codes
-from shoal.native import fields, gram, merging, numbers, spans
+from shoal.native import fields, gram, merging, numbers, pairs, spans
 from tests.native.plain_marks import plain_marks
 
 
@@ -150,6 +150,24 @@ def check_spans(rng):
         spans.copy(items, starts + rng.integers(-1, 2), lengths + rng.integers(-1, 2), mask, b"", out)
 
 
+def check_pairs(rng):
+    said = np.argwhere(rng.random((rng.choice([0, 1, 40]), 9)) < rng.random())
+    message, word = said[:, 0].astype(np.int32), said[:, 1].astype(np.uint64) ** 9
+    user, uses = message // np.int32(rng.choice([1, 7, 99])), defaultdict(list)
+    for left in range(len(word)):
+        for right in range(left + 1, min(left + 4, len(word))):
+            if message[left] == message[right]:
+                uses[user[left], word[left], word[right]].append([left, right])
+    most = 3 * len(word)
+    pair, is_first, halves = np.empty(most, np.uint64), np.empty(most, bool), np.empty((most, 2), np.uint32)
+    found = pairs.repeated(word, message, user, 3, pair, is_first, halves)
+    expected = [(use, use == some[0]) for some in uses.values() if len(some) > 1 for use in some]
+    assert sorted(zip(halves[:found].tolist(), is_first[:found].tolist(), strict=True)) == sorted(expected)
+    words = list(map(tuple, word[halves[:found]].tolist()))
+    assert len(set(words)) == len(set(pair[:found])) == len(set(zip(words, pair[:found], strict=True)))
+    pairs.repeated(word, rng.permutation(message), rng.permutation(user), 3, pair, is_first, halves)
+
+
 def check_gram(rng):
     width = int(rng.choice([1, 7, 40]))
     there = rng.random((rng.integers(20), width)) < rng.random()
@@ -225,5 +243,5 @@ def check_counting(seed):
     rng = np.random.default_rng(seed)
     for check in check_numbers, check_fields, check_spans, check_merging, check_adding:
         check(rng)
-    for check in check_cells, check_marks, check_gram, check_matching:
+    for check in check_cells, check_marks, check_pairs, check_gram, check_matching:
         check(rng)

@@ -5,20 +5,17 @@ from enum import IntEnum
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import IN_CACHE, blocks, firsts, runs
+from shoal.arrays.runs import IN_CACHE, blocks, runs
 from shoal.collectives.keyed_sum import Ask
 from shoal.detector.chance import sigmas
 from shoal.detector.index.tokens import Index
+from shoal.native import pairs
 
 NEIGHBOURS = 4
 """A word pairs with this many of its message's repeated words, the next in order of hash, to keep the cost linear."""
 PHRASE_SIGMAS, CLEAR_SIGMAS = 3.5, 4.5
 ORDINARY = 200
 """A word with this many uses for each user of a phrase is mostly said by other people."""
-
-_MIX = np.uint64(0x9E3779B97F4A7C15)
-_USER_BITS = np.uint64(24)
 
 
 class Phrase(IntEnum):
@@ -56,8 +53,8 @@ def _all_pairs(index: Index, word: Array, message: Array, repeated: Array) -> li
     at |= np.left_shift(message[repeated], 32, dtype=np.int64)
     at.sort()
     at = at.astype(np.uint32)
-    user = index.user[message[at]].astype(np.uint64)
-    parts = [_repeated_pairs(at[block], word, message, user[block]) for block in blocks(user, 0)]
+    user = index.user[message[at]]
+    parts = [_repeated_pairs(at[block], word, message, user[block]) for block in blocks(user.view(np.uint32), 0)]
     del at, user
     return [np.concatenate(column, axis=-1) for column in zip(*parts, strict=True)]
 
@@ -67,19 +64,7 @@ def _repeated_pairs(at: Array, word: Array, message: Array, user: Array) -> tupl
 
     `at` is all the repeated tokens of some users, in order of message.
     """
-    said, words = message.take(at), word.take(at)
-    gaps = range(1, NEIGHBOURS + 1)
-    lefts = [np.flatnonzero(said[gap:] == said[: max(len(said) - gap, 0)]) for gap in gaps]
-    left, right = np.concatenate(lefts), np.concatenate([places + gap for gap, places in zip(gaps, lefts, strict=True)])
-    pair = (words.take(left) * _MIX + words.take(right)) * _MIX >> _USER_BITS << _USER_BITS
-    key = pair ^ user.take(left)
-    twice = _repeated(key)
-    return pair.take(twice), firsts(key.take(twice)), at.take(np.stack([left.take(twice), right.take(twice)]))
-
-
-def _repeated(keys: Array) -> Array:
-    """The places of the keys that occur more than once, with equal keys together."""
-    order, ordered = in_order(keys * _MIX)
-    repeated = ~firsts(ordered)
-    repeated[:-1] |= repeated[1:]
-    return np.compress(repeated, order)
+    most = NEIGHBOURS * len(at)
+    pair, is_first, halves = np.empty(most, np.uint64), np.empty(most, bool), np.empty((most, 2), np.uint32)
+    found = pairs.repeated(word.take(at), message.take(at), user, NEIGHBOURS, pair, is_first, halves)
+    return pair[:found].copy(), is_first[:found].copy(), at.take(halves[:found].T)
