@@ -95,7 +95,7 @@ deep**. It then grows with the logarithm of their depth.
 
 - **The cells are near their entropy.** A key takes 16 bits, and its count and answer one each. Coding a gap's length by
   the one before would save 3%, by its measured entropy.
-- A dictionary of rooms for each payload would save about 60 MB at 400 seats, by our estimate. We did not build it.
+- A dictionary of rooms for each payload would save about 60 MB at 400 seats, by our estimate. [It saved 103](seat-cpu.md).
 - Sending the cells straight to their owners at 400 seats would save 330 MB, but takes 1,600 payloads a seat.
 - Tables' names are numbered again at each refresh, and the sample of loud senders copies the table. On a seat of
   1.9 million messages those are 0.24 s and about 0.4 s, of 6.4 s on the busy machine.
