@@ -18,9 +18,12 @@ class MalformedPayload(ValueError):
     """The bytes are not a value that `encode` wrote."""
 
 
-def encode(value: object) -> bytes:
-    """Structs travel as builtins, for the receiver to `msgspec.convert`; everything else keeps its type."""
-    return FORMAT + msgspec.msgpack.encode(_extended(value))
+def encode(value: object, *, packed: bool = True) -> bytes:
+    """Structs travel as builtins, for the receiver to `msgspec.convert`; everything else keeps its type.
+
+    Arrays are better not `packed` in a payload that will be squeezed, since packing hides their repeats.
+    """
+    return FORMAT + msgspec.msgpack.encode(_extended(value, packed))
 
 
 def decode(payload: bytes) -> Any:
@@ -40,12 +43,14 @@ def decode(payload: bytes) -> Any:
         raise MalformedPayload(f"A seat sent a malformed payload: {error}") from error
 
 
-def _extended(value: object) -> object:
+def _extended(value: object, packed: bool) -> object:
     if type(value) in _PLAIN:
         return value
     if isinstance(value, np.ndarray):
         return (
-            Ext(_PACKED, packing.pack(value)) if packing.is_worth_packing(value) else Ext(_ARRAY, packing.plain(value))
+            Ext(_PACKED, packing.pack(value))
+            if packed and packing.is_worth_packing(value)
+            else Ext(_ARRAY, packing.plain(value))
         )
     match value:
         case np.generic():
@@ -54,11 +59,11 @@ def _extended(value: object) -> object:
             fits = -(2**63) <= value < 2**64
             return value if fits else Ext(_LONG, value.to_bytes(value.bit_length() // 8 + 1, "little", signed=True))
         case list():
-            return value if set(map(type, value)) <= _PLAIN else [_extended(item) for item in value]
+            return value if set(map(type, value)) <= _PLAIN else [_extended(item, packed) for item in value]
         case tuple():
-            return Ext(_TUPLE, msgspec.msgpack.encode(_extended(list(value))))
+            return Ext(_TUPLE, msgspec.msgpack.encode(_extended(list(value), packed)))
         case dict():
-            return {_plain_key(key): _extended(item) for key, item in value.items()}
+            return {_plain_key(key): _extended(item, packed) for key, item in value.items()}
         case msgspec.Struct():
             return value
     raise TypeError(f"A {type(value).__name__} cannot travel between seats.")

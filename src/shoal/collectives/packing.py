@@ -14,7 +14,7 @@ from shoal.native import numbers
 PACK_FROM_BYTES = 512
 MAX_BYTES = 1 << 32
 _KINDS = "biufSU"
-_SQUEEZE_LEVEL = 3
+_SQUEEZE_LEVEL = 9
 _FORMS_KEPT = 4096
 _FEW_MATCHES = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=6)
 """Nearly all the gain is from coding common bytes in fewer bits, so little time goes on looking for repeats."""

@@ -30,6 +30,6 @@ def shared(
     below = wire.swap(heads, split(part, range(0, shares + 1, grid.width), shares), line)
     pieces = split(merge(below), range(peers.start, peers.stop + 1), shares) if peers else []
     ours = wire.swap(peers, pieces, peers)
-    answer = [codec.encode(finish(merge(ours)))] if peers else []
-    of_row = squeezed(wire.swap(peers, answer * len(peers), peers))
+    answer = [squeezed([codec.encode(finish(merge(ours)), packed=False)])] if peers else []
+    of_row = squeezed([one for theirs in wire.swap(peers, answer * len(peers), peers) for one in unsqueezed(theirs)])
     return [codec.decode(one) for row in wire.swap(line, [of_row] * len(line), heads) for one in unsqueezed(row)]
