@@ -11,8 +11,10 @@ from shoal.detector.propose import propose
 from shoal.detector.scale import scaled
 from shoal.detector.screen.entries import FULL_WEIGHT, screen
 from shoal.records.question import Question
-from shoal.records.record import stable_hashes
+from shoal.records.record import Message, encode, stable_hashes
+from shoal.records.table import Table
 from tests.support.chat import PERIOD, Chat, best_f1
+from tests.support.scripted import chatter
 
 CROWD = 3000
 
@@ -111,3 +113,10 @@ def test_a_room_query_finds_subjects_that_are_a_small_part_of_a_busy_rooms_talk(
     groups = detect(den, Question(PERIOD.start, PERIOD.end, rooms=("#den",)), Team.solo()).groups
     talkers = [group for group in groups if group.pattern == "conversation"]
     assert min(best_f1(circle, talkers) for circle in circles) >= 0.9
+
+
+@pytest.mark.parametrize("users", [30, 100, 400])
+def test_a_room_query_finds_no_conversation_in_random_talk(users):
+    lines = chatter(users, PERIOD.start, PERIOD.end, seed=users)
+    table = Table.of([encode(Message(each["user"], each["id"], each["ts"], "#den", each["text"])) for each in lines])
+    assert detect(table, Question(PERIOD.start, PERIOD.end, rooms=("#den",)), Team.solo()).groups == []

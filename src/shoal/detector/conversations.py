@@ -14,7 +14,7 @@ from shoal.detector.confirm.choose import best_first, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import key_of
 from shoal.detector.confirm.match import Matches, fixed
-from shoal.detector.confirm.profile import RAREST, Profile
+from shoal.detector.confirm.profile import COSTLY_WORDS, RAREST, WORD_COST, Profile
 from shoal.detector.confirm.rounds import confirm
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.confirm.tally import Tally
@@ -27,6 +27,9 @@ from shoal.detector.screen.entries import FULL_WEIGHT, Entries
 FEWEST_TALKERS = 3
 FEWEST_SAYERS, LEAST_SIGMAS = 2, 2.0
 LEAST_SCORE = 6.0
+SUBJECT_WORD_COST = 6.0
+"""The nats that each word must earn. In random talk a dozen users always share some of a few hundred words, and the
+score alone, which charges a campaign half as much and for few words, would call them a conversation."""
 LEAST_EVIDENCE = 2.0
 OWN_RATIO = 6
 """Those who say only what everyone says also differ from the rest, but their words are not this much their own."""
@@ -73,11 +76,16 @@ class _Conversations:
             for profile in map(self._profile, tallies)
             if profile.inside.sum() > OWN_RATIO * profile.outside.sum()
             and profile.size >= FEWEST_TALKERS
-            and profile.score >= LEAST_SCORE
+            and _score_beyond_chance(profile) >= LEAST_SCORE
         ]
 
     def _profile(self, counts: Tally) -> Profile:
         return Profile.of(counts, self.index, FEWEST_SAYERS, LEAST_SIGMAS)
+
+
+def _score_beyond_chance(profile: Profile) -> float:
+    words = len(profile.words)
+    return profile.score - (SUBJECT_WORD_COST * words - WORD_COST * min(words, COSTLY_WORDS)) / math.log(10)
 
 
 def conversations(index: Index, team: Team) -> tuple[list[Found], float]:
