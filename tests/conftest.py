@@ -1,5 +1,6 @@
-"""Holds BLAS to one thread, as `shoal` does. Tests run seats in threads, and BLAS pools that share cores crawl."""
+"""Holds BLAS to one thread, as `shoal` does, and scikit-learn too. Pools of threads that share cores crawl."""
 
 import os
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+os.environ.setdefault("OMP_NUM_THREADS", "1")

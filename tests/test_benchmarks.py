@@ -15,7 +15,7 @@ TINY = {
     "accuracy": "floor --seeds 1 --users 100 --workers 1",
     "capacity": "--nodes 3 --users 2000 --period 12 --other-scripts",
     "central": "verify --users 1000 --lanes 12 --cores 1",
-    "collectives": "keyed --seats 2 --cores 1",
+    "collectives": "--seats 2 --cores 1",
     "commands": "--users 300",
     "console": "--users 10000 --nodes 3 --repeats 1",
     "copies": "",

@@ -35,6 +35,7 @@ def test_a_live_cluster_publishes_version_after_version():
         now = int(time.time()) // WINDOW_S * WINDOW_S
         answer = cluster.call("POST", "/v1/queries", {"from": now - WINDOW_S, "to": now + 100 * WINDOW_S})
         assert answer.status == 409 and "Retry-After" in answer.headers
-        receipt = cluster.save([sighting("ahead", time.time() + 600), sighting("behind", time.time() - 90_000)])
-        assert receipt["saved"] == 0 and len(receipt["rejected"]) == 2
+        untimely = [sighting("ahead", time.time() + 600), sighting("behind", time.time() - 90_000)]
+        answer = cluster.call("POST", "/v1/records", untimely)
+        assert (answer.status, answer.json()["saved"], len(answer.json()["rejected"])) == (422, 0, 2)
         assert cluster.call("POST", "/v1/clock", {"now": now + 900}).status in (400, 409)

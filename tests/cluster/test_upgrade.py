@@ -109,7 +109,8 @@ async def test_released_hosts_keep_their_tokens_until_those_are_revoked(tmp_path
         ticking = asyncio.create_task(site.tick(clock))
         assert (await site.nodes("drain", "n0"))[0] == 0
         ticking.cancel()
-        assert (await with_member.links("n0", nodes), await with_member.members()) == (set(), {1, 2, 3})
+        assert await with_member.links("n0", nodes) == set()
+        await sites.eventually(with_member.members, {1, 2, 3})  # after the revocation of n4 they restart in turn
         assert [token["name"] for token in shoal_json("token", "list", *where)] == ["relay", "ops"]
         with pytest.raises(Refused, match="revoked"):
             async with asyncio.timeout(sites.PATIENCE_S):
