@@ -59,35 +59,49 @@ The other changes in the first table were not timed alone. The queue at etcd on 
 
 | Option | Hops that leave a region | Work for a seat |
 |---|---|---|
-| The ring's order, as before | Nearly all | One lane |
-| Each row in one zone (c17ea56, removed in 86b5593) | Half | One lane; a zone's last row needs spare seats |
-| **Only the lead's region** | None | Three lanes |
+| The ring's order, on a square grid | Nearly all | One lane |
+| Each row in one zone (c17ea56, removed in 86b5593) | Half | One lane; new links, and spare seats |
+| **Each column in one zone** | Half | One lane |
+| **Only the lead's region**, for light jobs | None | Three lanes |
 
-On a shared machine, real clusters of 36 nodes were too noisy to tell these apart. So the real analysis was run on the
-modelled clocks of `benchmarks/seats.py`, with these delays put in: 81 nodes, 9.1M messages, 62 hops. Every run gave the
-same groups. CPU time was charged once, and also doubled for a slow core.
+The first choice was one region for nearly everything. It was made on the modelled clocks of `benchmarks/seats.py`, where
+81 nodes took 6.6 s mixed, 4.3 s by zone and 2.4 s in one region. Real one-core machines were three times slower than
+that model. On 100 of them, one region gave lags of 13.0, 16.8 and 13.5 s, with 9 to 12 s of CPU in the analysis.
 
-| Critical path, s | CPU as measured | CPU doubled, three runs |
-|---|---|---|
-| One site, for comparison | not run | 1.6 to 2.4 |
-| Zones mixed in rows and columns | 6.6 | 7.4 to 7.5 |
-| Each row in one zone | 4.3 | 4.3 to 5.4 |
-| One region, 27 seats | 2.4 | 4.7 to 5.0 |
+Columns are better than rows because zones take turns in the ring. With three equal zones, any width that is a multiple
+of three puts each column in one zone, and no node moves. Ingest uses the same grid, so the refresh finds its links open.
+Unequal zones get columns in proportion, filled up with spare seats that have no lanes. Seats sound their links when
+the plan comes, in the grace. A vacant seat is filled from its own zone, since one stranger in a column would make every
+hop a long one. An absent node's lane is read by the mate in the less loaded column, and shared within that column.
+A region that is cut off loses its columns, and the rest keep their neighbours.
 
-One region wins, or ties on a slow core, and every gain in CPU counts three times for it. The grid by zone had its best
-case here: 81 nodes fill it exactly, while for 99 no padding gives a near-square grid with whole rows. The model also
-leaves out loss and slow start between regions, which only the grid pays. On the 9 real nodes above, one region took the
-lag from 6.3 to 7.0 s down to 3.8 to 4.6 s.
+These are from one cluster of 48 one-core machines with 240,000 users, 60 s windows and 5.4M messages a result.
+The plan was switched while it ran, so the runs are in blocks and not alternate. Each found 36 groups.
 
-A lead picks its region only if a mate in another zone is at least 10 ms away, by its quickest probe, and if 30 round
-trips outlast the added work. So racks never pay for it, and nor do a few large nodes, which keep the mixed grid and
-would gain from the one by zone. Across regions, each node keeps three lanes' tables ready, so any region can take over.
-With the lead's region paused at the period's end, the 9 nodes published in 4.9 s, with no window missing.
+| | Lag, s | Of that, outside the analysis and the seal | Hops | A node's CPU, cores | Its peak memory, GiB |
+|---|---|---|---|---|---|
+| Columns by zone | 9.1, 10.3, 8.6 | 2.7 | 56 | 0.098 | 0.46 |
+| One region | 8.5, 8.5, 8.7 | 2.8 to 3.4 | 30 | 0.107 | 0.71 |
+| Columns by zone, a region cut off | 8.8, 8.1 | 2.8 to 3.2 | 57 | | |
+| The delays taken away | 6.9, 6.4, 6.1 | 2.1 | 56 | 0.098 | |
+
+Two more runs by zone took 13.5 and 12.8 s: one while the relays were still sending their past, and one 15 s after every
+node had been restarted. The region that was cut off was the farthest, and 260 to 270 MB were handed over.
+
+**I expected one region to lose here, and it tied or was slightly ahead.** Its 16 seats are a single row, with half the
+hops and no merging at corners. So both stay. Distance costs the grid by zone about 3 s at any load, and one region's cost
+grows with the records. A lead picks its region only if a mate in another zone is at least 10 ms away, and the added work
+is less than 15 round trips. A record is priced at 13 us in a single row, which puts the tie where it was measured, and
+otherwise at 30 us, from the 100 machines. Nodes keep three lanes' tables ready only while that rule picks the region.
+On 9 lightly loaded nodes, one region took the lag from 6.3 to 7.0 s down to 3.8 to 4.6 s.
+
+The grid by zone has not been run on 100 machines, nor with unequal regions. These machines used BBR and 60,000-byte
+packets, which hide slow start. With small packets and CUBIC, an idle link may need a few round trips for a large payload.
 
 ## Acknowledgements
 
-A record crosses regions up to four times: to its hub, the next hub, its owner and a mate. That is up to 0.7 s, and it stays.
-Two waits went:
+A record crosses regions up to three times: to its hub, its owner and a mate. Hubs share a column, and so a region.
+These waits went:
 
 - A convoy sent late in a hub's turn arrived after it, and waited half a second for the next. It now goes to the hub whose
   turn it will be on arrival.
@@ -98,6 +112,21 @@ Two waits went:
 | One site | 0.56 | 0.91 | 0.99 |
 | Three regions | 1.10 | 1.61 | 1.72 |
 | Three regions, aiming ahead | 1.10 | 1.50 | 1.57 |
+
+Those figures are from before two more changes. A node sent its hub two convoys a turn, at any phase, and the first only
+waited there. It now sends one, 0.1 s before the turn ends. And a hub stops lingering once every other hub has been heard.
+On 52 simulated nodes, the median went from 0.53 to 0.40 s and 99% from 0.88 to 0.64 s, with 20% fewer calls.
+A turn of 0.4 s was quicker still, but cost a sixth more syncs and left too little time to find a silent hub.
+
+| Each sender's slowest in a second, s | Half | 99% | All |
+|---|---|---|---|
+| Before: 100 machines, one site | 0.94 | 1.85 | |
+| 48 machines, one site, one minute | 0.73 | 1.27 | 1.41 |
+| 48 machines, three regions, three minutes | 1.24 | 2.13 to 2.18 | 2.41 |
+| The same, in the second minute after a restart of every node | 1.22 | 3.26 | 3.45 |
+
+The slowest come in the second after a close. I take them for batches that find their window closed, and travel twice.
+Sending those ahead to the next window would save the trip, but would make some records late that need not be. Not built.
 
 ## What went wrong, and what was left
 

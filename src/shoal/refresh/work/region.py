@@ -18,7 +18,7 @@ from shoal.windows.settings import CREW_SIZE, Window
 FAR_S = 0.01  # racks, and a cloud's zones in one region, are a few milliseconds apart at most
 ROUND_TRIPS = 15  # between regions, one after another, in an analysis on a grid by zone
 SEAT_S_A_RECORD = 30e-6  # on a one-core virtual machine that also takes in records
-ONE_ROW_S_A_RECORD = 13e-6  # likewise, where seats are so few that none merges for others
+ONE_ROW_S_A_RECORD = 13e-6  # a single row has half the hops; the two plans tied at this price
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
 
 
