@@ -39,8 +39,12 @@ five times over. It spins about once a minute, and 10 to 15 s before a period en
   stricter for a node that is set aside.
 - The limit was 40% of a core, which three busy programs should pass. On 100 machines they did not, and the lag was 7.85 s
   for 5.7. Linux shares a core between sessions first: here the same three left 0.25 from the node's session, and 0.50
-  from their own. I take that for the cause. The limit is now 60%, which has not been run on those machines. Two other
-  nodes were set aside in that run, for reasons that I did not see.
+  from their own. I take that for the cause. The limit is now 60%. On 48 machines, two nodes that were left 0.2 and 0.3 of
+  a core were both set aside within 35 s, before the period ended. That refresh still took 8.4 s for 6.1, and I do not know why.
+- Healthy nodes stepped aside for stalls: 3 of 48 while relays sent their past. One stall counts as both a late timer and a
+  late probe, so four bad seconds in a row were enough. Lateness must now recur in four spells of five probes. In the next
+  eleven minutes, without that load, one node stepped aside unprovoked. It had 0.2 of a core, and resent 1% of its packets.
+  The rule has not been run under that load.
 
 ## A link that fails
 
