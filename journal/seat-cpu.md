@@ -36,6 +36,7 @@ start from more work.
 | * A message's sum is tested as words are added, and only suspects' messages are listed | 1d7f564 | 41 to 25 |
 | Words copied span by span | 9f41449 | Copies of the table from 14 to 10 |
 | Repeated pairs found with a table for each user | 0ee7615 | 5 to 3 |
+| Shared answers squeezed with their arrays unpacked, at zstd's level 9 | ca13562 | 20 MB at 400 seats |
 
 ## Old and new in turn
 
@@ -57,6 +58,17 @@ Every seat receives every signature and verdict, so those bytes grow as seats ti
 of entries in no burst (c814cad) took confirming from 77 to 128 MB at 100 seats, and a whole refresh at 400 seats to
 1,805 MB, of which confirming was 691. No coding closes that gap: dropping a row's duplicate signatures before they are
 sent would save a sixth of their bytes.
+
+We also tried counting four only where bins are wider than 30 s, which leaves long ranges as they are. One run each, at
+400 seats and 2,000,000 users:
+
+| | 0602d13 | 0ee7615, with that rule | ca13562, with that rule |
+|---|---|---|---|
+| MB in all | 1,805 | 1,409 | 1,389 |
+| Of it confirming | 691 | 303 | 284 |
+| Path, s | 1.61 | 1.17 | 1.27 |
+
+Each found 35 groups, but the rule changes some members. We did not score that change.
 
 ## What did not pay, and what is left
 
