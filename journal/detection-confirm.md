@@ -66,3 +66,10 @@ Inside a room the screen would discard exactly what is asked for, so the drill-d
 more than their share, and matches users on all that they say. Seeds without the keyword limit were worse (0.70 against
 1.0 for 20 groups among 400 users). Letting conversations overrule campaigns was no better than running campaigns first,
 and needed more code. It fails when members say about ten words each from a vocabulary of 60 (F1 0.2 to 0.5).
+
+## Conversations in random talk
+
+With the room queries' lower floor, 100 and 400 users who each said five lines of random words gave 6 and 13
+conversations, at scores of 6 to 14. The score charges 3 nats a word, for at most 20 words, but these candidates had chosen
+7 to 23 words from hundreds. At 6 nats for every word none is left, and planted circles, which score over 300, are kept.
+The cost was set on these scenes only. What it loses of faint conversations in real chat has not been measured.
