@@ -10,7 +10,7 @@ from shoal.arrays.runs import firsts, runs
 from shoal.collectives.keyed_sum import Ask
 from shoal.collectives.team import Team
 from shoal.detector.company import in_company
-from shoal.detector.index.bins import BIN_BITS
+from shoal.detector.index.bins import BIN_BITS, FINEST_S
 from shoal.detector.index.tokens import Index
 from shoal.detector.screen.entries import FULL_WEIGHT, Entries
 from shoal.detector.screen.marks import FEWEST_USERS
@@ -21,9 +21,11 @@ _ENTRY = 16 * FULL_WEIGHT
 USER_FLOOR, CELL_FLOOR = 2 * _ENTRY, 6 * _ENTRY
 """Added to a user's and a cell's mass before scaling, so that a few stray entries make a weak component."""
 
-MOST_REPEATS, MOST_UNTIMED = 2, 4
-"""One user's entries in one cell count as at most this many, so that only several users can fill a cell.
-Entries in no burst stand for the whole range, and repeating them is all that a slow campaign has."""
+MOST_REPEATS = 2
+"""One user's entries in one cell count as at most this many, so that only several users can fill a cell."""
+SLOW_REPEATS = 4
+"""The same for entries in no burst, in a range of wider bins than the finest: they are all that a slow campaign has.
+A shorter range would only gain thousands of people's subjects as seeds."""
 FULL_CELL = 256 * _ENTRY
 """A fuller cell is sampled down to this, by users' names, so that a crowd's size costs nothing."""
 _KEYWORD_BITS = 63 - BIN_BITS
@@ -65,7 +67,10 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     word, user, bin_ = entries.keyword, index.user[entries.message], index.bin[entries.message]
     bin_ = bin_ * entries.timed  # Entries in no burst all go to the first bin: a cell to each would link nobody.
     new_user = firsts(word) | firsts(user)
-    mass = _masses(entries.weight, new_user, bin_, np.where(entries.timed, MOST_REPEATS, MOST_UNTIMED))
+    long_range = index.bins.length_s > FINEST_S
+    if long_range:  # Over hours, people have so many habits that those hide whether a keyword is in company.
+        floors = floors._replace(lone_keyword=min(floors.lone_keyword, floors.keyword))
+    mass = _masses(entries.weight, new_user, bin_, np.where(long_range & ~entries.timed, SLOW_REPEATS, MOST_REPEATS))
     own = np.bincount(user, mass, len(index.activity))[user]
     pair = np.cumsum(new_user) - 1
     user_total = own + _ENTRY * np.sqrt(index.activity[user]) + USER_FLOOR

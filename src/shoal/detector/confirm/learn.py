@@ -55,6 +55,8 @@ LEAD_SUPPORT, SHARED_LEAD_SUPPORT = 0.3, 0.65
 """The share of the members who must say a lead. If others say it too, it may be that of a group which has some of
 the members, and more must."""
 IN_PASSING = 0.3
+MOSTLY_OTHER_TALK, TOPIC_ANCHOR = 0.5, 0.2
+"""The devotion and the anchor below which a room's regulars are only talking."""
 LOST_FRINGE, LOST_SIZE = 3, 30
 """A candidate of this size, with this many near misses for each member, has no edge."""
 
@@ -77,7 +79,19 @@ def _is_worth_following(profile: Profile) -> bool:
     blurred = profile.tally.sums.fringe > LOST_FRINGE * profile.size
     lost = blurred and profile.size >= LOST_SIZE and profile.waves < 2
     everywhere = (_anchors(profile) & (is_address(profile.words) | (profile.tally.devotion >= MOST))).any()
-    return not lost and bool(everywhere or profile.information.sum() >= LEAST_INFORMATION)
+    telling = everywhere or profile.information.sum() >= LEAST_INFORMATION
+    return bool(telling and not lost and not _is_small_talk(profile))
+
+
+def _is_small_talk(profile: Profile) -> bool:
+    """Whether regulars take up words that many others say, in sentences of their own and in no waves.
+
+    Most seeds of a network with many rooms are such topics, and following them costs more than all else.
+    """
+    tally = profile.tally
+    regulars = tally.sums.at_home >= MOST * profile.size and tally.devotion < MOSTLY_OTHER_TALK
+    loose = profile.shared_words < PHRASE and profile.anchor < TOPIC_ANCHOR
+    return bool(regulars and loose and not profile.recurs and not is_address(profile.words).any())
 
 
 def _is_subject(profile: Profile) -> bool:
