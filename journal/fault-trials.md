@@ -35,6 +35,12 @@ that it did publish hold:
 | `outage-longer-than-retain` | Sealed and empty windows inside an outage | A backlog opened the overdue slots before they closed, and only a slot that never opened could be `down`. |
 | `far-region` | A listing of six seconds took 50 s | It fetched each window in turn, and twice. |
 | `random-joint-faults`, on a machine with four times too much work | Unhealthy for two minutes after every node was back | A failed range's next try stood last in the queue, and each refresh cut the first reissue short. |
+| `region-lost` | A node that woke from a pause rejected good lines as ahead of its clock | It took its mates' times from answers that had waited out the pause. An answer now only bounds a mate's clock. |
+| Simulator seed 401909 | A failed range waited 8 periods after every node was back | It only overlapped a deadly range, and was charged for tries that it never had. |
+
+A reissue that takes longer than the gap between two refreshes is cut short by each. With seven times too much work on the
+machine, four trials timed out on that, or on a late refresh, and gave no wrong answer. Letting the reissue finish would
+delay the refresh of a cluster that is already behind, so it still waits until the queue has held the floor for an hour.
 
 One finding stands. In `webhook` a slow query outlived four restarts in turn, and got 422. A node that a query kills, and
 that is started again at once, looks the same from outside. A 503 would have clients repeat a deadly query for ever, and a

@@ -101,9 +101,18 @@ class Liveness:
             self._offsets.pop(name, None)
         else:
             self._alone_at = self._alone_at if self.has_company else self._loop.time()
-            self._offsets[name] = wall - self._loop.time()
+            self._offsets[name] = self._offset(name, wall, sent_at)
             self.round_trips_s[name] = min(self._loop.time() - sent_at, self.round_trips_s.get(name, math.inf))
             self._away_at[name] = self._loop.time() + AWAY_AFTER_S
+
+    def _offset(self, name: str, wall: float, sent_at: float) -> float:
+        """The mate read its clock at some time since `sent_at`, so the last belief moves only as far as it must.
+
+        Or an answer that waited out a pause would set this node back, and it would reject good records as too early.
+        """
+        steady = self._loop.time()
+        believed = self._offsets.get(name, self._wall() - steady)
+        return min(max(believed, wall - steady), wall - sent_at)
 
     async def mark_absences(self) -> None:
         while True:
