@@ -55,8 +55,10 @@ LEAD_SUPPORT, SHARED_LEAD_SUPPORT = 0.3, 0.65
 """The share of the members who must say a lead. If others say it too, it may be that of a group which has some of
 the members, and more must."""
 IN_PASSING = 0.3
-MOSTLY_OTHER_TALK, TOPIC_ANCHOR = 0.5, 0.2
-"""The devotion and the anchor below which a room's regulars are only talking."""
+TOPIC_DEVOTION, TOPIC_ROOMS, TOPIC_OURS = 0.5, 1.5, 0.25
+"""Regulars below this devotion, these rooms each and this share of their words' uses are only talking."""
+SHARP_WAVES = 3.0
+"""With less synchrony, two waves may be two stretches of one conversation."""
 LOST_FRINGE, LOST_SIZE = 3, 30
 """A candidate of this size, with this many near misses for each member, has no edge."""
 
@@ -89,9 +91,11 @@ def _is_small_talk(profile: Profile) -> bool:
     Most seeds of a network with many rooms are such topics, and following them costs more than all else.
     """
     tally = profile.tally
-    regulars = tally.sums.at_home >= MOST * profile.size and tally.devotion < MOSTLY_OTHER_TALK
-    loose = profile.shared_words < PHRASE and profile.anchor < TOPIC_ANCHOR
-    return bool(regulars and loose and not profile.recurs and not is_address(profile.words).any())
+    regulars = tally.sums.at_home >= MOST * profile.size and tally.devotion < TOPIC_DEVOTION
+    settled = tally.sums.visits < TOPIC_ROOMS * profile.size
+    loose = profile.shared_words < PHRASE and max(profile.anchor, profile.exclusive) < TOPIC_OURS
+    in_waves = profile.recurs and (profile.waves > 2 or profile.synchrony >= SHARP_WAVES)
+    return bool(regulars and settled and loose and not in_waves and not is_address(profile.words).any())
 
 
 def _is_subject(profile: Profile) -> bool:

@@ -107,6 +107,11 @@ class Profile:
         return float((self.inside * self.ours).max(initial=0))
 
     @property
+    def exclusive(self) -> float:
+        """The acts' share of all uses of the own words, each counted by its information."""
+        return float(self.information @ self.ours / self.information.sum()) if len(self.words) else 0.0
+
+    @property
     def has_one_name(self) -> bool:
         """Whether most acts hold one word that hardly anyone else says."""
         return bool(((self.inside >= MOST) & (self.ours >= MOST)).any())

@@ -89,11 +89,6 @@ def _slope(case: Case) -> float:
     return float(np.sort(inside)[-COMMONEST_WORDS] / np.median(inside)) if len(inside) >= FEWEST_FOR_SLOPE else 1.0
 
 
-def _exclusive(case: Case) -> float:
-    profile = case.profile
-    return float(profile.information @ profile.ours / profile.information.sum()) if len(profile.words) else 0.0
-
-
 def _length_spread(case: Case) -> float:
     sums = case.profile.tally.sums
     return math.sqrt(max(sums.sampled_squares * sums.sampled_acts / max(sums.sampled_words, 1) ** 2 - 1, 0))
@@ -213,7 +208,12 @@ FEATURES = (
         _slope,
         "Its commonest words are used {:.1f} times as often as the rest, as in a language of its own.",
     ),
-    Feature("exclusive", Sign.CAMPAIGN, _exclusive, "These messages make {:.0%} of all uses of the group's words."),
+    Feature(
+        "exclusive",
+        Sign.CAMPAIGN,
+        lambda c: c.profile.exclusive,
+        "These messages make {:.0%} of all uses of the group's words.",
+    ),
     Feature(
         "anchor",
         Sign.CAMPAIGN,

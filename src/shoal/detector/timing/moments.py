@@ -14,7 +14,7 @@ MOST_TICKS = 480
 FEWEST_WAVES, MOST_WAVES = 5, 64
 WAVE_GAP = 4
 """Ticks that are further apart are in different waves."""
-MOST_SETS, SET_TICKS = 6, 60
+SET_TICKS = 60
 STARTS, STEPS = 12, 12
 BLUR = 0.25
 """A moment seldom falls within one tick, so each tick takes this much from its neighbours."""
@@ -56,9 +56,9 @@ def _by_spells(keys: Array, per_bin: int, starts: Array, lengths: Array) -> Arra
     return np.asarray(share * np.repeat(np.add.reduceat(share, starts) ** 2, lengths) // (16 * _SPELL**3))
 
 
-def shared_moments(triangle: Array, bins: int, per_bin: int) -> list[tuple[Array, Array]]:
-    """Each set that stands above noise: its ticks, and a guess at the share of its members who speak in each."""
-    return _sets(_beyond_chance(triangle, bins, per_bin))
+def shared_moments(triangle: Array, bins: int, per_bin: int, most: int) -> list[tuple[Array, Array]]:
+    """Up to `most` sets above noise: their ticks, and a guess at the share of their members who speak in each."""
+    return _sets(_beyond_chance(triangle, bins, per_bin), most)
 
 
 def waves_of(ticks: Array) -> Array:
@@ -92,11 +92,11 @@ def _beyond_chance(triangle: Array, bins: int, per_bin: int) -> Array:
     return np.asarray(matrix / np.sqrt(np.median(energy) or energy.mean() or 1), np.float32)
 
 
-def _sets(matrix: Array) -> list[tuple[Array, Array]]:
+def _sets(matrix: Array, most: int) -> list[tuple[Array, Array]]:
     """The strongest first. Each set's ticks are cleared from the matrix, or the search would find it again."""
     strongest = scipy.linalg.eigh(matrix, subset_by_index=(len(matrix) - STARTS, len(matrix) - 1))[1]
     found = []
-    for _ in range(MOST_SETS):
+    for _ in range(most):
         sets = _sharpened(matrix, np.hstack([strongest, -strongest]))
         pulls = matrix @ sets
         strengths = (sets * pulls).sum(0)

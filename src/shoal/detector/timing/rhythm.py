@@ -24,6 +24,9 @@ from shoal.detector.timing.moments import FEWEST_WAVES, MOST_TICKS, between_tick
 
 SHORTEST_TICK_S = 2.0
 FEWEST_TICKS_PER_BIN = 4
+MOST_SETS, FEWER_SETS, LARGE_NETWORK = 20, 6, 100_000
+"""Noise gives up to about 20 sets of moments, and a faint group's may be any of them. Each costs about 5 ms and a pass
+over its ticks' messages, so with this many users, where time is short, only the strongest are tried."""
 FIRST_GUESS = 100
 """The members that a seed is taken to have, which sets the evidence that each must show."""
 LEAST_EVIDENCE = 4.0
@@ -61,7 +64,8 @@ class Rhythms:
 
         def signatures(sums: Array) -> list[Signature]:
             volume, triangle = np.split(sums, [len(self._volume)])
-            sets = shared_moments(triangle, bins, self._per_bin)
+            most = FEWER_SETS if self._index.totals.users >= LARGE_NETWORK else MOST_SETS
+            sets = shared_moments(triangle, bins, self._per_bin, most)
             return [self._signature(at, extra, volume[at] / volume.sum(), FIRST_GUESS, 0) for at, extra in sets]
 
         return Rider(np.hstack([np.tile(self._volume.astype(np.int32), (len(between), 1)), between]), signatures)
