@@ -14,6 +14,14 @@ SHOAL = [sys.executable, "-m", "shoal"]
 MOST_AUDITS = 16
 
 
+async def _two_at_a_time(works):
+    async def keep_working():
+        for work in works:
+            await work
+
+    await asyncio.gather(keep_working(), keep_working())
+
+
 async def verify(client, version):
     argv = [*SHOAL, "verify", "--cluster", str(client.directory), "--version", str(version), "--json"]
     pipe = asyncio.subprocess.PIPE
@@ -88,9 +96,9 @@ class Readback:
 
     async def _read_back(self):
         tries = 5 * len(self.client.nodes)
-        for start, end in self.periods:
-            await self._ask(self.client.query, {"from": start, "to": end}, tries=tries)
-            await self._ask(self.client.messages, {"from": start, "to": end}, tries=tries)
+        spans = [{"from": start, "to": end} for start, end in self.periods]
+        asks = self.client.query, self.client.messages
+        await _two_at_a_time(self._ask(ask, span, tries=tries) for ask in asks for span in spans)
         await asyncio.gather(*map(self.client.latest, self.client.nodes))
         while await self._next_version(tries):
             pass
@@ -104,10 +112,4 @@ class Readback:
         ]
         self.random.shuffle(ours)
         ours.sort(key=lambda result: (not has_gaps(result), -result["cost"]["attempts"]))
-        two_at_a_time = asyncio.Semaphore(2)
-
-        async def in_turn(version):
-            async with two_at_a_time:
-                await verify(self.client, version)
-
-        await asyncio.gather(*(in_turn(result["version"]) for result in ours[:MOST_AUDITS]))
+        await _two_at_a_time(verify(self.client, result["version"]) for result in ours[:MOST_AUDITS])
