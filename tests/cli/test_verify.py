@@ -41,7 +41,7 @@ class StandIn:
             packed = pack(window, records, SETTINGS)
             digest, aliases = (blob and self._store(blob) for blob in (packed.main, packed.aliases))
             seal = {"lane": window.lane, "start": window.slot * 150, "digest": digest, "holders": ["n0"]}
-            self.seals.append(seal | {"aliases": aliases})
+            self.seals.append(seal | {"aliases": aliases, "late": []})
             for listed in self.result["coverage"]["windows"]:
                 if (listed["lane"], listed["start"]) == (seal["lane"], seal["start"]):
                     listed |= seal | {"records": packed.records}
@@ -55,7 +55,8 @@ class StandIn:
             return self.objects[path.rpartition("/")[2]]
         if path == "/v1/seals":
             return msgspec.json.encode([s for s in self.seals if int(*query["from"]) <= s["start"] < int(*query["to"])])
-        return msgspec.json.encode(self.result if path.startswith("/v1/results/") else {"settings": SETTINGS})
+        status = {"now": START, "settings": SETTINGS}
+        return msgspec.json.encode(self.result if path.startswith("/v1/results/") else status)
 
 
 @pytest.fixture
