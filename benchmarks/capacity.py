@@ -23,7 +23,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks.refresh import SHOAL, reports
-from benchmarks.refresh_figures import LEAST_SHARE
+from benchmarks.refresh_figures import is_whole
 from shoal.client.cluster import Cluster
 from shoal.client.manifest import FILE_NAME
 from shoal.traffic.network import Network
@@ -90,14 +90,12 @@ def result_for(directory, end):
 def is_right(arguments, scenario, directory, result):
     argv = [*arguments.shoal, "verify", "--cluster", str(directory), "--version", str(result["version"]), "--json"]
     with subprocess.Popen(argv, stdout=subprocess.PIPE) as verify:
-        share = (
-            result["messages"]
-            / truth(Network(scenario), int(result["from"]), int(result["to"]), workers=4).unique_messages
-        )
+        facts = truth(network := Network(scenario), int(result["from"]), int(result["to"]), workers=4)
+        share = result["messages"] / facts.unique_messages
         agrees = json.load(verify.stdout)["ok"]
     print(f"{result['messages']:,} messages, {share:.2%} of those sighted; {len(result['groups'])} groups; ", end="")
     print(f"as a central run: {agrees}")
-    return agrees and LEAST_SHARE <= share <= 1
+    return agrees and is_whole(result["messages"], facts, network)
 
 
 def main():

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from shoal.refresh.result import Result
 from shoal.traffic.score import score
-from shoal.traffic.truth import truth
+from shoal.traffic.truth import held_back, truth
 
 LEAST_SHARE = 0.999
 
@@ -69,6 +69,12 @@ def print_acknowledgements(reports, start, stop, refreshes):
             print(f"slowest acknowledgement after {refresh.fault}: {worst_s} s")
 
 
+def is_whole(messages, facts, network):
+    """A first result cannot have what a netsplit of the generator's still holds back."""
+    on_time = facts.unique_messages - held_back(network, facts.start, facts.end)
+    return LEAST_SHARE * on_time <= messages <= facts.unique_messages
+
+
 def print_answers(refreshes, network):
     """Holds each result against the generator's truth."""
     right = True
@@ -78,7 +84,7 @@ def print_answers(refreshes, network):
         marks = score(facts, [group.members for group in result.groups])
         share = result.messages / facts.unique_messages
         missing = sum(window.state == "missing" for window in result.coverage.windows)
-        right &= LEAST_SHARE <= share <= 1 and not missing
+        right &= is_whole(result.messages, facts, network) and not missing
         print(
             f"version {result.version}: {share:.2%} of sighted messages, {missing} windows missing; "
             f"F1 plain {marks.mean_f1('plain'):.3f}, hard {marks.mean_f1('hard'):.3f}; "

@@ -14,7 +14,7 @@ from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START as START
 from shoal.traffic.scenario import PRESETS, Scenario
 from shoal.traffic.styles import DECOYS, EVERYDAY_KINDS, KINDS
-from shoal.traffic.truth import truth
+from shoal.traffic.truth import held_back, truth
 from tests.support.traffic import count_people, made, read
 
 STORMY = Scenario(users=2000, relays=12, seed=3, outages="heavy")
@@ -169,3 +169,13 @@ def test_files_are_the_same_with_any_number_of_workers_and_differ_by_seed(tmp_pa
 def test_a_larger_network_can_keep_the_relays_that_see_each_user():
     people = Network(Scenario(users=500, relays=1000, seen_by=0.02)).people
     assert set(people.sees.sum(0)) == {20}
+
+
+def test_what_a_split_holds_back_is_what_no_relay_sends_before_it_heals():
+    network = Network(STORMY)
+    spell = next(each for each in network.weather.spells(START, START + 900) if each.split)
+    start, end = spell.start, spell.start + 10
+    parcels = network.parcels(start, spell.split.heal, range(12), 400)
+    sent = (json.loads(line) for p in parcels if p.due_ms < spell.split.heal * 1000 for line in p.body.splitlines())
+    early = {each["id"] for each in sent if "text" in each and start <= each["ts"] < end}
+    assert held_back(network, start, end) == truth(network, start, end).unique_messages - len(early) > 0

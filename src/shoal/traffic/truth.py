@@ -68,6 +68,20 @@ def truth(network: Network, start: int, end: int, workers: int = 1) -> Truth:
     )
 
 
+def held_back(network: Network, start: int, end: int) -> int:
+    """How many of the range's messages only cut relays sighted. Those are not sent until their split heals."""
+    held = 0
+    with ThreadPoolExecutor(1) as threads:
+        for spell in network.weather.spells(start, end):
+            if spell.split:
+                sight = spell.sight(network.people, range(network.scenario.relays))
+                behind = np.logical_or.reduce(sight) & ~np.logical_or.reduce(sight[~spell.split.cut])
+                spoke = np.zeros(network.scenario.users, bool)
+                held += _count_chatter(network, spell, np.flatnonzero(behind), spoke, threads)
+                held += len(network.script(spell.period).between(spell.start, spell.end, behind).troupe)
+    return held
+
+
 def _count_chatter(network: Network, spell: Spell, cohorts: Ints, spoke: Mask, threads: ThreadPoolExecutor) -> int:
     """Counts a few cohorts at a time, which keeps their users in the processor's cache, and marks who spoke."""
 
