@@ -8,8 +8,11 @@ import re
 from typing import NamedTuple
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import distinct
 from shoal.identity.clocks import AGREE_S, ClockErrors, all_errors, matches
 from shoal.records.record import decode_message, mixed
 from shoal.records.table import Stack
@@ -42,8 +45,9 @@ def copies_among(stack: Stack, inside: NDArray[np.bool_], nearby: NDArray[np.boo
     keys = message_keys(stack.user, stack.each(lambda part: part.id))
     rows = _repeated(keys)
     rows = rows[inside[rows] | nearby[rows]]
+    rows, twins = _without_twins(stack, rows, inside, keys)
     if not len(rows):
-        return Copies(rows, 0, rows)
+        return Copies(twins, 0, rows)
     errors, ts = all_errors(clocks), stack.at("ts", rows)
     under_id = mixed(mixed(keys[rows]) + stack.at("room", rows)) + mixed(stack.user[rows].astype(np.uint64))
     text = stack.texts(rows)
@@ -60,10 +64,23 @@ def copies_among(stack: Stack, inside: NDArray[np.bool_], nearby: NDArray[np.boo
     counting = _fullest(stack, rows[eligible], message[eligible], ts[eligible], is_cut[eligible])
 
     lost = ~is_inside[deciding] & (np.bincount(message[is_inside], minlength=len(deciding)) > 0)
-    earlier = np.unique(message[is_inside & ~is_inside[own] & (ts > ts[own])])
+    earlier = distinct(message[is_inside & ~is_inside[own] & (ts > ts[own])])
     spare = is_inside.copy()
     spare[eligible[counting]] = False
-    return Copies(rows[spare], len(earlier), rows[~is_inside & lost[message]])
+    return Copies(np.concatenate([twins, rows[spare]]), len(earlier), rows[~is_inside & lost[message]])
+
+
+def _without_twins(stack: Stack, rows: Rows, inside: NDArray[np.bool_], keys: NDArray[np.uint64]) -> tuple[Rows, Rows]:
+    """The rows that still have a rival, and those of the range that repeat another byte for byte.
+
+    After a relay's backlog, nearly every copy is such a twin, and needs none of the other rules.
+    """
+    own = np.flatnonzero(inside[rows])
+    hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, stack.records(rows[own])), np.uint64, len(own))
+    order, ordered = in_order(hashes + keys[rows[own]])
+    twins = own[order[~_starts(ordered)]]
+    rest = np.delete(rows, twins)
+    return rest[_repeated(keys[rest])], rows[twins]
 
 
 def _messages(
@@ -118,9 +135,9 @@ def _fullest(stack: Stack, rows: Rows, message: Rows, ts: NDArray[np.float64], i
     tied = ~starts & (ts[order] == ts[best][of_row]) & (is_cut[order] == is_cut[best][of_row])
     numbers, rivals = of_row[tied], order[tied]
     records = np.empty(len(rows), object)
-    read = np.union1d(rivals, best[numbers])
+    read = distinct(np.concatenate([rivals, best[numbers]]))
     records[read] = np.fromiter(_records(stack, rows[read]), object)
-    differs = records[rivals] != records[best[numbers]]  # nearly all ties are one record sent twice
+    differs = records[rivals] != records[best[numbers]]
     for number, rival in zip(numbers[differs].tolist(), rivals[differs].tolist(), strict=True):
         if _wording(records[rival]) < _wording(records[best[number]]):
             best[number] = rival

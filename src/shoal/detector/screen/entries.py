@@ -159,7 +159,10 @@ def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
     for part, tokens in enumerate(sliced(index.tokens, index.totals.slices)):
         marked, *lines = team.ask(_marked(index, counter.count(tokens), part), *along, in_all=cells)
         if lines:
-            along, in_lines = [], sliced(np.union1d(lines[0], visitors.tokens(*lines[1:])), index.totals.slices)
+            along, in_lines = (
+                [],
+                sliced(distinct(np.concatenate([lines[0], visitors.tokens(*lines[1:])])), index.totals.slices),
+            )
         marked[np.searchsorted(tokens, in_lines[part])] |= _FIXED
         dropped = np.searchsorted(tokens, links[part])
         marked[dropped[~_has(marked[dropped], Mark.TALK)]] |= _FIXED  # in a room that is not talking of the link
