@@ -127,11 +127,13 @@ class Traffic:
             *[[(guest, user)]] * 4,
             [(guest, earlier)],  # a chain
             [(earlier, user)],  # a name changes hands
-            [] if self.as_released else [(earlier, earlier)],  # a name is given back
+            [(earlier, earlier)],  # a name is given back
             [(guest, user), (guest, self.random.choice(self.users))],  # a tie
             [(guest, guest + "b"), (guest + "b", guest)],  # a loop
         ]
         for name, same_as in self.random.choice(shapes):
+            if self.as_released and name == same_as:
+                continue
             self.guests.append((name, same_as))
             self._sight({"id": next(self.ids), "ts": ts, "user": name, "same_as": self._spelling(same_as)}, 0.15)
 
