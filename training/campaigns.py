@@ -47,6 +47,11 @@ class Plan:
         return self.acts >= (2 if self.wording in WHOLE_TEXTS or self.linked else 3) or lure or raid
 
     @property
+    def floods(self) -> bool:
+        """Whether everyone posts one text again and again, at once. No small talk beforehand excuses that."""
+        return self.wording == "verbatim" and self.timing == "burst" and self.acts >= 3
+
+    @property
     def _once_is_enough(self) -> bool:
         gathered = self.place in ("one-room", "few-rooms", "room-a-turn")
         if self.linked or self.wording == "bare-link":
@@ -59,7 +64,12 @@ class Plan:
 def _plan(stage: Stage, wording: str) -> Plan:
     rng = stage.rng
     if wording == "verbatim" and stage.chance(0.3):
-        return Plan(wording, "burst", "one-room", rng.choice(["hijacked", "throwaway"]), stage.count(1, 3), False)
+        accounts = rng.choice(["hijacked", "throwaway", "covered"])
+        acts = stage.count(3, 6) if accounts == "covered" else stage.count(1, 3)
+        return Plan(wording, "burst", "one-room", accounts, acts, False)
+    if wording in ("verbatim", "short", "slogans", "parrot") and stage.chance(0.25):
+        timing = rng.choice(["burst", "taking-turns"])
+        return Plan(wording, timing, "one-room", "throwaway", stage.count(2, 10), False)
     if wording in ("keywords", "ordinary-words") and stage.chance(0.3):
         timing = "waves" if wording == "ordinary-words" or stage.chance(0.7) else "scattered"
         if (plan := Plan(wording, timing, "home", "hijacked", stage.count(2, 8), False)).is_fair:
@@ -143,7 +153,7 @@ def campaign(stage: Stage) -> None:
             stage.say(*act)
         for _ in range(stage.about(cover, 0.4) if plan.accounts == "covered" and acts else 0):
             room = rng.choice(acts)[1]
-            if not cover_there or (plan.place == "one-room" and len(stage.present[room]) < size):
+            if not cover_there or (plan.place == "one-room" and len(stage.present[room]) < size and not plan.floods):
                 room = stage.any_room()
             line = stage.any_line().text if stolen else " ".join(stage.talk())
             stage.say(stage.any_time(), room, user, line, takes_part=False)

@@ -2,8 +2,10 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from training.stage import PERIOD_S, Stage
+from training.wording import WORDINGS
 
 
 @dataclass(frozen=True)
@@ -92,9 +94,16 @@ def chant(stage: Stage) -> None:
 
 
 def stream(stage: Stage) -> None:
-    """A live stream's chat. Most viewers speak once or twice, and much of it echoes others or repeats themselves."""
-    rng, viewers = stage.rng, stage.newcomers(stage.count(150, 3000))
-    room, emotes = stage.open_room(viewers[:400]), stage.subject(stage.count(10, 150), 0.8)
+    """Live streams' chat. The streams of one platform share its emotes and its stock jokes."""
+    emotes, rooms = stage.subject(stage.count(10, 150), 0.8), stage.rng.choice([1, 1, 1, 3, 8])
+    jokes = [stage.sentence(stage.count(2, 25), 0.3) for _ in range(stage.count(2, 12))]
+    for _ in range(rooms):
+        _one_stream(stage, stage.newcomers(stage.count(60, 3000 // rooms)), emotes, jokes)
+
+
+def _one_stream(stage: Stage, viewers: list[str], emotes: list[str], jokes: list[list[str]]) -> None:
+    """Most viewers speak once or twice, and much of it echoes others or repeats themselves."""
+    rng, room = stage.rng, stage.open_room(viewers[:400])
     spread, longest = rng.uniform(0.8, 1.7), rng.choice([3, 6, 12])
     echo, again, memory = rng.uniform(0.1, 0.55), rng.uniform(0, 0.35), stage.between(5, 60)
     keenness = [min(rng.lognormvariate(0, spread), 60) for _ in viewers]
@@ -110,11 +119,43 @@ def stream(stage: Stage) -> None:
             words = max(rng.choices(said[-int(memory) :], k=rng.randint(1, 2)), key=len)
         elif stage.chance(0.35):
             words = [stage.zipf(emotes) for _ in range(stage.count(1, 3))] * stage.count(1, 4)
+        elif stage.chance(0.02):
+            words = rng.choice(jokes)
         else:
             words = stage.sentence(stage.count(8, 30)) if stage.chance(0.02) else stage.talk(emotes, 0.2, longest)
         said.append(words)
         last[user] = words
         stage.say(at, room, user, _typed(stage, words, 0.1))
+
+
+def _any_words(stage: Stage, *, unlike: tuple[str, ...]) -> Callable[[int], str]:
+    """The text for a turn, worded as a campaign's might be, and typed with more or less care."""
+    rng = stage.rng
+    wording = WORDINGS[rng.choice([kind for kind in WORDINGS if kind not in ("unrelated", *unlike)])](stage)
+    own = max(0, rng.uniform(-0.2, 0.5))
+    return lambda turn: _typed(stage, wording(rng.randrange(12), turn), own)
+
+
+def room_craze(stage: Stage) -> None:
+    """One room takes up any kind of wording, at any times. What makes it a crowd is only how people take part: a few
+    often and most once, beside their other talk, while the room goes on.
+    """
+    rng, folk, text = stage.rng, community(stage, 900), _any_words(stage, unlike=("bare-link",))
+    lurkers = stage.newcomers(int(len(folk.keenness) * rng.choice([0, 0, 0.3, 1]) * rng.random()))
+    folk = Community(folk.room, folk.keenness | dict.fromkeys(lurkers, 0.6), [])
+    turns = stage.count(1, 8)
+    share, delay = stage.between(0.08, 1) / turns**0.5, stage.between(4, 200)
+    for turn in range(turns):
+        _react(stage, folk, 0.8 * stage.any_time(), share * rng.uniform(0.4, 1.2), delay, partial(text, turn))
+
+
+def word_of_mouth(stage: Stage) -> None:
+    """People say something with no link in their own rooms, in any kind of wording, and most of them once."""
+    text = _any_words(stage, unlike=("bare-link", "padded", "parrot"))
+    at, fade, again = 0.7 * stage.any_time(), stage.between(10, 600), stage.rng.choice([0, 0.1, 0.4])
+    for user in stage.regulars(stage.count(10, 400)):
+        for turn in range(1 + stage.about(again, 1)):
+            stage.say(at + stage.rng.expovariate(1 / fade), stage.home[user], user, text(turn))
 
 
 def pasted_joke(stage: Stage) -> None:
@@ -360,6 +401,8 @@ CROWDS = {
         cheering,
         chant,
         stream,
+        room_craze,
+        word_of_mouth,
         pasted_joke,
         song,
         giveaway,
@@ -384,8 +427,7 @@ CROWDS = {
 
 
 def crowd(stage: Stage) -> None:
-    kind = stage.rng.choice(
-        [*CROWDS, "cheering", "language", "pasted-joke", "news", "notices", "stream", "bridge", "openers"]
-    )
+    common = ["cheering", "language", "pasted-joke", "news", "notices", "stream", "bridge", "openers"]
+    kind = stage.rng.choice([*CROWDS, *common, "room-craze", "room-craze"])
     stage.begin(False, kind)
     CROWDS[kind](stage)

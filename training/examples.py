@@ -51,14 +51,19 @@ class Examined(NamedTuple):
 def examine(table: Table, question: Question, casts: list[Cast]) -> Examined:
     index = Index.of(table, question, Team.solo())
     verdicts, matches, _ = judged(index, UNTRAINED, Team.solo())
+    users = (index.user[matches.acts_of(verdict.candidate)].tolist() for verdict in verdicts)
+    return labelled(verdicts, [frozenset(index.table.names[user] for user in each) for each in users], casts)
+
+
+def labelled(verdicts: Sequence[Verdict], people: Sequence[frozenset[str]], casts: list[Cast]) -> Examined:
+    """A tie between two casts goes to the first, so that every run gives the same weights."""
     casts_of: dict[str, list[int]] = {}
     for number, cast in enumerate(casts):
         for member in cast.members:
             casts_of.setdefault(member, []).append(number)
     examples = []
-    for verdict in verdicts:
-        members = frozenset(index.table.names[user] for user in index.user[matches.acts_of(verdict.candidate)].tolist())
-        shares = Counter(number for member in members for number in casts_of.get(member, ())).most_common()
+    for verdict, members in zip(verdicts, people, strict=True):
+        shares = Counter(sorted(number for member in members for number in casts_of.get(member, ()))).most_common()
         guilt = [(number, count / len(members)) for number, count in shares if casts[number].guilty]
         if guilt and guilt[0][1] >= GUILTY:
             examples.append(Example(verdict, members, True, guilt[0][0]))

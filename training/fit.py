@@ -24,6 +24,16 @@ WEIGHTS = Path(shoal.detector.judge.__file__).with_name("weights.json")
 SCENES = 1600
 SMALL_SHARE = 7 / 16
 NOTICE_REPEATS, NOTICE_WORDS, NOTICE_WEIGHT = 8, 16, 0.3
+FLOOD = {
+    "repeats": (2.5, np.inf),
+    "unevenness": (0, 0.4),
+    "outsiders": (0, 0.45),
+    "shared_words": (4, np.inf),
+    "duration": (0, 0.15),
+    "silent": (0.8, 1),
+}
+"""The features of accounts that all post one text again and again, at once."""
+COVERED_WEIGHT = 10
 
 
 class Labelled(NamedTuple):
@@ -47,7 +57,11 @@ class Labelled(NamedTuple):
         features, guilty, weight, kinds = zip(*rows, strict=True)
         return cls(np.array(features), np.array(guilty), np.array(weight), list(kinds))
 
-    def with_notices(self) -> "Labelled":
+    def widened(self) -> "Labelled":
+        """With the examples that the scenes have too few of."""
+        return self._with_notices()._with_small_talk()
+
+    def _with_notices(self) -> "Labelled":
         """Adds each short campaign with no link and no rhythm again, as a notice that names its own sender.
 
         A platform's notices can take any such shape, and the few that are drawn do not teach that the name decides.
@@ -57,9 +71,22 @@ class Labelled(NamedTuple):
         at = np.flatnonzero(self.guilty & plain & (value["length"] <= NOTICE_WORDS) & (value["own_name"] == 0))
         named = self.features[at]
         named[:, NAMES.index("own_name")] = 1
-        added = named, np.zeros(len(at), bool), self.weight[at] * NOTICE_WEIGHT
-        features, guilty, weight = map(np.concatenate, zip(self[:3], added, strict=True))
-        return Labelled(features, guilty, weight, self.kinds + [("notices",)] * len(at))
+        return self._plus(named, np.zeros(len(at), bool), self.weight[at] * NOTICE_WEIGHT, [("notices",)] * len(at))
+
+    def _with_small_talk(self) -> "Labelled":
+        """Adds each flood again, from accounts that also say a few ordinary lines in its rooms. That is no excuse."""
+        bounds = np.array([FLOOD.get(name, (-np.inf, np.inf)) for name in NAMES]).T
+        at = np.flatnonzero(self.guilty & ((bounds[0] <= self.features) & (self.features <= bounds[1])).all(1))
+        covered, random = self.features[at], np.random.default_rng(0)
+        ranges = {"silent": (0, 0.1), "at_home": (0.9, 1.1), "devotion": (0.35, 0.8), "room_talk": (0.02, 0.5)}
+        for name, (low, high) in ranges.items():
+            covered[:, NAMES.index(name)] = random.uniform(low, high, len(at)).clip(max=1)
+        kinds = [(*self.kinds[row], "covered") for row in at]
+        return self._plus(covered, self.guilty[at], self.weight[at] * COVERED_WEIGHT, kinds)
+
+    def _plus(self, features: Array, guilty: Array, weight: Array, kinds: list[tuple[str, ...]]) -> "Labelled":
+        features, guilty, weight = map(np.concatenate, zip(self[:3], (features, guilty, weight), strict=True))
+        return Labelled(features, guilty, weight, self.kinds + kinds)
 
     def without(self, kind: str) -> tuple[Array, Array, Array]:
         kept = np.array([kind not in kinds for kinds in self.kinds])
@@ -96,7 +123,7 @@ def main() -> None:
     if missing := [file for file, _ in args.chat if not Path(file).is_file()]:
         parser.error(f"no such file: {missing[0]}")
     with ProcessPoolExecutor(args.workers) as pool:
-        rows = Labelled.of(examined(pool, fitting_seeds(args.scenes), args.chat)).with_notices()
+        rows = Labelled.of(examined(pool, fitting_seeds(args.scenes), args.chat)).widened()
     weights = fitted(rows.features, rows.guilty, rows.weight, [credit for _, credit in args.chat])
     args.out.write_bytes(msgspec.json.encode(weights) + b"\n")
     print(f"Fitted on {len(rows.guilty):,} candidates, {rows.guilty.sum():,} of them campaigns. Wrote {args.out}.")

@@ -7,8 +7,8 @@ from shoal.arrays import Array
 from shoal.detector.judge.features import FEATURES, NAMES
 from shoal.detector.judge.model import PARTS_OF_A_NAT, Weights
 
-TREES, DEPTH = 300, 4
-THRESHOLD = 0.6
+TREES, DEPTH = 500, 4
+THRESHOLD = 0.7
 """Above even odds, since accusing a crowd is worse than missing a doubtful campaign (journal/judge.md)."""
 
 
@@ -18,9 +18,9 @@ def fitted(features: Array, guilty: Array, weight: Array, credit: list[str]) -> 
         max_iter=TREES,
         max_depth=DEPTH,
         learning_rate=0.08,
-        min_samples_leaf=40,
+        min_samples_leaf=20,
         l2_regularization=3,
-        max_features=0.3,
+        max_features=0.5,
         monotonic_cst=[int(feature.sign) for feature in FEATURES],
         early_stopping=False,
         random_state=0,

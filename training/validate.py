@@ -103,7 +103,7 @@ def main() -> None:
     parser.add_argument("--model", choices=MODELS, default="trees")
     args = parser.parse_args()
     with ProcessPoolExecutor(args.workers) as pool:
-        rows = Labelled.of(examined(pool, fitting_seeds(args.scenes), args.chat)).with_notices()
+        rows = Labelled.of(examined(pool, fitting_seeds(args.scenes), args.chat)).widened()
         tests = examined(pool, range(FIRST_TEST_SEED, FIRST_TEST_SEED + args.tests), args.chat)
         validate(pool, rows, tests, args.model)
     print("Calibration:", calibration(rows, Labelled.of(tests)))

@@ -16,7 +16,7 @@ from shoal.records.record import stable_hashes
 from shoal.records.table import Table
 from shoal.traffic.scenario import PRESETS, Scenario
 from shoal.traffic.score import score
-from tests.support.chat import PERIOD, START, generated
+from tests.support.chat import PERIOD, START, central, generated
 
 HOURS = Question(START, START + 6 * 3600)
 
@@ -41,6 +41,13 @@ def test_hours_still_show_a_slow_campaign():
     records, facts = generated(replace(PRESETS["slow-campaign"].scenario, users=500, messages=6, sizes=(20,)), 6 * 3600)
     groups = detect_in_range(Table.of(records), HOURS, Team.solo()).groups
     assert score(facts, [group.members for group in groups]).mean_f1("hard") >= 0.9
+
+
+def test_a_slow_campaign_is_found_among_its_members_many_habits():
+    preset = PRESETS["slow-campaign"]
+    records, facts = generated(replace(preset.scenario, seed=302), preset.seconds)
+    groups = central(Table.of(records), HOURS).groups
+    assert min(match.f1 for match in score(facts, [group.members for group in groups]).matches) >= 0.9
 
 
 def test_a_period_pays_nothing():

@@ -14,6 +14,21 @@ def one_flood_of_one_word(chat):
     return [people]
 
 
+def a_flood_after_some_small_talk(chat):
+    room, text = chat.any_room(), chat.rare(4) + chat.filler(6)
+    people = chat.newcomers(20, room, messages=3)
+    for person in people * 3:
+        chat.say(person, 400 + chat.random.uniform(0, 20), text)
+    return [people]
+
+
+def a_dozen_accounts_flooding_in_turn(chat):
+    people, text, room = chat.newcomers(12), chat.rare(2) + chat.filler(8), chat.any_room()
+    for at, person in enumerate(people * 4):
+        chat.say(person, 200 + 6 * at, text, room)
+    return [people]
+
+
 def one_text_once_each_from_new_accounts(chat):
     people, text = chat.newcomers(30), chat.rare(5) + chat.filler(4)
     for person in people:
@@ -125,6 +140,8 @@ def a_relay_that_flushes_every_minute(chat):
     "campaign",
     [
         one_flood_of_one_word,
+        a_flood_after_some_small_talk,
+        a_dozen_accounts_flooding_in_turn,
         one_text_once_each_from_new_accounts,
         one_link_in_ordinary_sentences,
         a_new_hashtag_in_every_wave,
@@ -202,7 +219,8 @@ def test_a_wave_that_few_members_join_is_not_a_second_group(second, strangers, f
     people = chat.newcomers(60)
     for turn in range(100, 800, 160):
         chat.lockstep(people, chat.rare(8), [turn], says=8, filler=0)
-    chat.lockstep(people[:12] + chat.newcomers(strangers), chat.rare(8), [second], says=8, filler=0)
+    turns = [second] * (2 if strangers else 1)  # Once each, in their own rooms, might be word of mouth.
+    chat.lockstep(people[:12] + chat.newcomers(strangers), chat.rare(8), turns, says=8, filler=0)
     group, *others = central(chat.table()).groups
     assert (group.members, group.pattern) == (sorted(people), "lockstep")
     assert [other.pattern for other in others] == ["flood"] * floods
