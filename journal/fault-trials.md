@@ -36,6 +36,7 @@ that it did publish hold:
 | `far-region` | A listing of six seconds took 50 s | It fetched each window in turn, and twice. |
 | `random-joint-faults`, on a machine with four times too much work | Unhealthy for two minutes after every node was back | A failed range's next try stood last in the queue, and each refresh cut the first reissue short. |
 | `region-lost` | A node that woke from a pause rejected good lines as ahead of its clock | It took its mates' times from answers that had waited out the pause. An answer now only bounds a mate's clock. |
+| `random-joint-faults` | A node died as it woke from a pause | It read TCP's counts from a link that had just closed, for which uvloop raises `ValueError` and not `OSError`. |
 | Simulator seed 401909 | A failed range waited 8 periods after every node was back | It only overlapped a deadly range, and was charged for tries that it never had. |
 
 A reissue that takes longer than the gap between two refreshes is cut short by each. With seven times too much work on the

@@ -143,7 +143,7 @@ class Channel(asyncio.Protocol):
 
 def _keep_alive(connection: socket.socket | None) -> None:
     if connection is not None:
-        with contextlib.suppress(OSError):  # it has just been reset
+        with contextlib.suppress(OSError, ValueError):  # it has just been reset
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             if hasattr(socket, "TCP_KEEPIDLE"):
                 connection.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, KEEP_ALIVE_S)

@@ -16,6 +16,6 @@ class Segments(NamedTuple):
 def segments_of(connection: socket.socket | None) -> Segments:
     """Since it was opened."""
     if connection is not None and hasattr(socket, "TCP_INFO"):
-        with contextlib.suppress(OSError, struct.error):
+        with contextlib.suppress(OSError, ValueError, struct.error):  # uvloop's closed sockets raise ValueError
             return Segments(*_TCP_INFO.unpack(connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_INFO.size)))
     return Segments()
