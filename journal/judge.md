@@ -37,7 +37,7 @@ Candidates given 0.17, 0.39, 0.61 and 0.82 were campaigns 0.18, 0.37, 0.63 and 0
 | 0.7 | 0.920 | 0.13 |
 | 0.8 | 0.909 | 0.06 |
 
-We took 0.6. The smaller real flood, ten accounts with one word, gets about 0.7.
+We took 0.6 at first, since the smaller real flood, ten accounts with one word, got about 0.7. See "New crowds" below.
 
 **New campaigns cost little, and new crowds cost much.** Left out, live streams gave 134 groups in the 200 scenes, notices 76,
 news 65, another language 30 and bridges 27. The judge is only as good as its list of crowds. Real chat showed this twice. In
@@ -66,7 +66,47 @@ Several hundred candidates cost about 1 ms each a round to learn, too much for t
 which the seats of the trunk share them, and timing candidates ride along. At 2,000,000 users, 27 candidates of passing mentions held 94% of all
 members, so those are dropped after one round.
 
+## New crowds
+
+We guessed that a plainer model would accuse fewer unknown crowds. It did not: at equal F1 every model is about the same, and the
+threshold is the lever. Here a quarter of the kinds is left out at a time. Each cell is unseen F1 and innocent groups a run.
+
+| Model, on about 1,000 scenes | At 0.6 | At 0.75 | At 0.85 |
+|---|---|---|---|
+| 300 trees of depth 4 | 0.903, 1.20 | 0.888, 0.68 | 0.861, 0.52 |
+| Depth 2 | 0.898, 1.05 | 0.876, 0.64 | 0.850, 0.45 |
+| Depth 3, an eighth of the features at each test | 0.886, 1.27 | 0.859, 0.56 | 0.832, 0.39 |
+| Six more features that may count one way only | 0.897, 1.06 | 0.878, 0.59 | 0.852, 0.41 |
+| Seven two-way features dropped | 0.895, 1.11 | 0.879, 0.64 | 0.857, 0.42 |
+
+What held the threshold down was the small real flood. With 500 trees on smaller leaves, and more small floods in the scenes, it
+gets 0.87. Two crowds that borrow any campaign's wording joined the scenes, as did streams that share their jokes. At 0.7, one kind
+left out at a time gives F1 0.903 and 1.17 innocent groups, against 0.902 and 1.91; seen kinds give 0.931 and 0.10. We stopped at 0.7
+because a name dropped once by each of many new accounts gets 0.72. The price was three runs in the floor's table, and one group in
+the Gitter history. Of the 1.17, streams give 0.34, and notices, bridges and other languages 0.52: a fit without those cannot learn
+the one feature that gives each away.
+
+A flood whose accounts first said three ordinary lines in the room got 0.45. More such scenes did not move it, since songs and pasted
+jokes fill the same place. Adding every even flood again with small talk, at ten times the weight, gives 0.9.
+
+## Slow campaigns
+
+We blamed the single cell for the missed slow campaigns, but halving the floors found no more. Their keywords failed the test of
+company: over six hours each member has dozens of habits, which swamp what the members share. A long range now asks no more of a lone
+keyword than of one in company, and the preset's F1 went from 0.80 to 0.996. The four repeats count only in long ranges too. In a
+quarter hour they took confirm from 248 to 691 MB at 400 seats.
+
+Seven moments of 20 members were missed because six sets of noise ranked above them. Twenty sets find 9 runs of 10, against 7.
+
+## Small talk
+
+On room-shaped chat of 2,000,000 users, 4,197 of 4,272 candidates were rooms' topics, and confirm took 375 s on one core. A cap on
+seeds would let one campaign push out another, so each is judged by its own first tally: regulars, in one room each, with few
+words in common, which others say too, and in no sharp waves. With that and the two repeats, 416 candidates are left, confirm takes 38 s, and
+F1 is 0.997. Of about 1,000 campaigns in other scenes the rule lost one, whose members roamed, so roamers are now exempt. Going by the best
+word alone lost a slow campaign with a pool of six words.
+
 ## Not solved
 
-Staged dialogues reach only 0.74, since the askers share no word with the sellers. Members who say one word of a large pool, a few times,
-come out as a group for each word.
+Staged dialogues reach only 0.73, since the askers share no word with the sellers. Members who say one word of a large pool, a few times,
+come out as a group for each word, and each word is still a seed.
