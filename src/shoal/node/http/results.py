@@ -10,7 +10,7 @@ from shoal.node.http.web import Refusal, allow, json, read_json, read_parameters
 from shoal.node.parts import parts_of
 from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
-from shoal.runtime.tasks import PASSING, together
+from shoal.runtime.tasks import PASSING
 from shoal.runtime.terminal import moment
 from shoal.windows.seal.listing import SealedWindow
 
@@ -94,8 +94,8 @@ async def list_messages(request: web.Request) -> web.StreamResponse:
 async def list_seals(request: web.Request) -> web.Response:
     keeper, asked = parts_of(request).keeper, read_parameters(request, Range)
     settings = (await keeper.calendar.refresh()).settings
-    lanes = await together(keeper.seals.scan(lane, settings.slots(*asked.seconds)) for lane in range(settings.lanes))
-    return json([SealedWindow.of(seal, settings) for seals in lanes for seal in seals if seal.records])
+    seals = await keeper.seals.scan_all(settings.lanes, settings.slots(*asked.seconds))
+    return json([SealedWindow.of(seal, settings) for seal in seals if seal.records])
 
 
 @routes.get("/v1/objects/{digest:[0-9a-f]+}")

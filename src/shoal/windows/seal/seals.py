@@ -124,6 +124,12 @@ class Seals:
         entries = await self._ledger.scan(_key(lane, slots.start), _key(lane, slots.stop))
         return [msgspec.json.decode(entry.value, type=Seal) for entry in entries.values()]
 
+    async def scan_all(self, lanes: int, slots: range) -> list[Seal]:
+        """The same for every lane, in one pass. Hundreds of scans at once would time out at a distant ledger."""
+        entries = await self._ledger.scan(_key(0, slots.start), _key(lanes - 1, slots.stop))
+        seals = (msgspec.json.decode(entry.value, type=Seal) for entry in entries.values())
+        return [seal for seal in seals if seal.slot in slots]
+
     async def catch_up(self, lane: int, slots: Sequence[int], afresh: bool = False) -> None:
         """Learns, in one read, whichever of these ascending slots are sealed."""
         if unknown := [slot for slot in slots if afresh or (lane, slot) not in self.known]:
