@@ -26,7 +26,7 @@ def shoal_run(tensor):
 
 def pyttb_run(tensor, dense, fit):
     """Seconds, sweeps and fit when pyttb first reaches `fit`, or stops gaining. Building its tensor is not timed."""
-    peer = pyttb.sptensor(np.c_[tensor.user, tensor.keyword, tensor.bin], tensor.value[:, None], tensor.shape)
+    peer = pyttb.sptensor(np.c_[tensor.subject, tensor.variable, tensor.bin], tensor.value[:, None], tensor.shape)
     peer = peer.to_tensor() if dense else peer
     rng = np.random.default_rng(0)
     factors, fits = [rng.random(shape) for shape in zip(tensor.shape, RANKS, strict=True)], [0.0]

@@ -42,9 +42,9 @@ def scripted(groups, bins_of, members=10, words=4, bins=30):
 
 def rows_of(tensor, users):
     """The part of the tensor that these sorted users said."""
-    kept = np.isin(tensor.user, users)
-    local = np.searchsorted(users, tensor.user[kept])
-    return Sparse(local, tensor.keyword[kept], tensor.bin[kept], tensor.value[kept], (len(users), *tensor.shape[1:]))
+    kept = np.isin(tensor.subject, users)
+    local = np.searchsorted(users, tensor.subject[kept])
+    return Sparse(local, tensor.variable[kept], tensor.bin[kept], tensor.value[kept], (len(users), *tensor.shape[1:]))
 
 
 def split(tensor, size):
@@ -64,7 +64,7 @@ def model_of(tensor, shares=None, least_energy=LEAST_ENERGY):
 
 
 def user_factor(model, tensor):
-    return np.hstack([np.zeros((tensor.shape[0], 0)), *(block.user_factor(tensor) for block in model.blocks)])
+    return np.hstack([np.zeros((tensor.shape[0], 0)), *(block.subject_factor(tensor) for block in model.blocks)])
 
 
 def groups_of(users):

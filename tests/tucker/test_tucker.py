@@ -16,14 +16,14 @@ TENSOR, PLANTED = planted(users=1500, keywords=800, groups=20, noise_per_user=6)
 
 def dense(tensor):
     array = np.zeros(tensor.shape)
-    np.add.at(array, (tensor.user, tensor.keyword, tensor.bin), tensor.value)
+    np.add.at(array, (tensor.subject, tensor.variable, tensor.bin), tensor.value)
     return array
 
 
 def rebuilt(model, tensor):
     array = np.zeros(tensor.shape)
     for block in model.blocks:
-        array[:, block.keywords] += np.tensordot(block.user_factor(tensor), block.loadings(), 1)
+        array[:, block.variables] += np.tensordot(block.subject_factor(tensor), block.loadings(), 1)
     return array
 
 
@@ -58,7 +58,7 @@ def test_the_factors_are_orthonormal_and_give_the_stated_fit():
     tensor, _ = planted(users=200, keywords=80, groups=4, noise_per_user=4)
     model, array = model_of(tensor, split(tensor, 3), least_energy=0.0503), dense(tensor)
     for block in model.blocks:
-        for factor in block.user_factor(tensor), block.keyword_factor, block.time_factor:
+        for factor in block.subject_factor(tensor), block.variable_factor, block.time_factor:
             np.testing.assert_allclose(factor.T @ factor, np.eye(factor.shape[1]), atol=1e-5)
     residual = array - rebuilt(model, tensor)
     assert 0.1 < model.fit == pytest.approx(1 - np.square(residual).sum() / np.square(array).sum(), rel=1e-5)
@@ -69,14 +69,14 @@ def test_each_block_fits_as_well_as_tensorly_at_its_ranks():
     blocks, array = model_of(tensor, split(tensor, 8)).blocks, dense(tensor)
     assert sum(len(block.core) for block in blocks) >= len(groups)
     for block in blocks:
-        core, _ = tucker(array[:, block.keywords], block.core.shape, n_iter_max=200, tol=1e-7)
+        core, _ = tucker(array[:, block.variables], block.core.shape, n_iter_max=200, tol=1e-7)
         assert np.square(block.core).sum() == pytest.approx(np.square(core).sum(), rel=0.01)
 
 
 def test_merged_summaries_are_exact_and_smaller_than_the_rows():
     tensor = scripted(6, lambda group: (group, 9), members=200, words=2)
     noise = np.random.default_rng(0).random(len(tensor.value))
-    tensor = dataclasses.replace(tensor, value=np.where(tensor.user < 600, noise, 0.5))
+    tensor = dataclasses.replace(tensor, value=np.where(tensor.subject < 600, noise, 0.5))
     leaves = [compressed(summary_of(rows_of(tensor, share))) for share in split(tensor, 5)]
     merged, pooled = compressed(stacked(leaves)), summary_of(tensor)
     assert len(merged.lengths) == 3 * 4 + 3 * 1
@@ -125,7 +125,7 @@ def test_the_model_takes_four_hops():
 def test_identical_groups_are_all_found_in_the_same_way_on_every_split(groups, bins_of, same_words):
     tensor = scripted(groups, bins_of, words=8)
     if same_words:
-        tensor = dataclasses.replace(tensor, keyword=tensor.keyword % 8)
+        tensor = dataclasses.replace(tensor, variable=tensor.variable % 8)
     expected = model_of(tensor)
     assert (
         sorted(map(list, groups_of(user_factor(expected, tensor)))) == np.arange(groups * 10).reshape(-1, 10).tolist()
@@ -136,13 +136,13 @@ def test_identical_groups_are_all_found_in_the_same_way_on_every_split(groups, b
 
 def test_faint_groups_are_told_apart_beside_many_loud_ones():
     tensor = scripted(40, lambda group: range(30), members=5, words=12)
-    tensor = dataclasses.replace(tensor, value=tensor.value * np.where(tensor.user < 50, 0.1, 1))
+    tensor = dataclasses.replace(tensor, value=tensor.value * np.where(tensor.subject < 50, 0.1, 1))
     assert found(np.arange(200).reshape(40, 5), tensor, model_of(tensor, split(tensor, 3), 0.1)) == 1
 
 
 def test_a_sample_gives_the_model_of_the_whole():
     tensor = scripted(2, lambda group: (group, 9), members=100)
-    stands_for = np.where(tensor.user % 4, 0, 4.0)
+    stands_for = np.where(tensor.subject % 4, 0, 4.0)
     sampled = decomposing.decompose(tensor, 0.2, Team.solo(), lambda block: block, stands_for)
     assert_same(sampled, model_of(tensor), tensor)
     np.testing.assert_allclose(sampled.blocks[0].totals, 10)
@@ -150,7 +150,7 @@ def test_a_sample_gives_the_model_of_the_whole():
 
 def test_the_order_of_entries_does_not_matter(reference):
     order = np.random.default_rng(1).permutation(len(TENSOR.value))
-    tensor = Sparse(TENSOR.user[order], TENSOR.keyword[order], TENSOR.bin[order], TENSOR.value[order], TENSOR.shape)
+    tensor = Sparse(TENSOR.subject[order], TENSOR.variable[order], TENSOR.bin[order], TENSOR.value[order], TENSOR.shape)
     assert_same(model_of(tensor), reference, TENSOR)
 
 

@@ -34,16 +34,16 @@ def factors_of(index: Index) -> Model[Factors]:
     """For an index that one seat holds whole."""
     team = Team.solo()
     tensor, _, stands_for = scaled(index, screen(index, team)[0], team)
-    order = np.argsort(tensor.keyword)
-    keywords = tensor.keyword[order].astype(np.int64)
+    order = np.argsort(tensor.variable)
+    keywords = tensor.variable[order].astype(np.int64)
 
     def read(block: Block) -> Factors:
-        starts, ends = (np.searchsorted(keywords, block.keywords, side) for side in ("left", "right"))
+        starts, ends = (np.searchsorted(keywords, block.variables, side) for side in ("left", "right"))
         at = order[ranges(starts, ends - starts)]
-        users, user = np.unique(tensor.user[at], return_inverse=True)
-        part = Sparse(user, tensor.keyword[at], tensor.bin[at], tensor.value[at], (len(users), *tensor.shape[1:]))
-        words = (block.keywords % (1 << WORD_BITS)).astype(np.uint64)
-        return Factors(users, words, block.core, block.user_factor(part), block.keyword_factor, block.time_factor)
+        users, user = np.unique(tensor.subject[at], return_inverse=True)
+        part = Sparse(user, tensor.variable[at], tensor.bin[at], tensor.value[at], (len(users), *tensor.shape[1:]))
+        words = (block.variables % (1 << WORD_BITS)).astype(np.uint64)
+        return Factors(users, words, block.core, block.subject_factor(part), block.variable_factor, block.time_factor)
 
     model = decompose(tensor, CLEAR.component, team, read, stands_for)
     assert model is not None  # a team of one is its own root

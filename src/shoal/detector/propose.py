@@ -63,10 +63,10 @@ def propose(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) 
 def _components(block: Block, floors: Floors) -> _Components:
     """A cell's loading over its total is the mean score of those who said it. Squared scores add up to 1."""
     keyword, bin_ = np.divmod(block.cells, len(block.time_factor))
-    keyword = np.searchsorted(block.keywords, keyword)
+    keyword = np.searchsorted(block.variables, keyword)
     loadings = block.loadings()[:, keyword, bin_].clip(0)
     energy = np.square(loadings)
-    anchor = (np.add.reduceat(energy, runs(keyword)[0], axis=1) * tie_breaks(block.keywords)).argmax(1)
+    anchor = (np.add.reduceat(energy, runs(keyword)[0], axis=1) * tie_breaks(block.variables)).argmax(1)
     breadth = (energy * (keyword != anchor[:, None])).sum(1)
     energy *= keyword == anchor[:, None]
     typical = (energy * loadings / block.totals).sum(1) / (energy.sum(1) + np.finfo(float).tiny)
@@ -79,7 +79,7 @@ def _components(block: Block, floors: Floors) -> _Components:
     kept = loads | (np.abs(weights) > LEAST_LOADING * _LARGEST)
     return _Components(
         sizes[many].astype(np.int32),
-        block.keywords[anchor[many]],
+        block.variables[anchor[many]],
         LEAST_SCORE * typical[many] * scale,
         kept.sum(1),
         block.cells[kept.nonzero()[1]],
@@ -98,9 +98,9 @@ def _seeds(components: _Components, tensor: Sparse, message: Array) -> list[Seed
     entry, cell = order[ranges(starts, ends - starts)], np.repeat(np.arange(len(starts)), ends - starts)
     count = len(components.sizes)
     component = np.repeat(np.arange(count), components.lengths)[cell]
-    pairs, pair = np.unique(component << 32 | tensor.user[entry], return_inverse=True)
+    pairs, pair = np.unique(component << 32 | tensor.subject[entry], return_inverse=True)
     score = np.bincount(pair, tensor.value[entry] * components.weights[cell])
-    anchored = np.bincount(pair, tensor.keyword[entry] == components.anchors[component]) > 0
+    anchored = np.bincount(pair, tensor.variable[entry] == components.anchors[component]) > 0
     chosen = (anchored & (score > components.least_scores[pairs >> 32]))[pair] & components.loads[cell]
     of_seed, messages = np.divmod(distinct(component[chosen] << 32 | message[entry[chosen]]), 1 << 32)
     edges = pairwise(np.searchsorted(of_seed, np.arange(count + 1)).tolist())

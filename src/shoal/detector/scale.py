@@ -84,14 +84,14 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     cell_total, promise = weighed.T
     at = np.flatnonzero(promise + accompanied >= _ALONE)
     tensor = Sparse(
-        user=user[at],
-        keyword=word[at],
+        subject=user[at],
+        variable=word[at],
         bin=bin_[at],
         value=(weight[at] * mass[at] / np.sqrt(user_total[at] * cell_total[at])).astype(np.float32),
         shape=(len(index.activity), 1 << _KEYWORD_BITS, len(index.bins)),
     )
     stands_for = np.maximum(1, cell_total[at] / FULL_CELL)
-    return Scaled(tensor, entries.message[at], np.where(index.draw[tensor.user] * stands_for < 1, stands_for, 0))
+    return Scaled(tensor, entries.message[at], np.where(index.draw[tensor.subject] * stands_for < 1, stands_for, 0))
 
 
 def _masses(weight: Array, new_user: Array, bin_: Array, most: Array) -> Array:

@@ -1,4 +1,4 @@
-"""Blocks of keywords that the same users say. The tensor is nearly block diagonal, so each can be solved alone."""
+"""Blocks of variables that the same subjects have. The tensor is nearly block diagonal, so each can be solved alone."""
 
 import numpy as np
 import scipy.sparse
@@ -10,25 +10,25 @@ from shoal.tucker.summary import Summary
 from shoal.tucker.tensor import Matrix
 
 ROUNDS = 3
-"""Keywords join, and then blocks do: two halves of a long script are more alike than any two of its words."""
+"""Variables join, and then blocks do: two halves of a large block are more alike than any two of its variables."""
 LEAST_COSINE = 0.1503
-"""Between two blocks' columns of users."""
+"""Between two blocks' columns of subjects."""
 NEARLY_BEST = 0.6007
-"""A link must be this close to the best of both its ends, so that a common word does not join two groups."""
+"""A link must be this close to the best of both its ends, so that a common variable does not join two blocks."""
 MOST_CELLS = 1000
 """A larger block is slow to solve, so its links must be `STRICTER`, until they reach `SURE_COSINE`."""
 STRICTER, SURE_COSINE = 1.3, 0.6
 
 
 def blocks_of(summary: Summary, bins: int) -> Array:
-    """The block of each of the summary's cells. A keyword's cells stay together."""
+    """The block of each of the summary's cells. A variable's cells stay together."""
     block = np.cumsum(firsts(summary.cells // bins), dtype=np.int32) - 1
     if not len(block):
         return block
     core = summary.core
-    by_keyword = Matrix((core.data.copy(), block[core.indices], core.indptr.copy()), (core.shape[0], block[-1] + 1))
-    by_keyword.sum_duplicates()
-    gram = by_keyword.T.tocsr() @ by_keyword
+    by_variable = Matrix((core.data.copy(), block[core.indices], core.indptr.copy()), (core.shape[0], block[-1] + 1))
+    by_variable.sum_duplicates()
+    gram = by_variable.T.tocsr() @ by_variable
     for _ in range(ROUNDS):
         joined = _joined(gram, np.bincount(block))
         block = joined[block]

@@ -1,4 +1,4 @@
-"""Tucker3 of a tensor whose users are spread over a team. User factors never leave their seats."""
+"""Tucker3 of a tensor whose subjects are spread over a team. Subject factors never leave their seats."""
 
 from collections.abc import Callable, Sequence
 from itertools import chain, pairwise
@@ -23,7 +23,7 @@ BLOCK_COST = 30
 class Model(NamedTuple, Generic[T]):
     """A Tucker3 whose core is block diagonal, and whose factors are its blocks' side by side.
 
-    No two blocks share a keyword. `fit` is the share of the tensor's energy that the model holds.
+    No two blocks share a variable. `fit` is the share of the tensor's energy that the model holds.
     """
 
     blocks: list[T]
@@ -35,7 +35,7 @@ def decompose(
 ) -> Model[T] | None:
     """On the root, what `read` makes of each block. Every component with `least_energy` is kept, however many.
 
-    For a sample of the users, `stands_for` says how many each entry stands for, or 0. Summaries climb the tree once,
+    For a sample of the subjects, `stands_for` says how many each entry stands for, or 0. Summaries climb the tree once,
     and the root shares the blocks out among its helpers. A team of one, or one that `pools_rows`, compresses none.
     """
     bins = tensor.shape[2]

@@ -13,23 +13,23 @@ from shoal.tucker.tensor import Matrix, Sparse
 from shoal.tucker.varimax import varimax
 
 DETAIL = 0.0201
-"""A keyword or time component is kept with this share of the energy that a user component needs."""
+"""A variable or time component is kept with this share of the energy that a subject component needs."""
 SCATTER = 0.3003
-"""A user component needs this share of the energy of the others on its cells. Less is scatter within one group."""
+"""A subject component needs this share of the energy of the others on its cells. Less is scatter within one group."""
 DIRECT_CELLS = 160
 """Above this, subspace iteration is faster than a whole eigendecomposition."""
 FIRST_RANK, STEPS = 16, 5
 
 
 class Block(NamedTuple):
-    """The Tucker3 model of the tensor's slices for these sorted `keywords`. All three factors are orthonormal.
+    """The Tucker3 model of the tensor's slices for these sorted `variables`. All three factors are orthonormal.
 
-    `keyword_factor` is keywords x Q, `time_factor` bins x R, and `core` P x Q x R. The user factor is the users' rows
-    times `projection`, which is `cells` in use x P. `totals` are those cells' sums over users.
+    `variable_factor` is variables x Q, `time_factor` bins x R, and `core` P x Q x R. The subject factor is the rows
+    times `projection`, which is `cells` in use x P. `totals` are those cells' sums over subjects.
     """
 
-    keywords: Array
-    keyword_factor: Array
+    variables: Array
+    variable_factor: Array
     time_factor: Array
     core: Array
     cells: Array
@@ -37,35 +37,37 @@ class Block(NamedTuple):
     totals: Array
 
     def loadings(self) -> Array:
-        """What each user component says, and when: P x keywords x bins."""
-        return np.asarray(self.keyword_factor @ self.core @ self.time_factor.T)
+        """Each subject component's pattern: P x variables x bins."""
+        return np.asarray(self.variable_factor @ self.core @ self.time_factor.T)
 
-    def user_factor(self, tensor: Sparse) -> Array:
-        """The rows for this tensor's users: users x P."""
+    def subject_factor(self, tensor: Sparse) -> Array:
+        """The rows for this tensor's subjects: subjects x P."""
         at = np.flatnonzero(np.isin(tensor.cell, self.cells))
-        entries = tensor.value[at], (tensor.user[at], np.searchsorted(self.cells, tensor.cell[at]))
+        entries = tensor.value[at], (tensor.subject[at], np.searchsorted(self.cells, tensor.cell[at]))
         return np.asarray(Matrix(entries, (tensor.shape[0], len(self.cells))) @ self.projection)
 
 
 def hosvd(rows: Matrix, cells: Array, totals: Array, bins: int, least_energy: float) -> Block | None:
-    """`rows` is users x `cells`, or any matrix with its Gram matrix. None if no component has `least_energy`."""
+    """`rows` is subjects x `cells`, or any matrix with its Gram matrix. None if no component has `least_energy`."""
     energy, axes = _leading(rows, least_energy)
     if not len(energy):
         return None
     by_cell = axes * np.sqrt(energy)
     turn = _beyond_scatter(energy, axes)
     turn = turn @ varimax(by_cell @ turn, cells)
-    keywords, keyword = np.unique(cells // bins, return_inverse=True)
-    loadings = np.zeros((turn.shape[1], len(keywords), bins))
-    loadings[:, keyword, cells % bins] = (by_cell @ turn).T
+    variables, variable = np.unique(cells // bins, return_inverse=True)
+    loadings = np.zeros((turn.shape[1], len(variables), bins))
+    loadings[:, variable, cells % bins] = (by_cell @ turn).T
     by_bin = loadings.reshape(-1, bins)
     time_factor = _axes(by_bin.T @ by_bin, DETAIL * least_energy)[1]
     core = loadings @ time_factor
-    keyword_factor, strengths, _ = np.linalg.svd(np.concatenate(core, axis=1), full_matrices=False)
-    keyword_factor = keyword_factor[:, np.square(strengths) > DETAIL * least_energy]
-    if not keyword_factor.size:
+    variable_factor, strengths, _ = np.linalg.svd(np.concatenate(core, axis=1), full_matrices=False)
+    variable_factor = variable_factor[:, np.square(strengths) > DETAIL * least_energy]
+    if not variable_factor.size:
         return None
-    return Block(keywords, keyword_factor, time_factor, keyword_factor.T @ core, cells, by_cell / energy @ turn, totals)
+    return Block(
+        variables, variable_factor, time_factor, variable_factor.T @ core, cells, by_cell / energy @ turn, totals
+    )
 
 
 def _beyond_scatter(energy: Array, axes: Array) -> Array:

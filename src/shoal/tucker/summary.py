@@ -1,7 +1,7 @@
-"""A seat's exact Tucker3 less its user factor, and how such summaries merge.
+"""A seat's exact Tucker3 less its subject factor, and how such summaries merge.
 
-Unfolded, a seat's tensor is a matrix of users x cells, and equals `U @ core`. The user factor U is orthonormal and
-stays at home. The keyword and time factors only pick the keywords and bins in use, so the core is as sparse as the
+Unfolded, a seat's tensor is subjects x cells, and equals `U @ core`. The subject factor U is orthonormal and
+stays at home. The variable and time factors only pick the variables and bins in use, so the core is as sparse as the
 tensor. Stacked cores have the pooled tensor's singular values and right singular vectors, and so its Tucker3.
 """
 
@@ -20,7 +20,7 @@ ROUNDING = 1e-13
 
 
 class Summary(NamedTuple):
-    """`cells` are those in use, in order, and `totals` their sums over users. The rest is the core, row by row.
+    """`cells` are those in use, in order, and `totals` their sums over subjects. The rest is the core, row by row.
 
     `bits` are its float64 values, seen as integers: most were float32, and the codec drops their zeros.
     """
@@ -44,17 +44,17 @@ class Summary(NamedTuple):
 
 
 def uncompressed(tensor: Sparse, stands_for: Array) -> Summary:
-    """With the users' own rows for a core, rounded to float32. An entry counts `stands_for` times."""
+    """With the subjects' own rows for a core, rounded to float32. An entry counts `stands_for` times."""
     at = np.flatnonzero(stands_for)
     value, times = tensor.value[at].astype(np.float64), stands_for[at]
     cells, column = np.unique(tensor.cell[at], return_inverse=True)
-    rows = Matrix((value * np.sqrt(times), (tensor.user[at], column)), (tensor.shape[0], len(cells)))
+    rows = Matrix((value * np.sqrt(times), (tensor.subject[at], column)), (tensor.shape[0], len(cells)))
     rows.data[:] = rows.data.astype(np.float32)
     return Summary.of(cells, np.bincount(column, value * times, len(cells)), rows)
 
 
 def stacked(parts: Sequence[Sequence[Array]]) -> Summary:
-    """The summary of all the parts' users."""
+    """The summary of all the parts' subjects."""
     their_cells, totals, lengths, columns, bits = zip(*parts, strict=True)
     cells = distinct(np.concatenate(their_cells))
     places = [np.searchsorted(cells, theirs).astype(np.int32) for theirs in their_cells]

@@ -1,4 +1,4 @@
-"""A seat's rows of the users x keywords x time tensor."""
+"""A seat's rows of the subjects x variables x time tensor."""
 
 from dataclasses import dataclass
 
@@ -12,25 +12,25 @@ Matrix = scipy.sparse.csr_array
 
 @dataclass(frozen=True)
 class Sparse:
-    """Entries in coordinate form; repeats add up. Users are the seat's own, and keywords and bins everyone's.
+    """Entries in coordinate form; repeats add up. Subjects are the seat's own, and variables and bins everyone's.
 
-    Only the keywords in use cost anything, so their numbers may be hashes. A cell is `keyword * bins + bin`.
+    Only the variables in use cost anything, so their numbers may be hashes. A cell is `variable * bins + bin`.
     """
 
-    user: Array
-    keyword: Array
+    subject: Array
+    variable: Array
     bin: Array
     value: Array
     shape: tuple[int, int, int]
 
     def __post_init__(self) -> None:
-        for index, size in zip((self.user, self.keyword, self.bin), self.shape, strict=True):
+        for index, size in zip((self.subject, self.variable, self.bin), self.shape, strict=True):
             if len(index) != len(self.value) or (len(index) and not 0 <= index.min() <= index.max() < size):
-                raise ValueError(f"Each value needs a user, a keyword and a bin within the shape {self.shape}.")
+                raise ValueError(f"Each value needs a subject, a variable and a bin within the shape {self.shape}.")
         if not np.isfinite(self.value).all():
             raise ValueError("A tensor's values must be finite.")
 
     @property
     def cell(self) -> Array:
         """Each entry's."""
-        return np.asarray(self.keyword.astype(np.int64) * self.shape[2] + self.bin)
+        return np.asarray(self.variable.astype(np.int64) * self.shape[2] + self.bin)

@@ -1,4 +1,4 @@
-"""Varimax: turn a block's user components until each loads on few cells, and so stands for one candidate group."""
+"""Varimax: turn a block's subject components until each loads on few cells, and so stands for one candidate group."""
 
 import numpy as np
 import scipy.linalg
