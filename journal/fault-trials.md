@@ -47,6 +47,18 @@ One finding stands. In `webhook` a slow query outlived four restarts in turn, an
 that is started again at once, looks the same from outside. A 503 would have clients repeat a deadly query for ever, and a
 higher count only moves the case. Telling them apart needs the cause of each death, which nothing records.
 
+## The whole check, on new seeds
+
+`scripts/check-promises 7000` ran once at commit 662934a, on 32 cores that other tests shared at first. All 72 trials held,
+32 on SQLite and 40 on etcd. They acknowledged 1,162,216 records and published 1,188 versions, of which 755 were verified.
+With one node failing, three missed the 5 s target for an acknowledgement: `short-of-cpu` took 9.1 s, and `far-region`
+5.0 and 5.3 s.
+
+One of its 2,101 simulator seeds failed, and none of the 4,000 from 770000. In seed 29726 a reissue failed while the range's
+last version could not be read, so the range was listed as failed and no version said so. Each retry then found it
+unchanged, and passed over it without taking it off the list. No count was wrong and nothing was lost, but queries that
+overlap such a range get 422 until it expires.
+
 ## Trials of release 0.1.0
 
 Clusters of 5 and of 21 nodes on one machine, with 2 s windows and a refresh every 6 s. The hub scenarios have 18 nodes
