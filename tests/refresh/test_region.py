@@ -56,7 +56,7 @@ def test_every_node_has_a_seat_if_zones_are_near_or_small_or_the_work_is_heavy(c
 
 @pytest.mark.parametrize("case", [{"trip_s": 0.002}, {"records": HEAVY}])
 def test_a_node_keeps_only_its_own_tables_if_zones_are_near_or_the_work_is_heavy(case):
-    assert len(lanes_to_keep_ready(keeper_of("n0", **case))) == 1
+    assert len(lanes_to_keep_ready(keeper_of("n3", **case))) == 1
 
 
 def heavy_plan(keeper, absent=()):

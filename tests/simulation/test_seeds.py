@@ -37,6 +37,12 @@ def test_the_promises_hold_with_hubs(first):
     assert spread > 50 * LARGE_SEEDS_A_TEST
 
 
+def test_a_failed_reissue_of_a_range_that_has_not_changed_is_forgotten():
+    world = world_for(29726)
+    world.run(play)
+    assert world.promises.history.results
+
+
 def test_a_seed_replays_exactly_whatever_ran_before_and_whatever_the_hash_order():
     def story(seeds, hash_seed):
         command = [sys.executable, "-m", "tests.simulation", "--seeds", seeds, "--jobs", "1", "--story"]

@@ -80,7 +80,7 @@ class Ranges:
         settings = self._calendar.settings
         is_empty = result and not (last or result.messages or result.coverage.unread)
         if result is None or is_empty or not (await self._calendar.refresh()).retains(end):
-            return await self._pass_over(head, end)
+            return await self._pass_over(head, end, is_sound=bool(result is None and last and not last.failure))
         if last and (missing := set(result.coverage.unread_windows(settings))):
             missing.difference_update(await self._archive.missing(last))
             if any(window.slot < settings.slot(last.read_through) for window in missing):
@@ -89,9 +89,13 @@ class Ranges:
         log.info("Published version %d, for the earlier range that ends at %s.", head.version, moment(end))
         return head
 
-    async def _pass_over(self, head: Head, end: int, *, for_now: bool = False) -> Head:
+    async def _pass_over(self, head: Head, end: int, *, for_now: bool = False, is_sound: bool = False) -> Head:
+        """A range `is_sound` if its last version still holds, whatever has failed on it since."""
+        failed = tuple(each for each in head.failed if not (is_sound and each.end == end))
         deferred = tuple(sorted({*head.deferred, end})) if for_now else head.deferred
-        after = replace(head, stale=tuple(other for other in head.stale if other != end), deferred=deferred)
+        after = replace(
+            head, stale=tuple(other for other in head.stale if other != end), deferred=deferred, failed=failed
+        )
         return await self._archive.advance(head, after)
 
     async def _fail(self, head: Head, end: int, last: Pointer | None, error: CannotAnalyse) -> Head:
