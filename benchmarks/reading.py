@@ -7,8 +7,8 @@ import argparse
 import time
 from itertools import islice
 
-from shoal.records.files import chunks
 from shoal.records.parse import parse
+from shoal.records.readers.files import chunks
 from shoal.records.record import MESSAGE_PREFIXES
 from shoal.records.table import Table
 

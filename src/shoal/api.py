@@ -23,8 +23,8 @@ from shoal.client.results import published, queried, reported
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.detector.findings import Group
 from shoal.node.status import Status
-from shoal.records.files import BadFile, chunks
-from shoal.records.layout import OWN_LAYOUT, Layout
+from shoal.records.readers.files import BadFile, chunks
+from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.times import epoch_seconds
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result

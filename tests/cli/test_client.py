@@ -11,7 +11,7 @@ from aiohttp.test_utils import RawTestServer
 
 from shoal.client.cluster import QUIET_S, Cluster, Refused, Unavailable
 from shoal.client.sender import send_chunks
-from shoal.records.files import BadFile, Chunk
+from shoal.records.readers.files import BadFile, Chunk
 from shoal.runtime.errors import CommandError
 
 SAVED = {"saved": 1, "late": 0, "rejected": []}

@@ -6,10 +6,10 @@ import tracemalloc
 
 import pytest
 
-from shoal.records.files import BadFile, chunks
-from shoal.records.layout import Layout
 from shoal.records.parse import parse
 from shoal.records.pool import pooled
+from shoal.records.readers.files import BadFile, chunks
+from shoal.records.readers.layout import Layout
 from shoal.records.record import decode
 from shoal.records.workers import Workers
 from tests.support.cluster import json_lines, shoal_json

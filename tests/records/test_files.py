@@ -6,8 +6,8 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from shoal.records.files import BadFile, chunks
 from shoal.records.parse import LONGEST_LINE_BYTES, parse
+from shoal.records.readers.files import BadFile, chunks
 from shoal.records.record import Alias, Message, decode
 
 HEADER = "id,ts,room,user,text\n"

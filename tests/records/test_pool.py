@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 
 from shoal.records import pool, workers
-from shoal.records.files import BadFile
+from shoal.records.readers.files import BadFile
 from shoal.records.record import Alias, Heard, stable_hash
 
 

@@ -16,9 +16,9 @@ from shoal.client.sender import CHUNK_BYTES, send_chunks
 from shoal.deploy.local import cluster as local
 from shoal.deploy.local.replay import drive, is_one_refresh, whole_result
 from shoal.deploy.settings import DEFAULT_NODES
-from shoal.records.files import BadFile, Chunk, chunks
-from shoal.records.layout import Layout
-from shoal.records.rows import OnNote
+from shoal.records.readers.files import BadFile, Chunk, chunks
+from shoal.records.readers.layout import Layout
+from shoal.records.readers.rows import OnNote
 from shoal.records.workers import usable_cores
 from shoal.refresh.result import Result
 from shoal.runtime.errors import CommandError

@@ -11,9 +11,9 @@ from shoal.central.seats import on_seats
 from shoal.central.span import USUAL, plan_for
 from shoal.collectives.team import Team
 from shoal.identity.nearby import Nearby
-from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.pool import Lane, OnProgress, OnRejected, pooled
 from shoal.records.question import Question
+from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.record import Alias, Heard, Stamp, stable_hashes
 from shoal.records.table import Table
 from shoal.records.workers import MOST_WORKERS, Workers

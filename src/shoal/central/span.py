@@ -7,8 +7,8 @@ from collections.abc import Iterable
 import msgspec
 import numpy as np
 
-from shoal.records.files import Chunk
 from shoal.records.periods import message_periods
+from shoal.records.readers.files import Chunk
 from shoal.records.workers import Workers
 from shoal.runtime.children import scratch_folder
 from shoal.runtime.terminal import counted, moment, note

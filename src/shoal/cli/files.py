@@ -3,7 +3,7 @@
 import argparse
 import re
 
-from shoal.records.layout import FIELDS, Layout
+from shoal.records.readers.layout import FIELDS, Layout
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

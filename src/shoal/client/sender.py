@@ -12,7 +12,7 @@ import msgspec
 
 from shoal.client.cluster import Cluster
 from shoal.client.rejects import Rejects
-from shoal.records.files import Chunk
+from shoal.records.readers.files import Chunk
 from shoal.records.receipt import Receipt
 from shoal.runtime.terminal import progress
 

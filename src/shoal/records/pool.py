@@ -16,11 +16,11 @@ import numpy as np
 
 from shoal.native import blobs
 from shoal.native.copies import distinct
-from shoal.records.files import Chunk, converted, converter_for
-from shoal.records.jsonlines import JsonLines
-from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.parse import parse
 from shoal.records.periods import by_period
+from shoal.records.readers.files import Chunk, converted, converter_for
+from shoal.records.readers.jsonlines import JsonLines
+from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import ALIAS_PREFIX, Alias, Heard, Stamp
 from shoal.records.stamps import Sampler

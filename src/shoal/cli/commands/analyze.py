@@ -8,7 +8,7 @@ import msgspec
 from shoal.cli import files, options, render
 from shoal.client.rejects import Rejects
 from shoal.deploy.settings import DEFAULT_NODES
-from shoal.records.layout import Layout
+from shoal.records.readers.layout import Layout
 from shoal.refresh.result import Result
 from shoal.runtime.signals import stop_on_signals
 from shoal.runtime.terminal import counted, note, progress

@@ -14,7 +14,7 @@ from shoal.client.sender import CHUNK_BYTES, send_chunks
 from shoal.deploy.local import cluster as local
 from shoal.deploy.local.replay import drive, whole_result
 from shoal.detector.agreement import compare
-from shoal.records.files import chunks
+from shoal.records.readers.files import chunks
 from shoal.refresh.result import Result
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import Stopped, stop_on_signals

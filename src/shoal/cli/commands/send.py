@@ -13,7 +13,7 @@ from shoal.client.cluster import Cluster
 from shoal.client.feeds.delivery import run_feed, usual_spool
 from shoal.client.feeds.follow import follow
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
-from shoal.records.files import chunks
+from shoal.records.readers.files import chunks
 from shoal.runtime.errors import CommandError
 
 FIRST_CONTACT_S = 30.0

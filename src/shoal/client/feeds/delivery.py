@@ -12,7 +12,7 @@ import xxhash
 from shoal.client.cluster import WARN_EVERY_S, Cluster, Refused
 from shoal.client.feeds.spool import Spool
 from shoal.client.sender import CHUNK_BYTES, Sent
-from shoal.records.chunk import Chunk
+from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import Receipt, RejectedLine
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS

@@ -13,11 +13,11 @@ import msgspec
 from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, Cursor, FileMark, LogFile
 from shoal.client.feeds.spool import Spool
 from shoal.client.sender import CHUNK_BYTES
-from shoal.records.chunk import Chunk
-from shoal.records.jsonlines import JsonLines
-from shoal.records.layout import OWN_LAYOUT, Layout
+from shoal.records.readers.chunk import Chunk
+from shoal.records.readers.jsonlines import JsonLines
+from shoal.records.readers.layout import OWN_LAYOUT, Layout
+from shoal.records.readers.rows import Converter
 from shoal.records.receipt import RejectedLine
-from shoal.records.rows import Converter
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from shoal.node.locks import sole_use
-from shoal.records.chunk import Chunk
+from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import RejectedLine
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, note

@@ -17,8 +17,8 @@ from shoal.native.lines import count_line_feeds
 from shoal.node.gauges import Gauges
 from shoal.node.http.web import Refusal, allow, json, read_body, read_json
 from shoal.node.parts import Parts, parts_of
-from shoal.records.files import GZIP_MARK
 from shoal.records.parse import Parsed, parse
+from shoal.records.readers.files import GZIP_MARK
 from shoal.records.receipt import Receipt
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import spawn

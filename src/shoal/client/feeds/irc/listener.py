@@ -12,7 +12,7 @@ from irctokens.line import build, tokenise
 
 from shoal.client.feeds.irc.session import Login, Session
 from shoal.client.feeds.spool import Spool
-from shoal.records.chunk import Chunk
+from shoal.records.readers.chunk import Chunk
 from shoal.runtime.tasks import first_done
 from shoal.runtime.terminal import note
 

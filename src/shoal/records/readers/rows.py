@@ -10,10 +10,10 @@ from typing import IO, Any
 import msgspec
 import xxhash
 
-from shoal.records.cells import name_cell, time_cell
-from shoal.records.chunk import Chunk
-from shoal.records.layout import DayOrder, Layout, Places, plain
 from shoal.records.parse import NOT_UTF8
+from shoal.records.readers.cells import name_cell, time_cell
+from shoal.records.readers.chunk import Chunk
+from shoal.records.readers.layout import DayOrder, Layout, Places, plain
 from shoal.records.receipt import RejectedLine
 from shoal.records.times import epoch_seconds
 from shoal.runtime.terminal import counted

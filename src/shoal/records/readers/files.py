@@ -10,14 +10,14 @@ from functools import partial
 
 import numpy as np
 
-from shoal.records import documents, spreadsheet
-from shoal.records.chunk import BadFile, Chunk
-from shoal.records.diagnosis import HOPELESS_FILE, HOPELESS_PIPE, diagnosed
-from shoal.records.jsonlines import JsonLines
-from shoal.records.layout import OWN_LAYOUT, Layout
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
+from shoal.records.readers import documents, spreadsheet
+from shoal.records.readers.chunk import BadFile, Chunk
+from shoal.records.readers.diagnosis import HOPELESS_FILE, HOPELESS_PIPE, diagnosed
+from shoal.records.readers.jsonlines import JsonLines
+from shoal.records.readers.layout import OWN_LAYOUT, Layout
+from shoal.records.readers.rows import Converter, OnNote
 from shoal.records.receipt import RejectedLine
-from shoal.records.rows import Converter, OnNote
 from shoal.runtime.terminal import note
 
 __all__ = ["GZIP_MARK", "BadFile", "Chunk", "chunks", "converted", "converter_for"]

@@ -6,10 +6,10 @@ from decimal import Decimal
 
 import msgspec
 
-from shoal.records.chunk import Chunk
-from shoal.records.objects import ObjectReader
 from shoal.records.parse import LONGEST_LINE_BYTES, parse
-from shoal.records.rows import Converter
+from shoal.records.readers.chunk import Chunk
+from shoal.records.readers.objects import ObjectReader
+from shoal.records.readers.rows import Converter
 
 SAMPLED_LINES = 4  # an exporter writes a whole column in one way
 SMALL_BYTES = 1 << 14  # a chunk up to this size is looked at whole

@@ -5,12 +5,12 @@ from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from shoal.records.cells import name_cell
-from shoal.records.chunk import BadFile, Chunk
-from shoal.records.layout import Layout, Places, joined, plain
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
+from shoal.records.readers.cells import name_cell
+from shoal.records.readers.chunk import BadFile, Chunk
+from shoal.records.readers.layout import Layout, Places, joined, plain
+from shoal.records.readers.rows import Converter, Fields, Row
 from shoal.records.receipt import RejectedLine
-from shoal.records.rows import Converter, Fields, Row
 
 _DELIMITERS = ",;\t|"
 _LEAST_COLUMNS = 3  # a time, a user and a text

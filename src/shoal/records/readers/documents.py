@@ -9,12 +9,12 @@ from typing import Any
 
 import ijson
 
-from shoal.records.chunk import BadFile, Chunk
-from shoal.records.jsonlines import UNDECODABLE, decode
-from shoal.records.layout import Layout
-from shoal.records.objects import ObjectReader, is_message
 from shoal.records.parse import LONGEST_LINE_BYTES
-from shoal.records.rows import Converter
+from shoal.records.readers.chunk import BadFile, Chunk
+from shoal.records.readers.jsonlines import UNDECODABLE, decode
+from shoal.records.readers.layout import Layout
+from shoal.records.readers.objects import ObjectReader, is_message
+from shoal.records.readers.rows import Converter
 
 ITEMS_AT_ONCE = 2000
 _ARRAYS = ("messages", "comments", "data", "items", "records", "rows", "results")

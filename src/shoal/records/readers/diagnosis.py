@@ -2,12 +2,12 @@
 
 from collections.abc import Iterator
 
-from shoal.records.chunk import BadFile, Chunk
-from shoal.records.jsonlines import sample
 from shoal.records.parse import parse
+from shoal.records.readers.chunk import BadFile, Chunk
+from shoal.records.readers.jsonlines import sample
+from shoal.records.readers.rows import OnNote
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import Message, decode
-from shoal.records.rows import OnNote
 
 NAMED_SINGLY = 3  # so few bad lines are reported as in any other file
 HOPELESS_FILE, HOPELESS_PIPE = 100_000, 100  # bad lines before the first good one; a pipe may never end

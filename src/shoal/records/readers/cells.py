@@ -5,7 +5,7 @@ import re
 from contextlib import suppress
 from datetime import datetime
 
-from shoal.records.layout import DayOrder
+from shoal.records.readers.layout import DayOrder
 
 _ROUNDED = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+|[0-9]{16,}\.0")
 _WHOLE = re.compile(r"[0-9]+\.0+")

@@ -3,9 +3,9 @@
 from collections.abc import Iterator
 from typing import Any
 
-from shoal.records.layout import Layout, Places, joined
+from shoal.records.readers.layout import Layout, Places, joined
+from shoal.records.readers.rows import Converter, Fields, Row
 from shoal.records.receipt import RejectedLine
-from shoal.records.rows import Converter, Fields, Row
 
 MOST_SHAPES = 1000
 _USUAL_DEPTH = 2  # as in author.id; deeper fields are found only by --map
