@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 
 import pytest
 
@@ -50,6 +51,24 @@ async def test_callers_share_one_run_that_outlives_any_of_them():
     finish.set()
     assert await stayer
     assert started.empty()
+
+
+async def test_a_run_that_has_just_ended_is_not_shared_and_does_not_evict_the_next():
+    once, runs, finish = Once(), itertools.count(1), asyncio.Event()
+
+    async def work():
+        if (number := next(runs)) > 1:
+            await finish.wait()
+        return number
+
+    first = once.start("key", work)
+    await asyncio.sleep(0)  # it has ended, but its callbacks have not run
+    assert first.done()
+    second = once.start("key", work)
+    await asyncio.sleep(0)
+    assert second is not first and once.start("key", work) is second
+    finish.set()
+    assert await second == 2
 
 
 async def test_a_change_is_not_missed_by_a_waiter_that_was_busy():

@@ -12,6 +12,7 @@ from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import PASSING, Once
 
 CONFIRM_EVERY_S = 2.0  # under the pause after which an idle node would ask etcd for a sign of life anyway
+LOOK_UP_EVERY_S = 0.5  # the most often that unknown tokens make a node read the ledger
 TOKEN_LEASE_S = 5.0  # outlasts an election in etcd
 LASTING_LEASE_S = 30.0  # for links and running calls: dropping them all costs far more than refusing a client
 CUT_OFF = "this node cannot reach the ledger, so it cannot tell whose access has been revoked"
@@ -23,7 +24,8 @@ class Gate:
         self._tokens: dict[str, Token] = {}
         self._revoked_names: dict[str, str] = {}
         self._revoked_certificates = frozenset[str]()
-        self._confirming = Once[None, None]()
+        self._confirming, self._looking_up = Once[None, None](), Once[None, None]()
+        self._looked_up_at = -math.inf
         self._inside: dict[object, tuple[Callable[[], bool], Callable[[], object]]] = {}
 
     def holds(self, lease_s: float) -> bool:
@@ -39,9 +41,11 @@ class Gate:
             raise Unavailable(CUT_OFF) from error
 
     async def token_for(self, secret: str) -> Token | None:
-        """A stranger's is looked for afresh, so that a new token works on every node at once."""
-        sha256 = sha256_of(secret)
-        await self.require(TOKEN_LEASE_S if sha256 in self._tokens or sha256 in self._revoked_names else 0)
+        """An unknown token is looked for afresh, so that a new one works on every node as soon as it is added."""
+        sha256, asked_at = sha256_of(secret), time.monotonic()
+        await self.require(TOKEN_LEASE_S)
+        while sha256 not in self._tokens and sha256 not in self._revoked_names and self._confirmed_at < asked_at:
+            await self._looking_up.run(None, self._look_up_unknown)
         return self._tokens.get(sha256)
 
     def honours(self, token: Token) -> bool:
@@ -76,6 +80,12 @@ class Gate:
                 if not is_welcome():
                     expel()
             await asyncio.sleep(CONFIRM_EVERY_S)
+
+    async def _look_up_unknown(self) -> None:
+        """Anyone can send unknown tokens, so they wait and share a read. Their number does not reach the ledger."""
+        await asyncio.sleep(self._looked_up_at + LOOK_UP_EVERY_S - time.monotonic())
+        self._looked_up_at = time.monotonic()
+        await self.require(0)
 
     async def _confirm(self) -> None:
         asked_at, stamp = time.monotonic(), await self._ledger.get(STAMP)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 from shoal.runtime.errors import LedgerUnavailable
@@ -125,10 +126,15 @@ class Once(Generic[K, T]):
         self._runs: dict[K, asyncio.Task[T]] = {}
 
     def start(self, key: K, work: Callable[[], Coroutine[Any, Any, T]]) -> asyncio.Task[T]:
-        if key not in self._runs:
+        """A run that has ended is never shared. Awaiting it would not yield, so a loop around it would never end."""
+        if key not in self._runs or self._runs[key].done():
             self._runs[key] = spawn(work())
-            self._runs[key].add_done_callback(lambda _: self._runs.pop(key))
+            self._runs[key].add_done_callback(partial(self._forget, key))
         return self._runs[key]
 
     async def run(self, key: K, work: Callable[[], Coroutine[Any, Any, T]]) -> T:
         return await asyncio.shield(self.start(key, work))
+
+    def _forget(self, key: K, run: asyncio.Task[T]) -> None:
+        if self._runs.get(key) is run:
+            del self._runs[key]

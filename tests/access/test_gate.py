@@ -1,0 +1,41 @@
+"""What unknown tokens cost a node and its ledger."""
+
+import asyncio
+import time
+
+import pytest
+
+from shoal.access.gate import LOOK_UP_EVERY_S, Gate
+from shoal.access.table import Token, change_table, first_tokens, found_table, sha256_of
+from shoal.ledger.sqlite.ledger import SqliteLedger
+
+
+class CountingLedger(SqliteLedger):
+    reads = 0
+
+    async def get(self, key):
+        self.reads += 1
+        return await super().get(key)
+
+
+@pytest.fixture
+async def ledger(tmp_path):
+    ledger = CountingLedger(str(tmp_path / "ledger.db"))
+    await found_table(ledger, first_tokens({"admin": "right"}))
+    yield ledger
+    await ledger.close()
+
+
+async def test_a_stream_of_unknown_tokens_shares_its_reads_and_holds_up_no_other_token(ledger):
+    await (gate := Gate(ledger)).require(0)
+    before, began, strangers = ledger.reads, time.monotonic(), []
+    for number in range(2_000):
+        strangers.append(asyncio.create_task(gate.token_for(f"wrong {number}")))
+        await asyncio.sleep(0 if number % 10 else 0.002)
+    await change_table(ledger, lambda table: table.with_token(Token("ana", "analyst", sha256_of("new"))))
+
+    assert (await gate.token_for("right")).name == "admin"
+    assert (await gate.token_for("new")).name == "ana"
+    assert set(await asyncio.gather(*strangers)) == {None}
+    for_the_change = 2
+    assert ledger.reads - before - for_the_change <= 2 + (time.monotonic() - began) / LOOK_UP_EVERY_S
