@@ -1,14 +1,28 @@
-"""Trades memory for CPU, in a process that is all Shoal's."""
+"""How much memory this process may use, and how it trades memory for CPU."""
 
 import ctypes
+import functools
 import gc
+import os
 import platform
+import resource
+
+from shoal.runtime import cgroups
 
 COLLECT_AFTER_ALLOCATIONS = 50_000
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8  # from glibc's malloc.h
 
 
+@functools.cache
+def memory_limit() -> int:
+    """In bytes: the least of the machine's memory, its container's and this process's own limits."""
+    own = (resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA))
+    machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return min([machine, *cgroups.memory_limits(), *(each for each in own if each != resource.RLIM_INFINITY)])
+
+
 def keep_freed_memory() -> None:
+    """For a process that is all Shoal's."""
     if platform.libc_ver()[0] == "glibc":
         mallopt = ctypes.CDLL(None).mallopt
         mallopt(M_ARENA_MAX, 1)  # or each thread that ever ran a seat keeps that seat's peak
