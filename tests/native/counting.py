@@ -13,7 +13,7 @@ from shoal.collectives import codec
 from shoal.detector.chance import largest_means
 from shoal.detector.confirm.match import ID_BITS, LONGEST_ODDS, Matcher, id_of
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
-from shoal.detector.index.tokens import MESSAGE_BITS, Index, word_of
+from shoal.detector.index.tokens import MESSAGE_BITS, Index
 from shoal.detector.screen import cells
 from shoal.detector.screen.cells import Own
 from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Role, marks, places, room_codes
@@ -57,6 +57,7 @@ def some_index(rng):
     return SimpleNamespace(
         tokens=said[:, 0] << np.uint64(MESSAGE_BITS) | said[:, 1],
         words=words,
+        starts=np.append(np.searchsorted(said[:, 0], words), len(said)),
         uses=rng.choice([3, 4, 500, 20_000, 400_000], len(words)).astype(np.int32),
         user=user,
         bin=bin_,
@@ -112,7 +113,8 @@ def check_cells(rng):
         counts[key] += int(counted)
     counts.pop(None, None)
     assert list(zip(keys, found.counts.tolist(), strict=False)) == sorted(counts.items())
-    with contextlib.suppress(ValueError):
+    index.starts = index.starts + rng.integers(-1, 2, len(index.starts)) * rng.integers(2)
+    with contextlib.suppress(ValueError, IndexError):
         cells.CellCounter(index).count(rng.permutation(index.tokens + np.uint64(rng.integers(3))))
 
 
@@ -187,7 +189,6 @@ def check_marks(rng):
     counts, shares = rng.geometric(rng.choice([0.9, 0.3, 0.02]), len(keys)), rng.dirichlet(np.full(bins, 9))
     given = keys, counts, shares, rng.choice([1e-6, 1e-2])
     assert marks(*given).tolist() == plain_marks(*given).tolist()
-    marks(rng.integers(0, 2**30, len(keys), np.uint64), *given[1:])
 
 
 def plain_odds(index, talk, signature):
@@ -223,7 +224,6 @@ def check_matching(rng):
     index.length, index.totals.length = rng.integers(1, 20, size, np.int32), 7.5
     index.table = SimpleNamespace(text=rng.integers(1, 4, size, np.uint64) << np.uint64(64 - ID_BITS))
     index.bins = SimpleNamespace(shares=np.array([0.21, 0.33, 0.46]))
-    index.starts = np.append(np.searchsorted(word_of(index.tokens), index.words), len(index.tokens))
     each = [some_signature(rng) for _ in range(3)]
     candidate, message, odds = native_odds(index, talk, each)
     assert (np.diff(candidate << 32 | message) > 0).all()

@@ -1,4 +1,4 @@
-"""The screen's judgement of words, in numpy."""
+"""The screen's judgement of words, with no short cuts."""
 
 import numpy as np
 
