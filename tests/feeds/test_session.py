@@ -5,6 +5,7 @@ from irctokens import tokenise
 
 from shoal.client.feeds.irc import rooms
 from shoal.client.feeds.irc.session import Login, Session
+from shoal.runtime.errors import CommandError
 
 TAGS = "@msgid=m1;time=2026-01-01T00:00:01.500Z"
 
@@ -60,3 +61,86 @@ def test_a_kick_is_reported_and_the_room_joined_again(session, monkeypatch, caps
     hear(session, ":op!i@h KICK #a me :out", ":s 322 me #a 2 :")
     assert session.rooms.next_request().format() == "JOIN #a"
     assert "#a is not heard" in capsys.readouterr().err
+
+
+def requests(session):
+    return [line.format() for line in iter(session.rooms.next_request, None)]
+
+
+def listing(session, *rooms_and_sizes):
+    """Answers the next LIST, and returns what the listener then asks for."""
+    session.rooms.list_again()
+    assert requests(session) == ["LIST"]
+    hear(session, *(f":s 322 me {each} :" for each in rooms_and_sizes), ":s 323 me :end")
+    return requests(session)
+
+
+def test_a_room_with_only_listeners_is_left_and_not_joined_again(session, monkeypatch, capsys):
+    monkeypatch.setattr(rooms, "DESERTED_S", 0)
+    hear(session, *(f":me!shoal@h JOIN {room}" for room in ("#dead", "#live")), ":two!~shoal@h JOIN #dead")
+    assert listing(session, "#dead 2", "#live 2") == ["PART #dead"]
+    hear(session, ":me!shoal@h PART #dead")
+    assert listing(session, "#dead 1", "#live 2") == []
+    assert listing(session, "#dead 2", "#live 2") == ["JOIN #dead"]
+    assert "not heard" not in capsys.readouterr().err
+
+
+def test_listeners_leave_a_deserted_room_together(session):
+    hear(session, ":me!shoal@h JOIN #dead", ":two!shoal@h JOIN #dead")
+    assert listing(session, "#dead 2") == []
+    hear(session, ":two!shoal@h PART #dead")
+    assert requests(session) == ["PART #dead"]
+
+
+def test_at_the_servers_limit_deserted_rooms_make_way_at_once(session):
+    hear(session, ":me!shoal@h JOIN #live", ":me!shoal@h JOIN #other")
+    assert listing(session, "#live 2", "#other 2", "#new 1") == ["JOIN #new"]
+    hear(session, ":s 405 me #new :too many")
+    assert session.troubles == ["the server lets it join no more rooms"]
+    assert listing(session, "#live 2", "#other 1", "#new 1") == ["PART #other", "JOIN #new"]
+    hear(session, ":me!shoal@h JOIN #new")
+    assert session.troubles == []
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [[":s NOTICE me :not yet", ":s 323 me :end"], [":s 263 me LIST :not yet"], [":s 481 me :not yet"]],
+    ids=["empty", "263", "481"],
+)
+def test_a_refused_list_is_a_trouble_until_one_comes(session, answer):
+    assert requests(session) == ["LIST"]
+    hear(session, *answer)
+    assert session.troubles == ["the server lists no room, so it finds no new ones (not yet)"]
+    assert listing(session, "#a 1") == ["JOIN #a"]
+    assert session.troubles == []
+
+
+def test_one_refused_capability_does_not_cost_the_others():
+    session = Session("irc.test:6667", Login("me"), [], {})
+    hear(session, ":s CAP * LS :message-tags batch")
+    assert hear(session, ":s CAP * NAK :message-tags batch") == ["CAP REQ message-tags", "CAP REQ batch"]
+    assert hear(session, ":s CAP * ACK :message-tags") == []
+    assert hear(session, ":s CAP * NAK :batch") == ["CAP END"]
+
+
+def test_a_server_that_refuses_tags_cannot_be_used():
+    session = Session("irc.test:6667", Login("me"), [], {})
+    with pytest.raises(CommandError, match="msgid"):
+        hear(session, ":s CAP * LS :message-tags", ":s CAP * NAK :message-tags")
+
+
+def test_a_withdrawn_capability_is_a_trouble_until_it_is_back(session):
+    hear(session, ":s CAP me ACK :message-tags", ":s CAP me DEL :message-tags", ":a!i@h PRIVMSG #a :untagged")
+    assert session.troubles == ["the server has withdrawn message-tags, so copies may count twice"]
+    assert [each["text"] for each in session.records] == ["untagged"]
+    assert hear(session, ":s CAP me NEW :message-tags other") == ["CAP REQ message-tags"]
+    assert hear(session, ":s CAP me ACK :message-tags") == []
+    assert session.troubles == []
+
+
+def test_a_refused_operator_goes_on_listening():
+    session = Session("irc.test:6667", Login("me", operator=("guard", "word")), [], {})
+    replies = hear(session, ":s CAP * LS :message-tags", ":s CAP * ACK :message-tags", ":s 001 me :hi")
+    assert replies[-1] == "OPER guard word"
+    hear(session, ":s 464 me :Password incorrect")
+    assert session.troubles == ["the server refused it as an operator (Password incorrect)"]

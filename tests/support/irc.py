@@ -8,8 +8,8 @@ import subprocess
 import threading
 
 import pytest
-from irctokens import tokenise
 
+from shoal.client.feeds.irc.wire import line_from
 from shoal.deploy.local.ports import Ports
 from tests.support.cluster import wait_for
 
@@ -73,10 +73,10 @@ class Network:
 
 
 @contextlib.contextmanager
-def network(folder, without=()):
+def network(folder, without=(), more=()):
     inspircd()
     with contextlib.ExitStack() as stack:
-        yield Network(stack, folder, [each for each in MODULES.split() if each not in without])
+        yield Network(stack, folder, [each for each in MODULES.split() if each not in without] + [*more])
 
 
 class User:
@@ -89,7 +89,7 @@ class User:
 
     def _read(self):
         with contextlib.suppress(OSError), self._socket.makefile("rb") as lines:
-            for line in map(tokenise, lines):
+            for line in (line_from(each.rstrip(b"\n")) for each in lines):
                 if line.command != "PRIVMSG":
                     with self._arrival:
                         self._heard.append(line)
@@ -101,7 +101,7 @@ class User:
         self._socket.close()
 
     def send(self, line):
-        self._socket.sendall(f"{line}\r\n".encode())
+        self._socket.sendall(f"{line}\r\n".encode(errors="surrogateescape"))
 
     def expect(self, command):
         """The lines heard, once one is this command."""

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from shoal.node.listeners import deaf
 from shoal.node.status import FailedRange, NodeStatus, Trouble
 from shoal.refresh.overload import OVERDUE_AFTER_S
 from shoal.runtime.terminal import harmless, moment
@@ -69,6 +70,9 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
         relays = _some([f"relay {harmless(relay)}" if relay else "no named relay" for relay, _ in lost.most_common()])
         refused = f"{_count(lost.total(), 'line', 'lines')} refused as too old or too far ahead"
         yield Trouble("relays_untimely", f"{refused} (from {relays})")
+    if unheard := deaf(node.listeners for node in nodes):
+        why = _some([f"{harmless(relay)}: {harmless(trouble)}" for relay, trouble in unheard.items()])
+        yield Trouble("listeners_deaf", f"{_count(len(unheard), 'listener', 'listeners')} unable to hear ({why})")
 
 
 def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:

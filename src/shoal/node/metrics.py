@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
+from shoal.node.listeners import deaf
 from shoal.node.parts import Parts
 from shoal.node.survey import missing_windows, own_status
 from shoal.runtime.tasks import PASSING
@@ -57,6 +58,7 @@ class _Figures:
             ("shedding", "1 while this node sheds work for want of CPU", int(node.shedding)),
             ("slow", "1 while this node is set aside as slow", int(bool(node.slow))),
             ("copies_short", "Objects that this node should hold and does not", node.copies_short),
+            ("listeners_deaf", "Listeners that have told this node that they cannot hear", len(deaf([node.listeners]))),
             ("nodes_away", "Nodes that new windows avoid", len(keeper.calendar.page.away)),
             ("peak_memory_bytes", "The most memory that this process has used", node.memory_bytes),
         ):

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from shoal.node.listeners import Hearing
 from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings
 
@@ -16,6 +17,7 @@ Cause = Literal[
     "windows_not_closing",
     "relays_silent",
     "relays_untimely",
+    "listeners_deaf",
     "refresh_failing",
     "refresh_overdue",
     "periods_failed",
@@ -54,6 +56,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     rejected: int = 0
     rejections: dict[str, int] = {}
     untimely_relays: dict[str, int] = {}
+    listeners: dict[str, Hearing] = {}
     bytes_received: dict[str, int] = {}
     messages_received: dict[str, int] = {}
     cpu_s: float = 0

@@ -53,6 +53,7 @@ def own_status(parts: Parts) -> NodeStatus:
         rejected=gauges.rejections.total(),
         rejections=dict(gauges.rejections),
         untimely_relays=gauges.untimely_relays(),
+        listeners=parts.listeners.recent(),
         bytes_received=dict(parts.dispatcher.received),
         messages_received=dict(parts.dispatcher.messages_received),
         cpu_s=time.process_time(),

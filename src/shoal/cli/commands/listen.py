@@ -12,10 +12,14 @@ from shoal.cli.commands.send import print_sent
 from shoal.client.feeds.delivery import run_feed, usual_spool
 from shoal.client.feeds.irc.listener import IrcServer, Listener
 from shoal.client.feeds.irc.session import Login
+from shoal.client.feeds.reporting import keep_reporting
+from shoal.client.feeds.spool import Spool
 from shoal.runtime.errors import CommandError
+from shoal.runtime.tasks import first_done
 
 TLS_PORT = 6697
 PASSWORD_VARIABLE = "SHOAL_IRC_PASSWORD"
+OPERATOR_VARIABLE = "SHOAL_IRC_OPER_PASSWORD"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,6 +33,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--account", metavar="NAME", help=f"log in by SASL; without this, ${PASSWORD_VARIABLE} is the server's password"
     )
+    add(
+        "--oper",
+        type=_word,
+        metavar="NAME",
+        help=f"log in as this operator, with ${OPERATOR_VARIABLE}, to see secret rooms",
+    )
     add("--tls", action="store_true", help=f"use TLS (the default on port {TLS_PORT}, or with --ca)")
     add("--ca", type=Path, metavar="FILE", help="trust this PEM certificate (default: the system's)")
     add("--spool", type=Path, metavar="DIR", help="where lines wait for the cluster (default: in D/feeds)")
@@ -40,12 +50,19 @@ def run(arguments: argparse.Namespace) -> int:
     secure = arguments.tls or arguments.ca or port == TLS_PORT
     server = IrcServer(host, port, ssl.create_default_context(cafile=arguments.ca) if secure else None)
     nick = arguments.nick or "shoal-" + re.sub(r"[^A-Za-z0-9]", "-", relay)[:10]
-    login = Login(nick, os.environ.get(PASSWORD_VARIABLE), arguments.account)
+    if arguments.oper and not os.environ.get(OPERATOR_VARIABLE):
+        raise CommandError(f"--oper needs a password in {OPERATOR_VARIABLE}")
+    operator = (arguments.oper, os.environ[OPERATOR_VARIABLE]) if arguments.oper else None
+    login = Login(nick, os.environ.get(PASSWORD_VARIABLE), arguments.account, operator)
     if login.account and not login.password:
         raise CommandError(f"--account needs a password in {PASSWORD_VARIABLE}")
     folder = arguments.spool or usual_spool(directory, f"irc-{relay}", relay)
-    feed = run_feed(lambda spool: Listener(server, login, relay, arguments.rooms or [], spool).run(), folder, directory)
-    print_sent(asyncio.run(feed), arguments)
+
+    async def listen(spool: Spool) -> None:
+        listener = Listener(server, login, relay, arguments.rooms or [], spool)
+        await first_done(listener.run(), keep_reporting(directory, relay, lambda: listener.trouble))
+
+    print_sent(asyncio.run(run_feed(listen, folder, directory)), arguments)
     return 0
 
 
@@ -59,6 +76,12 @@ def _address(text: str) -> tuple[str, int]:
 def _room(text: str) -> str:
     if not re.fullmatch(r"[#&+!][^\s,]*", text):
         raise argparse.ArgumentTypeError(f"{text!r} is not a room's name, such as '#docks'")
+    return text
+
+
+def _word(text: str) -> str:
+    if not re.fullmatch(r"[^\s:]\S*", text):
+        raise argparse.ArgumentTypeError(f"{text!r} is not an operator's name")
     return text
 
 

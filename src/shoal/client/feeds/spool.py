@@ -21,6 +21,7 @@ _SCHEMA = """
     PRAGMA secure_delete = ON;
     CREATE TABLE IF NOT EXISTS waiting (number INTEGER PRIMARY KEY, source TEXT, lines BLOB, body BLOB);
     CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB);
+    CREATE TABLE IF NOT EXISTS remembered (name TEXT PRIMARY KEY, value BLOB);
 """
 
 
@@ -55,6 +56,15 @@ class Spool:
     def checkpoint(self) -> bytes | None:
         row = self._database.execute("SELECT state FROM checkpoint").fetchone()
         return bytes(row[0]) if row else None
+
+    def recall(self, name: str) -> bytes | None:
+        row = self._database.execute("SELECT value FROM remembered WHERE name = ?", [name]).fetchone()
+        return bytes(row[0]) if row else None
+
+    def remember(self, name: str, value: bytes) -> None:
+        """For what a source would like to know after a restart, and need not be in step with its lines."""
+        with self._database:
+            self._database.execute("REPLACE INTO remembered VALUES (?, ?)", [name, value])
 
     def add(self, chunks: Sequence[Chunk], checkpoint: bytes | None = None) -> None:
         rows = [(each.source, msgspec.msgpack.encode(list(each.lines)), each.body) for each in chunks if each.body]

@@ -8,7 +8,14 @@ from shoal.access.audit import Action, Event
 from shoal.node.parts import parts_of
 
 CALLER, BODY, NOTED = web.RequestKey("caller", str), web.RequestKey("body", bytes), web.RequestKey("noted", bool)
-UNAUDITED = {"/v1/records", "/v1/status", "/metrics", "/v1/results"}  # they show no user and no message
+# They show no user and no message.
+UNAUDITED = {
+    "/v1/records",
+    "/v1/listeners",
+    "/v1/status",
+    "/metrics",
+    "/v1/results",
+}
 EXPORTS = ("/v1/messages", "/v1/objects", "/v1/case")
 REFUSED = (401, 403)
 

@@ -9,6 +9,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
 from shoal.node.http.web import Refusal, allow, json, read_json
+from shoal.node.listeners import ListenerReport
 from shoal.node.metrics import scrape
 from shoal.node.parts import parts_of
 from shoal.node.rpc import link
@@ -47,6 +48,13 @@ async def metrics(request: web.Request) -> web.Response:
 @allow("metrics", "analyst", "admin")
 async def status(request: web.Request) -> web.Response:
     return json(await cluster_status(parts_of(request)))
+
+
+@routes.post("/v1/listeners")
+@allow("relay", "admin")
+async def report_hearing(request: web.Request) -> web.Response:
+    parts_of(request).listeners.note(report := await read_json(request, ListenerReport))
+    return json(report)
 
 
 @routes.post("/v1/nodes")

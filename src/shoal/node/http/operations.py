@@ -19,6 +19,7 @@ from shoal.node.http.cluster import Newcomers
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
 from shoal.node.http.webhooks import NewWebhook
+from shoal.node.listeners import ListenerReport
 from shoal.node.status import Status
 from shoal.records.receipt import Receipt
 from shoal.refresh.result import Result
@@ -65,6 +66,8 @@ class Operation:
 OPERATIONS = [
     Operation("saveRecords", "POST /v1/records", "Save sightings and aliases: 16 MiB of JSON Lines or an array",
               SENDERS, Receipt, body="application/jsonl", errors=(422,)),
+    Operation("reportHearing", "POST /v1/listeners", "Say why a relay's listener cannot hear, or that it can again",
+              SENDERS, ListenerReport, body=ListenerReport),
     Operation("listVersions", "GET /v1/results", "List the retained versions",
               READERS, Versions, query=Paging),
     Operation("readResult", "GET /v1/results/{version}", "Read a version exactly as it was published",

@@ -2,15 +2,17 @@
 
 import asyncio
 import contextlib
+import re
 import ssl
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
-from irctokens.line import build, tokenise
+from irctokens.line import build
 
 from shoal.client.feeds.irc.session import Login, Session
+from shoal.client.feeds.irc.wire import bytes_of, line_from, readable
 from shoal.client.feeds.spool import Spool
 from shoal.records.readers.chunk import Chunk
 from shoal.runtime.tasks import first_done
@@ -21,6 +23,8 @@ REQUEST_S = 0.5  # between two requests, which keeps within servers' flood limit
 QUIET_S = 30.0  # then the server is pinged, and after as long again it is taken for dead
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.5, 15.0
 FORGET_EVERY_S = 3600.0
+LOOK_EVERY_S = 2.0
+ROOMS = "rooms"
 
 
 @dataclass(frozen=True)
@@ -34,18 +38,25 @@ class IrcServer:
 
 
 class Listener:
-    """Its checkpoint holds the addresses that have had clones."""
+    """Its checkpoint holds the addresses that have had clones. `trouble` says why it cannot hear, if it cannot.
+
+    It also keeps its rooms in the spool, because a server may refuse to list them to a client that has just connected.
+    """
 
     def __init__(self, server: IrcServer, login: Login, relay: str, rooms: Sequence[str], spool: Spool) -> None:
         self._server, self._login, self._relay, self._rooms, self._spool = server, login, relay, rooms, spool
         self._shared = msgspec.json.decode(spool.checkpoint or b"{}", type=dict[str, float])
         self._shared_saved = len(self._shared)
         self._records = 0
+        self._known_rooms = (spool.recall(ROOMS) or b"").decode(errors="surrogateescape").split(" ")
+        self.trouble: str | None = None
 
     async def run(self) -> None:
         retry_s, said = FIRST_RETRY_S, None
         while True:
-            session = Session(str(self._server), self._login, self._rooms, self._shared)
+            session = Session(
+                str(self._server), self._login, self._rooms, self._shared, [*filter(None, self._known_rooms)]
+            )
             try:
                 await self._attend(session)
             except OSError as error:
@@ -53,7 +64,7 @@ class Listener:
                     retry_s, said = FIRST_RETRY_S, None
                 if said != (trouble := str(error) or "it does not answer"):
                     note(f"warning: {self._server} is not heard, and will be tried again: {trouble}")
-                said = trouble
+                said, self.trouble = trouble, f"it is not connected to {self._server} ({readable(trouble)})"
             await asyncio.sleep(retry_s)
             retry_s = min(2 * retry_s, LONGEST_RETRY_S)
 
@@ -61,18 +72,38 @@ class Listener:
         async with asyncio.timeout(QUIET_S):
             reader, writer = await asyncio.open_connection(self._server.host, self._server.port, ssl=self._server.tls)
         with contextlib.closing(writer):
-            await first_done(self._hear(session, reader, writer), _ask(session, writer))
+            await first_done(self._hear(session, reader, writer), _ask(session, writer), self._watch(session))
+
+    async def _watch(self, session: Session) -> None:
+        """A trouble counts once it has lasted for two looks, so one that the listener mends by itself is not told."""
+        earlier = list[str]()
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            if not session.welcomed:
+                continue
+            troubles = session.troubles
+            if earlier or not troubles:
+                self._tell(readable(", and ".join(troubles)) or None)
+            earlier = troubles
+            if (rooms := session.rooms.worth_remembering()) != self._known_rooms:
+                self._known_rooms = rooms
+                self._spool.remember(ROOMS, " ".join(rooms).encode(errors="surrogateescape"))
+
+    def _tell(self, trouble: str | None) -> None:
+        if _kind(trouble) != _kind(self.trouble):
+            note(f"warning: {self._server} is not fully heard: {trouble}" if trouble else f"{self._server} is heard")
+        self.trouble = trouble
 
     async def _hear(self, session: Session, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         rest = b""
         while True:
-            writer.write("".join(f"{line.format()}\r\n" for line in session.replies).encode())
+            writer.write(b"".join(map(bytes_of, session.replies)))
             session.replies.clear()
             *lines, rest = (rest + await _arrived(reader, writer)).split(b"\n")
             try:
                 for line in filter(bytes.strip, lines):
                     try:
-                        session.hear(tokenise(line.rstrip(b"\r")))
+                        session.hear(line_from(line))
                     except (ValueError, IndexError):
                         note(f"warning: {self._server} sent a line that is not IRC: {line[:200]!r}")
             finally:
@@ -83,12 +114,21 @@ class Listener:
     def _save(self, session: Session) -> None:
         changed = len(self._shared) != self._shared_saved
         if session.records or changed:
-            body = msgspec.json.Encoder().encode_lines([{**each, "relay": self._relay} for each in session.records])
+            records = [
+                {name: readable(value) if isinstance(value, str) else value for name, value in each.items()}
+                for each in session.records
+            ]
+            body = msgspec.json.Encoder().encode_lines([{**each, "relay": self._relay} for each in records])
             lines = range(self._records + 1, self._records + 1 + len(session.records))
             checkpoint = msgspec.json.encode(self._shared) if changed else None
             self._spool.add([Chunk(str(self._server), body, lines)], checkpoint)
             self._records, self._shared_saved = self._records + len(lines), len(self._shared)
             session.records.clear()
+
+
+def _kind(trouble: str | None) -> str:
+    """Without its numbers, as a server may count down the seconds until it will list its rooms."""
+    return re.sub(r"[0-9]+[a-z]?", "", trouble or "")
 
 
 async def _arrived(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> bytes:
@@ -97,7 +137,7 @@ async def _arrived(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -
             async with asyncio.timeout(QUIET_S):
                 data = await reader.read(READ_BYTES)
         except TimeoutError:
-            writer.write(f"{build('PING', ['shoal']).format()}\r\n".encode())
+            writer.write(bytes_of(build("PING", ["shoal"])))
             continue
         if not data:
             raise ConnectionError("it closed the connection")
@@ -110,7 +150,7 @@ async def _ask(session: Session, writer: asyncio.StreamWriter) -> None:
     while True:
         await asyncio.sleep(REQUEST_S if session.welcomed else REQUEST_S / 10)
         if session.welcomed and (request := session.rooms.next_request()):
-            writer.write(f"{request.format()}\r\n".encode())
+            writer.write(bytes_of(request))
         if time.monotonic() - forgot_at > FORGET_EVERY_S:
             forgot_at = time.monotonic()
             session.speakers.forget_stale(time.time())

@@ -1,7 +1,8 @@
-"""Which rooms to join, and when to look for new ones."""
+"""Which rooms to join and to leave, when to look for new ones, and what keeps the listener out of them."""
 
+import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from irctokens.line import Line, build
 
@@ -11,51 +12,180 @@ LEAST_LIST_S = 2.0  # a server allows about one command a second
 LISTED_ROOMS_A_SECOND = 100  # so that a large network is asked less often
 UNANSWERED_S = 60.0
 REJOIN_S = 30.0
+DESERTED_S = 30.0  # people who drop out of a small room often come straight back
+FULL_S = 600.0  # for this long after the server's limit was reached, no place is spent on an empty room
 JOIN_BYTES = 400  # a line holds 512
 
 
 class JoinedRooms:
-    """The named rooms or, if none is named, all that the server lists or invites the listener to."""
+    """The named rooms or, if none is named, all that the server lists or invites the listener to.
 
-    def __init__(self, named: Sequence[str], fold: Callable[[str], str]) -> None:
-        self._named, self._fold = named, fold
-        self._joined: set[str] = set()
-        self._waiting = list(named)
+    A server drops a room when its last member leaves, so a listener must leave one that holds only listeners.
+    `other_listeners` counts those in a folded room. `remembered` rooms are joined without waiting for a list.
+    """
+
+    def __init__(
+        self,
+        named: Sequence[str],
+        remembered: Iterable[str],
+        fold: Callable[[str], str],
+        other_listeners: Callable[[str], int],
+    ) -> None:
+        self._named, self._fold, self._other_listeners = named, fold, other_listeners
+        self._waiting = list(named or remembered)
         self._asked_at: dict[str, float] = {}
-        self._reported: set[str] = set()
+        self._refusals: dict[str, str] = {}
+        self._leave_at: dict[str, float] = {}  # each deserted room
+        self._left: dict[str, tuple[float, int]] = {}  # when, and how many listeners stayed behind
+        self._permanent: set[str] = set()  # the server keeps these while they are empty
+        self._shut_out: set[str] = set()  # by the server's limit on rooms
+        self._full_at = -math.inf
         self._list_at = 0.0
+        self._listing: set[str] | None = None  # what the list that is under way has shown
+        self._list_notice = ""
+        self._list_trouble: str | None = None
+        self.joined: dict[str, str] = {}  # each folded name, and the server's spelling
+
+    @property
+    def troubles(self) -> list[str]:
+        """Any network has locked rooms, so one that refuses is a trouble only if it was asked for by name."""
+        wrong = [self._list_trouble] if self._list_trouble else []
+        if self._shut_out:
+            wrong.append("the server lets it join no more rooms")
+        elif refused := [room for room in self._named if self._fold(room) in self._refusals]:
+            wrong.append(f"it is kept out of {', '.join(refused)}")
+        elif self._refusals and not self.joined:
+            wrong.append("every room refuses it")
+        return wrong
+
+    def worth_remembering(self) -> list[str]:
+        """With those that it has yet to ask for, so that a short connection forgets none."""
+        return sorted({*self.joined.values(), *self._waiting})
 
     def found(self, room: str) -> None:
-        if not self._named and room != "*":  # "*" stands for a private room
+        if not self._named:
             self._waiting.append(room)
 
-    def listed(self) -> None:
-        rooms = len(self._joined) + len(self._waiting)
-        self._list_at = time.monotonic() + max(LEAST_LIST_S, rooms / LISTED_ROOMS_A_SECOND)
+    def in_list(self, room: str, users: int) -> None:
+        if room == "*" or self._named:  # "*" stands for a private room
+            return
+        folded, now = self._fold(room), time.monotonic()
+        if self._listing is not None:
+            self._listing.add(folded)
+        if folded in self.joined:
+            if users > 1 + self._other_listeners(folded):
+                self.in_use(room)
+            else:
+                self._leave_at.setdefault(folded, math.inf if folded in self._permanent else now + DESERTED_S)
+        elif users == 0:
+            self._permanent.add(folded)
+            if now - self._full_at > FULL_S:
+                self.found(room)
+        elif users > self._left.get(folded, (0.0, 0))[1]:
+            self.found(room)
 
-    def joined(self, room: str) -> None:
-        self._joined.add(self._fold(room))
-        self._reported.discard(self._fold(room))
+    def server_said(self, text: str) -> None:
+        """A server that withholds its list may send an empty one, and explain only in a notice."""
+        if self._listing is not None:
+            self._list_notice = text
+
+    def listed(self) -> None:
+        if self._listing is None:
+            return
+        if not self._listing:
+            self.list_refused(self._list_notice)
+            return
+        self._shut_out &= self._listing
+        self._permanent &= self._listing
+        self._refusals = {room: reason for room, reason in self._refusals.items() if room in self._listing}
+        self._end_list(None)
+
+    def list_refused(self, reason: str) -> None:
+        self._end_list(f"the server lists no room, so it finds no new ones{f' ({reason})' if reason else ''}")
+
+    def list_again(self) -> None:
+        if self._listing is None:
+            self._list_at = 0.0
+
+    def entered(self, room: str) -> None:
+        self.joined[folded := self._fold(room)] = room
+        self._refusals.pop(folded, None)
+        self._shut_out.discard(folded)
+
+    def in_use(self, room: str) -> None:
+        self._leave_at.pop(self._fold(room), None)
+
+    def listener_left(self, room: str) -> None:
+        """Listeners leave together. If each waited its own time, they would keep finding the room in each other."""
+        if (folded := self._fold(room)) in self._leave_at and folded not in self._permanent:
+            self._leave_at[folded] = 0.0
+
+    def removed(self, room: str) -> None:
+        if self._fold(room) in self.joined:  # or else it has left by itself
+            self.refused(room, "the listener was removed from it")
 
     def refused(self, room: str, reason: str) -> None:
-        self._joined.discard(self._fold(room))
-        if self._fold(room) not in self._reported:
-            self._reported.add(self._fold(room))
+        self.joined.pop(folded := self._fold(room), None)
+        self._leave_at.pop(folded, None)
+        self._shut_out.discard(folded)
+        if folded not in self._refusals:
             note(f"warning: {room} is not heard: {reason}")
+        self._refusals[folded] = reason
+
+    def over_limit(self, room: str) -> None:
+        """Deserted rooms make way at once, and this one is asked for again when it is next listed."""
+        self._full_at = time.monotonic()
+        self._shut_out.add(self._fold(room))
 
     def next_request(self) -> Line | None:
-        now, asking, length = time.monotonic(), list[str](), 0
+        now = time.monotonic()
         self._asked_at = {room: at for room, at in self._asked_at.items() if now - at < REJOIN_S}
-        while self._waiting and (not asking or length + len(self._waiting[-1].encode()) < JOIN_BYTES):
-            room = self._waiting.pop()
-            if (folded := self._fold(room)) not in self._joined and folded not in self._asked_at:
-                self._asked_at[folded] = now
-                asking.append(room)
-                length += len(room.encode()) + 1
-        if asking:
-            return build("JOIN", [",".join(asking)])
+        self._left = {room: left for room, left in self._left.items() if now - left[0] < REJOIN_S}
+        if request := self._part(now) or self._join(now):
+            return request
         self._waiting += self._named
         if self._named or now < self._list_at:
             return None
-        self._list_at = now + UNANSWERED_S
+        if self._listing is not None:
+            self._list_trouble = "the server does not answer LIST, so it finds no new rooms"
+        self._list_at, self._listing, self._list_notice = now + UNANSWERED_S, set(), ""
         return build("LIST")
+
+    def _end_list(self, trouble: str | None) -> None:
+        rooms = len(self.joined) + len(self._waiting)
+        self._list_at = time.monotonic() + max(LEAST_LIST_S, rooms / LISTED_ROOMS_A_SECOND)
+        self._listing, self._list_trouble = None, trouble
+
+    def _part(self, now: float) -> Line | None:
+        due = [self.joined[room] for room, at in self._leave_at.items() if self._shut_out or at <= now]
+        if not (leaving := _one_line_of(due, lambda _: True)):
+            return None
+        for folded in map(self._fold, leaving):
+            del self.joined[folded], self._leave_at[folded]
+            self._left[folded] = now, self._other_listeners(folded)
+        for folded in (*map(self._fold, leaving), *self._shut_out):
+            self._asked_at.pop(folded, None)
+        return build("PART", [",".join(leaving)])
+
+    def _join(self, now: float) -> Line | None:
+        def is_to_ask(room: str) -> bool:
+            if (folded := self._fold(room)) in self.joined or folded in self._asked_at:
+                return False
+            self._asked_at[folded] = now
+            return True
+
+        asking = _one_line_of(self._waiting, is_to_ask)
+        return build("JOIN", [",".join(asking)]) if asking else None
+
+
+def _one_line_of(rooms: list[str], is_wanted: Callable[[str], bool]) -> list[str]:
+    """Takes rooms off the end of the list until a line is full."""
+    taken, length = list[str](), 0
+    while rooms:
+        size = len(rooms[-1].encode(errors="surrogateescape")) + 1
+        if taken and length + size > JOIN_BYTES:
+            break
+        if is_wanted(room := rooms.pop()):
+            taken.append(room)
+            length += size
+    return taken

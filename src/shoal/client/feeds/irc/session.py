@@ -4,6 +4,7 @@ import base64
 import random
 import re
 import string
+import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -12,13 +13,14 @@ import xxhash
 from irctokens.hostmask import Hostmask, hostmask
 from irctokens.line import Line, build
 
+from shoal.client.feeds.irc.capabilities import Capabilities
 from shoal.client.feeds.irc.rooms import JoinedRooms
-from shoal.client.feeds.irc.speakers import Record, Speakers
+from shoal.client.feeds.irc.speakers import LISTENER_IDENT, Record, Speakers, is_listener
+from shoal.client.feeds.irc.wire import readable
 from shoal.records.times import epoch_seconds
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note
 
-CAPABILITIES = ("message-tags", "server-time", "account-tag", "userhost-in-names", "chghost", "batch")
 SAFE_NICK_LENGTH = 9  # RFC 1459's, which every server allows
 
 _CASEMAPS = {
@@ -29,26 +31,35 @@ _CASEMAPS = {
 _NETSPLIT = re.compile(r"\S+\.\S+ \S+\.\S+")
 _RANKS = "~&@%+!"
 _NICK_REFUSED = ("432", "433", "436", "437")
-_JOIN_REFUSED = ("403", "405", "470", "471", "473", "474", "475", "476", "477", "479", "489", "520", "926")
+_JOIN_REFUSED = ("403", "470", "471", "473", "474", "475", "476", "477", "479", "489", "520", "926")
+_COMMAND_REFUSED = ("263", "416", "421")  # each names the command
 _SASL_REFUSED = ("902", "904", "905")
 _SASL_PIECE = 400
 
 
 @dataclass(frozen=True)
 class Login:
-    """With an `account`, the password is that account's, sent by SASL. Otherwise it is the server's."""
+    """With an `account`, the password is that account's, sent by SASL. Otherwise it is the server's.
+
+    `operator` is the name and password for the OPER command.
+    """
 
     nick: str
     password: str | None = None
     account: str | None = None
+    operator: tuple[str, str] | None = None
 
 
 class Session:
     """The caller sends `replies` and saves `records`, and empties both."""
 
-    def __init__(self, server: str, login: Login, rooms: Sequence[str], shared: dict[str, float]) -> None:
+    def __init__(
+        self, server: str, login: Login, rooms: Sequence[str], shared: dict[str, float], remembered: Sequence[str] = ()
+    ) -> None:
         self._server, self._login, self._nick = server, login, login.nick
-        self._offered: set[str] = set()
+        self._capabilities = Capabilities(with_sasl=bool(login.account))
+        self._negotiated = False
+        self._not_operator: str | None = None
         self._supported = {"CASEMAPPING": "rfc1459", "CHANTYPES": "#&"}
         self._replayed: set[str] = set()
         self._gives_ids = False
@@ -57,9 +68,9 @@ class Session:
         self.replies = [build("CAP", ["LS", "302"])]
         if login.password and not login.account:
             self.replies.append(build("PASS", [login.password]))
-        self.replies += build("NICK", [login.nick]), build("USER", ["shoal", "0", "*", "Shoal listener"])
+        self.replies += build("NICK", [login.nick]), build("USER", [LISTENER_IDENT, "0", "*", "Shoal listener"])
         self.speakers = Speakers(shared, self.records)
-        self.rooms = JoinedRooms(rooms, self._fold)
+        self.rooms = JoinedRooms(rooms, remembered, self._fold, self.speakers.listeners_in)
         self._handlers: dict[str, Callable[[Line, float], object]] = {
             "PRIVMSG": self._message,
             "NOTICE": self._message,
@@ -77,15 +88,26 @@ class Session:
             "ERROR": self._closed,
             "001": self._welcome,
             "005": self._note_supported,
-            "322": lambda line, _: self.rooms.found(line.params[1]),
+            "322": lambda line, _: self.rooms.in_list(line.params[1], _users(line.params[2])),
             "323": lambda *_: self.rooms.listed(),
             "353": self._names,
+            "381": self._became_operator,
+            "405": lambda line, _: self.rooms.over_limit(line.params[1]),
             "464": self._refused_login,
+            "481": lambda line, _: self.rooms.list_refused(line.params[-1]),
+            "491": self._refused_login,
+            **dict.fromkeys(_COMMAND_REFUSED, self._refused_command),
             "903": lambda *_: self.replies.append(build("CAP", ["END"])),
             **dict.fromkeys(_SASL_REFUSED, self._refused_login),
             **dict.fromkeys(_NICK_REFUSED, self._another_nick),
             **dict.fromkeys(_JOIN_REFUSED, lambda line, _: self.rooms.refused(line.params[1], line.params[-1])),
         }
+
+    @property
+    def troubles(self) -> list[str]:
+        """Why this connection does not hear all that it should."""
+        operator = [f"the server refused it as an operator ({self._not_operator})"] if self._not_operator else []
+        return [*operator, *self._capabilities.troubles, *self.rooms.troubles]
 
     def hear(self, line: Line) -> None:
         """Raises CommandError for a server that cannot be used, and ConnectionError when it hangs up."""
@@ -98,13 +120,14 @@ class Session:
         return name.translate(table) if table else name.casefold()
 
     def _who(self, mask: Hostmask) -> tuple[str, str]:
-        return self._fold(mask.nickname), f"{mask.username}@{mask.hostname}".lower()
+        return self._fold(mask.nickname), readable(f"{mask.username}@{mask.hostname}").lower()
 
     def _is_me(self, nick: str) -> bool:
         return self._fold(nick) == self._fold(self._nick)
 
     def _message(self, line: Line, ts: float) -> None:
         if not self.welcomed or "!" not in (line.source or ""):
+            self.rooms.server_said(line.params[-1])
             return
         tags, (target, text) = line.tags or {}, line.params
         if self._is_me(line.hostmask.nickname):
@@ -118,9 +141,11 @@ class Session:
         if text.startswith("\x01"):
             text = text.strip("\x01").removeprefix("ACTION ")
         # A linked server or a service may give no id, though this server does.
-        id_ = tags.get("msgid") or xxhash.xxh3_64_hexdigest(f"{int(ts)} {line.source} {room} {text}".encode())
+        said = f"{int(ts)} {line.source} {room} {text}".encode(errors="surrogateescape")
+        id_ = tags.get("msgid") or xxhash.xxh3_64_hexdigest(said)
         account = tags.get("account")
         user = f"account:{account}" if account else self.speakers.key(*self._who(line.hostmask), ts, id_)
+        self.rooms.in_use(room)
         self.records.append(
             {"id": id_, "ts": ts, "room": self._fold(room), "user": user, "nick": line.hostmask.nickname, "text": text}
         )
@@ -135,9 +160,12 @@ class Session:
 
     def _join(self, line: Line, ts: float) -> None:
         if self._is_me(line.hostmask.nickname):
-            self.rooms.joined(line.params[0])
-        else:
-            self.speakers.join(*self._who(line.hostmask), self._fold(line.params[0]), ts)
+            self.rooms.entered(line.params[0])
+            return
+        nick, address = self._who(line.hostmask)
+        self.speakers.join(nick, address, self._fold(line.params[0]), ts)
+        if not is_listener(address):
+            self.rooms.in_use(line.params[0])
 
     def _names(self, line: Line, ts: float) -> None:
         for name in line.params[3].split():
@@ -147,10 +175,13 @@ class Session:
 
     def _part(self, nick: str, room: str, ts: float) -> None:
         if self._is_me(nick):
-            self.rooms.refused(room, "the listener was removed from it")
+            self.rooms.removed(room)
             self.speakers.lose_room(self._fold(room), ts)
         else:
+            listeners = self.speakers.listeners_in(self._fold(room))
             self.speakers.part(self._fold(nick), self._fold(room), ts)
+            if self.speakers.listeners_in(self._fold(room)) < listeners:
+                self.rooms.listener_left(room)
 
     def _quit(self, line: Line, ts: float) -> None:
         split = bool(line.params and _NETSPLIT.fullmatch(line.params[0]))
@@ -163,7 +194,7 @@ class Session:
             self.speakers.rename(self._fold(line.hostmask.nickname), self._fold(line.params[0]), ts)
 
     def _readdress(self, line: Line, ts: float) -> None:
-        self.speakers.readdress(self._fold(line.hostmask.nickname), "@".join(line.params[:2]).lower(), ts)
+        self.speakers.readdress(self._fold(line.hostmask.nickname), readable("@".join(line.params[:2])).lower(), ts)
 
     def _batch(self, line: Line, _: float) -> None:
         """A room's replayed history lacks accounts, so its messages would count again under other keys."""
@@ -173,19 +204,15 @@ class Session:
             self._replayed.discard(line.params[0][1:])
 
     def _negotiate(self, line: Line, _: float) -> None:
-        if self.welcomed:
+        self.replies += self._capabilities.answers_to(line)
+        if self._negotiated or self.welcomed or not self._capabilities.is_settled:
             return
-        if line.params[1] != "LS":
-            self.replies.append(build("AUTHENTICATE", ["PLAIN"]) if self._login.account else build("CAP", ["END"]))
-            return
-        self._offered.update(each.partition("=")[0] for each in line.params[-1].split())
-        if line.params[2:-1] != ["*"]:
-            if "message-tags" not in self._offered:
-                self._require_ids(False)
-            if self._login.account and "sasl" not in self._offered:
-                raise ConnectionError("it offers no SASL login")
-            wanted = [*CAPABILITIES, *["sasl"] * bool(self._login.account)]
-            self.replies.append(build("CAP", ["REQ", " ".join(each for each in wanted if each in self._offered)]))
+        self._negotiated = True
+        if "message-tags" not in self._capabilities.enabled:
+            self._require_ids(False)
+        if self._login.account and "sasl" not in self._capabilities.enabled:
+            raise ConnectionError("it offers no SASL login")
+        self.replies.append(build("AUTHENTICATE", ["PLAIN"]) if self._login.account else build("CAP", ["END"]))
 
     def _authenticate(self, *_: object) -> None:
         secret = base64.b64encode(f"\0{self._login.account}\0{self._login.password}".encode()).decode()
@@ -199,17 +226,36 @@ class Session:
 
     def _welcome(self, line: Line, _: float) -> None:
         """No capability announces msgid, so the listener sends itself a message and looks."""
-        if "message-tags" not in self._offered:
+        if "message-tags" not in self._capabilities.offered:
             self._require_ids(False)
         self._nick, self.welcomed = line.params[0], True
         self.replies.append(build("PRIVMSG", [self._nick, "msgid?"]))
+        if self._login.operator:
+            self.replies.append(build("OPER", list(self._login.operator)))
         note(f"listening on {self._server} as {self._nick}")
 
     def _note_supported(self, line: Line, _: float) -> None:
         self._supported.update(token.partition("=")[::2] for token in line.params[1:-1])
 
     def _refused_login(self, line: Line, _: float) -> None:
-        raise ConnectionError(f"it refused the login: {line.params[-1]}")
+        """Once it is in, only the operator's login can fail, and the public rooms are still worth hearing."""
+        if not self.welcomed:
+            raise ConnectionError(f"it refused the login: {line.params[-1]}")
+        self._not_operator = line.params[-1]
+
+    def _became_operator(self, *_: object) -> None:
+        self._not_operator = None
+        self.rooms.list_again()
+        note(f"logged in to {self._server} as an operator")
+
+    def _refused_command(self, line: Line, _: float) -> None:
+        if line.params[1].upper() == "LIST":
+            self.rooms.list_refused(line.params[-1])
 
     def _closed(self, line: Line, _: float) -> None:
         raise ConnectionError(" ".join(line.params))
+
+
+def _users(count: str) -> int:
+    """A server may hide a room's size, and then the room is taken to be in use."""
+    return int(count) if count.isdecimal() else sys.maxsize

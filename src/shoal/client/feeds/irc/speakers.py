@@ -13,8 +13,14 @@ SLACK_S = 2.0  # an alias starts this early, since each server stamps a line by 
 RENEW_S = 3600.0  # well within --retain, after which an alias lapses
 SPLIT_S = 3600.0  # a clone that left in a netsplit may speak on the other side for this long
 REMEMBER_S = 86_400.0
+LISTENER_IDENT = "shoal"
 
 Record = dict[str, str | float]
+
+
+def is_listener(address: str) -> bool:
+    """Anybody may take this ident, so it decides only whether a silent room is worth staying in."""
+    return address.lstrip("~").startswith(f"{LISTENER_IDENT}@")
 
 
 @dataclass(eq=False)
@@ -46,12 +52,18 @@ class Speakers:
         self._at_address = Counter[str]()
         self._holders: dict[str, Speaker] = {}  # who each key, or alias of a key, stands for
         self._split_at: dict[str, float] = {}
+        self._listeners: set[Speaker] = set()
+
+    def listeners_in(self, room: str) -> int:
+        return sum(room in each.rooms for each in self._listeners)
 
     def join(self, nick: str, address: str, room: str, ts: float) -> None:
         speaker = self._by_nick.get(nick)
         if speaker is None or speaker.address != address:
             self.quit(nick, ts, for_good=False)
             speaker = self._by_nick[nick] = Speaker(nick, address, ts)
+            if is_listener(address):
+                self._listeners.add(speaker)
             self._at_address[address] += 1
             if self._at_address[address] > 1:
                 self._shared[address] = ts
@@ -79,6 +91,7 @@ class Speakers:
                 if self._holders.get(speaker.mask) is speaker:
                     del self._holders[speaker.mask]
         del self._by_nick[nick]
+        self._listeners.discard(speaker)
         self._at_address[speaker.address] -= 1
         if not self._at_address[speaker.address]:
             del self._at_address[speaker.address]
