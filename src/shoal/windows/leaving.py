@@ -4,14 +4,16 @@ import asyncio
 import logging
 from collections.abc import Sequence
 from functools import partial
+from itertools import compress
 
-from shoal.runtime.tasks import keep_trying
+from shoal.runtime.tasks import keep_trying, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.seals import Seals
 from shoal.windows.store.catalog import Catalog
 from shoal.windows.store.interface import Disk
 
 LOOK_EVERY_S = 2.0
+LANES_READ_TOGETHER = 64  # all that is retained of each is in memory meanwhile
 
 log = logging.getLogger(__name__)
 
@@ -46,8 +48,9 @@ class Leaving:
         await self._seals.catch_up_on(self._calendar.crewed_by(name, page.alias_floor))
         if not self._all_sealed(name):
             return False
-        for lane in range(page.settings.lanes):
-            while await self._relies_on(name, lane):
+        for first in range(0, page.settings.lanes, LANES_READ_TOGETHER):
+            lanes = list(range(page.settings.lanes)[first : first + LANES_READ_TOGETHER])
+            while lanes := list(compress(lanes, await together(self._relies_on(name, lane) for lane in lanes))):
                 await asyncio.sleep(LOOK_EVERY_S)
                 if not self._sees_off(name, page):
                     return False

@@ -46,11 +46,21 @@ class Header(msgspec.Struct):
     revision: int
 
 
-class Answer(msgspec.Struct):
-    header: Header
+class Found(msgspec.Struct):
     kvs: list[KeyValue] = []
     more: bool = False
+
+
+class Response(msgspec.Struct):
+    """To one request of a transaction."""
+
+    response_range: Found = msgspec.field(default_factory=Found)
+
+
+class Answer(Found, kw_only=True):
+    header: Header
     succeeded: bool = False
+    responses: list[Response] = []
 
 
 ANSWER = msgspec.json.Decoder(Answer, strict=False)
@@ -77,7 +87,7 @@ class Gateway:
     def quiet_s(self) -> float:
         return time.monotonic() - self._answered_at
 
-    async def read(self, request: Json) -> Answer:
+    async def read(self, request: Json, path: str = "kv/range") -> Answer:
         """Asks the usual member, then another whenever one fails or is slow. The first answer wins."""
         first = self._members.index(self.member)
         asked: dict[asyncio.Task[Answer], str] = {}
@@ -87,13 +97,15 @@ class Gateway:
                 for turn in itertools.count(1):
                     member = self._members[(first + turn - 1) % len(self._members)]
                     if member not in asked.values():
-                        asked[task := asyncio.create_task(self._call(member, "kv/range", request))] = member
+                        asked[task := asyncio.create_task(self._call(member, path, request))] = member
                         task.add_done_callback(_ignore_error)
                         unfinished.callback(task.cancel)
                     done, _ = await asyncio.wait(asked, timeout=HEDGE_S, return_when=asyncio.FIRST_COMPLETED)
                     for task in done:
                         try:
                             return self._answered(asked.pop(task), task.result())
+                        except LedgerFull:
+                            raise
                         except LedgerUnavailable as error:
                             trouble = str(error)
                     if done and turn >= len(self._members):

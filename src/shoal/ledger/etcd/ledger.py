@@ -1,22 +1,45 @@
-"""The ledger across machines: etcd."""
+"""The ledger across machines: etcd.
+
+Reads that are made at the same time share a transaction, and so do deletes. So a caller with a key or a range in each
+of hundreds of lanes asks for them all together, and pays a few round trips.
+"""
 
 import asyncio
 import ssl
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import aclosing, suppress
+from typing import NamedTuple
 
 import msgspec
 
-from shoal.ledger.calls import writes_of
-from shoal.ledger.etcd.gateway import RETRY_S, Gateway, KeyValue
+from shoal.ledger.calls import MOST_KEYS, writes_of
+from shoal.ledger.etcd.batching import Batcher
+from shoal.ledger.etcd.gateway import MOST_CALLS_A_MEMBER, RETRY_S, Answer, Found, Gateway, Json, KeyValue
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Entry
-from shoal.runtime.errors import LedgerUnavailable
+from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 
-PAGE = 5_000
+PAGE = 5_000  # entries in one answer, however many reads share it
+READS_AT_ONCE = 2
 QUIET_S = 2.5  # a node's check of its tokens comes sooner, and serves for this too
 UNWANTED_S = 60.0
+
+
+class _Range(NamedTuple):
+    """Of keys, as of `revision`, or of now if that is 0."""
+
+    start: str
+    stop: str
+    revision: int = 0
+
+    @property
+    def is_one_key(self) -> bool:
+        return self.stop == self.start + "\0"
+
+    @property
+    def request(self) -> Json:
+        return {"key": self.start.encode(), "range_end": self.stop.encode()}
 
 
 class EtcdLedger:
@@ -28,6 +51,9 @@ class EtcdLedger:
         self._guard = guard or Guard()
         self._gateway = Gateway(endpoints, ssl_context, self._guard)
         self._followers: dict[str, Follower] = {}
+        self._reads = Batcher(self._read, MOST_KEYS, READS_AT_ONCE)
+        self._deletes = Batcher(self._delete, MOST_KEYS, 1)
+        self._swaps = Batcher(self._swap, 1, MOST_CALLS_A_MEMBER)
 
     async def get(self, key: str) -> Entry | None:
         return (await self.scan(key, key + "\0")).get(key)
@@ -35,23 +61,23 @@ class EtcdLedger:
     async def scan(self, start: str, stop: str) -> dict[str, Entry]:
         entries: dict[str, Entry] = {}
         revision = 0
-        while span := _span(start, stop):
-            page = await self._gateway.read({**span, "limit": PAGE, "revision": revision})
+        while keys := _range(start, stop, revision):
+            page, read_at = await self._reads.ask(keys)
             entries.update((pair.key.decode(), _entry(pair)) for pair in page.kvs)
             if not page.more:
                 break
-            start, revision = page.kvs[-1].key.decode() + "\0", revision or page.header.revision
+            start, revision = page.kvs[-1].key.decode() + "\0", revision or read_at
         return entries
 
     async def swap(self, key: str, expected: int, value: bytes, also: Mapping[str, bytes] | None = None) -> int | None:
         compare = {"key": key.encode(), "target": "MOD", "result": "EQUAL", "mod_revision": expected}
         puts = [{"request_put": {"key": k.encode(), "value": v}} for k, v in writes_of(key, value, also).items()]
-        answer = await self._gateway.write("kv/txn", {"compare": [compare], "success": puts})
+        answer = await self._swaps.ask({"compare": [compare], "success": puts})
         return answer.header.revision if answer.succeeded else None
 
     async def delete(self, start: str, stop: str) -> None:
-        if span := _span(start, stop):
-            await self._gateway.write("kv/deleterange", span)
+        if keys := _range(start, stop):
+            await self._deletes.ask(keys)
 
     async def watch(self, key: str, seen: int) -> Entry:
         self._guard.floor()
@@ -65,6 +91,34 @@ class EtcdLedger:
             follower.task.cancel()
         await asyncio.gather(*(follower.task for follower in self._followers.values()), return_exceptions=True)
         await self._gateway.close()
+
+    async def _read(self, ranges: list[_Range]) -> list[tuple[Found, int]]:
+        """Each range's first page, and the ledger's revision. A full etcd refuses transactions, but no plain read."""
+        distinct = list(dict.fromkeys(ranges))
+        limit = max(PAGE // max(sum(not each.is_one_key for each in distinct), 1), 1)
+        requests = {each: each.request | {"limit": limit, "revision": each.revision} for each in distinct}
+        if distinct[1:]:
+            with suppress(LedgerFull):
+                transaction = {"success": [{"request_range": request} for request in requests.values()]}
+                answer = await self._gateway.read(transaction, "kv/txn")
+                responses = dict(zip(distinct, answer.responses, strict=True))
+                return [(responses[each].response_range, answer.header.revision) for each in ranges]
+        answers = {each: await self._gateway.read(request) for each, request in requests.items()}
+        return [(answers[each], answers[each].header.revision) for each in ranges]
+
+    async def _delete(self, ranges: list[_Range]) -> list[None]:
+        """A full etcd refuses transactions, but no plain delete."""
+        if ranges[1:]:
+            with suppress(LedgerFull):
+                requests = [{"request_delete_range": each.request} for each in ranges]
+                await self._gateway.write("kv/txn", {"success": requests})
+                return [None] * len(ranges)
+        for each in ranges:
+            await self._gateway.write("kv/deleterange", each.request)
+        return [None] * len(ranges)
+
+    async def _swap(self, transactions: list[Json]) -> list[Answer]:
+        return [await self._gateway.write("kv/txn", each) for each in transactions]
 
 
 class WatchEvent(msgspec.Struct):
@@ -156,7 +210,7 @@ def _entry(pair: KeyValue) -> Entry:
     return Entry(pair.value, pair.mod_revision)
 
 
-def _span(start: str, stop: str) -> dict[str, bytes] | None:
+def _range(start: str, stop: str, revision: int = 0) -> _Range | None:
     """None when it is empty. To etcd, an empty key is an error and an end of "" or "\\0" has another meaning."""
     start = start or "\0"
-    return {"key": start.encode(), "range_end": stop.encode()} if start < stop else None
+    return _Range(start, stop, revision) if start < stop else None

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from shoal.refresh.archive.versions import Archive
+from shoal.runtime.tasks import together
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.interface import Copy
 
@@ -20,15 +21,15 @@ class ResultCatalog:
         head, wanted = self._archive.head, set(lanes)
         versions = [version for version in range(head.version, head.oldest - 1, -1) if version % self._lanes in wanted]
         self._known = {version: self._known[version] for version in versions if version in self._known}
-        for version in versions:
-            if (afresh or version not in self._known) and (pointer := await self._archive.pointer(version)):
-                self.learn(pointer)
+        unknown = (version for version in versions if afresh or version not in self._known)
+        for pointer in filter(None, await together(map(self._archive.pointer, unknown))):
+            self.learn(pointer)
         return [self._known[version] for version in versions if version in self._known]
 
     async def scan(self, lane: int) -> Sequence[Stored]:
         head = await self._archive.fresh_head()
         versions = [version for version in range(head.oldest, head.version + 1) if version % self._lanes == lane]
-        return [pointer for version in versions if (pointer := await self._archive.pointer(version))]
+        return list(filter(None, await together(map(self._archive.pointer, versions))))
 
     def has_expired(self, copy: Copy) -> bool:
         return copy.serial < self._archive.head.oldest

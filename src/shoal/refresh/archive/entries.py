@@ -39,6 +39,9 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     What does not fit in a list is kept as its first and last, and everything between those is gone through:
     `unsealed_slots` for windows, and `overflow` for ranges. `held_since` is when the floor began to wait for something
     that could not be read or analysed.
+
+    Release 0.1.0 passed over some late records, so `reviewed` alone is not trusted. Windows from `rechecked` up to it
+    are looked at again.
     """
 
     format: Literal[1] = 1
@@ -58,6 +61,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     unsealed_slots: tuple[int, int] | None = None
     overflow: tuple[int, int] | None = None
     held_since: int | None = None
+    rechecked: int = 0
 
     def failure_of(self, end: int) -> Failure | None:
         return next((failure for failure in self.failed if failure.end == end), None)

@@ -3,6 +3,7 @@
 import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import compress
 
 from msgspec.structs import replace
 
@@ -17,7 +18,8 @@ from shoal.windows.liveness import Probe
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Settings, Window
 
-LANES_AT_ONCE = 32
+WINDOWS_A_STEP = 20_000  # a few seconds' reading from a distant ledger
+GAPS_AT_ONCE = 8
 
 
 class Review:
@@ -25,10 +27,15 @@ class Review:
         self._keeper, self._archive = keeper, archive
 
     async def after_refresh(self, head: Head) -> Head:
-        """The head once every window up to the newest range's end has been looked at."""
+        """The head after one step of looking at the windows up to the newest range's end.
+
+        The lead stores each step, so a long review that is cut short goes on where it was, on any node.
+        """
         page = await self._keeper.calendar.refresh()  # a lead that was paused may have a newer head than page
         settings = page.settings
-        slots = list(page.opened_in(max(settings.slot(head.reviewed), page.floor), settings.slot(head.done)))
+        if head.rechecked < head.reviewed:
+            return await self._recheck(head, page)
+        slots, reviewed = _step(page, head.reviewed, head.done)
         if head.unsealed_slots:
             slots += page.opened_in(max(head.unsealed_slots[0], page.floor), head.unsealed_slots[1] + 1)
         windows = set(settings.windows_in(slots))
@@ -49,16 +56,27 @@ class Review:
         held_since = int(self._keeper.liveness.now()) if head.held_since is None else head.held_since
         return replace(
             head,
-            reviewed=head.done,
+            reviewed=reviewed,
+            rechecked=reviewed,
             stale=tuple(queue[:MOST_QUEUED]),
             overflow=(min(rest), max(rest)) if (rest := queue[MOST_QUEUED:]) else None,
             deferred=(),
             held_since=held_since if is_holding else None,
         )
 
+    async def _recheck(self, head: Head, page: Page) -> Head:
+        """Queues what an earlier release left out. A range whose newest version read its late records stays out."""
+        slots, rechecked = _step(page, head.rechecked, head.reviewed)
+        seals = await self._seals_of(set(page.settings.windows_in(slots)))
+        touched = await self._touched_by(seals, head, page, unless_read=True)
+        queue = list(dict.fromkeys([*head.stale, *filter(page.retains, touched)]))
+        return replace(head, rechecked=rechecked, stale=tuple(queue[:MOST_QUEUED])).with_overflow(queue[MOST_QUEUED:])
+
     async def _queue(self, head: Head, page: Page, touched: Iterable[int]) -> list[int]:
         """A failure or a gap matters more than late records. The rest are served as they came, so none is starved."""
-        mending = [end for end in reversed(head.gapped) if any(await self.recovered(end))]
+        gapped, mending = head.gapped[::-1], list[int]()
+        for some in (gapped[first : first + GAPS_AT_ONCE] for first in range(0, len(gapped), GAPS_AT_ONCE)):
+            mending += compress(some, map(any, await together(map(self.recovered, some))))
         overflow = range(head.overflow[0], head.overflow[1] + 1, page.settings.every_s) if head.overflow else ()
         retries = [failure.end for failure in head.failed if await self._may_retry(failure, head)]
         resting = {failure.end for failure in head.failed}.difference(retries)
@@ -76,13 +94,10 @@ class Review:
         spans: dict[int, range] = {}
         for lane, slot in sorted(windows):
             spans[lane] = range(spans[lane].start if lane in spans else slot, slot + 1)
-        lanes, seals = list(spans), []
-        for first in range(0, len(lanes), LANES_AT_ONCE):
-            scans = (self._keeper.seals.scan(lane, spans[lane]) for lane in lanes[first : first + LANES_AT_ONCE])
-            seals += [seal for found in await together(scans) for seal in found if seal.window in windows]
-        return seals
+        scans = await together(self._keeper.seals.scan(lane, slots) for lane, slots in spans.items())
+        return [seal for found in scans for seal in found if seal.window in windows]
 
-    async def _touched_by(self, seals: list[Seal], head: Head, page: Page) -> list[int]:
+    async def _touched_by(self, seals: list[Seal], head: Head, page: Page, unless_read: bool = False) -> list[int]:
         """Newest first. A late record also touches the ranges that look back to it, since it may be an earlier copy."""
         settings, runs, saved_in = page.settings, defaultdict[int, set[range]](set), dict[int, int]()
         for seal in seals:
@@ -94,13 +109,18 @@ class Review:
         if not (late or aliases):
             return []
 
+        earliest = min([*late[:1], *(own for own, _ in aliases)])
+        versions = await self._archive.newest_versions(earliest * settings.window_s, head.done)
+        pointers = await together(map(self._archive.pointer, versions.values())) if unless_read else []
+        published, read_through = list(versions), {each.end: each.read_through for each in pointers if each}
+
         def is_touched(end: int) -> bool:
             slots = settings.slots(look_back(end - settings.horizon_s, settings), end)
             inside = late[bisect.bisect_left(late, slots.start) : bisect.bisect_left(late, slots.stop)]
-            return any(saved_in[own] >= slots.stop for own in inside) or any(a < slots.stop <= s for a, s in aliases)
+            unread = settings.slot(read_through.get(end, end))
+            has_late_alias = any(own < slots.stop and slot >= unread for own, slot in aliases)
+            return has_late_alias or any(saved_in[own] >= unread for own in inside)
 
-        earliest = min([*late[:1], *(own for own, _ in aliases)])
-        published = list(await self._archive.newest_versions(earliest * settings.window_s, head.done))
         safe_from = max(page.floor, retention.needed_floor(head, page))  # a lead of the past may yet raise the floor
         lasting = [end for end in published if settings.slot(end - 2 * settings.horizon_s) >= safe_from]
         return sorted({*filter(is_touched, published), *_owed(late, lasting, head.done, settings)}, reverse=True)
@@ -122,6 +142,15 @@ class Review:
         floor, locate = self._keeper.calendar.page.floor, self._keeper.objects.locate
         kept = [copy for copy in seal.copies if copy.kind == "aliases" or seal.slot >= floor]
         return all([await or_none(locate(copy.digest, seal.holders, seal.lane)) for copy in kept])
+
+
+def _step(page: Page, start: int, end: int) -> tuple[list[int], int]:
+    """The opened slots of the next step from one time towards another, and the time that it reaches: a period's end."""
+    settings = page.settings
+    slots = list(page.opened_in(max(settings.slot(start), page.floor), settings.slot(end)))
+    if len(slots) > (most := max(WINDOWS_A_STEP // settings.lanes, 1)):
+        end = min(settings.period_of(slots[most - 1]) + settings.every_s, end)
+    return [slot for slot in slots if slot < settings.slot(end)], end
 
 
 def _owed(late: list[int], published: list[int], done: int, settings: Settings) -> Iterator[int]:

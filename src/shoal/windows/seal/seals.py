@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
+from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import digest_of, pack
 from shoal.windows.settings import Window
@@ -125,10 +126,8 @@ class Seals:
         return [msgspec.json.decode(entry.value, type=Seal) for entry in entries.values()]
 
     async def scan_all(self, lanes: int, slots: range) -> list[Seal]:
-        """The same for every lane, in one pass. Hundreds of scans at once would time out at a distant ledger."""
-        entries = await self._ledger.scan(_key(0, slots.start), _key(lanes - 1, slots.stop))
-        seals = (msgspec.json.decode(entry.value, type=Seal) for entry in entries.values())
-        return [seal for seal in seals if seal.slot in slots]
+        """The same for every lane. Reads that are made together share their round trips to the ledger."""
+        return [seal for seals in await together(self.scan(lane, slots) for lane in range(lanes)) for seal in seals]
 
     async def catch_up(self, lane: int, slots: Sequence[int], afresh: bool = False) -> None:
         """Learns, in one read, whichever of these ascending slots are sealed."""
@@ -137,8 +136,8 @@ class Seals:
                 self.learn(seal)
 
     async def catch_up_on(self, windows: Iterable[Window]) -> None:
-        for lane, some in itertools.groupby(sorted(windows), lambda window: window.lane):
-            await self.catch_up(lane, [window.slot for window in some])
+        by_lane = itertools.groupby(sorted(windows), lambda window: window.lane)
+        await together(self.catch_up(lane, [window.slot for window in some]) for lane, some in by_lane)
 
     async def propose(self, seal: Seal) -> Seal | None:
         """The window's seal, which is a rival's if that came first."""

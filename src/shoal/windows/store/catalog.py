@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Protocol
 
+from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.seals import Seal, Seals, Stored
 from shoal.windows.settings import Window
@@ -38,11 +39,10 @@ class SealCatalog:
         for window in [window for window in known if window.slot < page.alias_floor]:
             del known[window]
         slots = list(page.opened_in(page.alias_floor, page.closed + 1))
-        for lane in lanes:
-            await self._seals.catch_up(lane, page.settings.slots_with(lane, slots), afresh)
-            if self._deleted_below.get(lane, page.first) < page.alias_floor:
-                await self._seals.delete_below(lane, page.alias_floor)
-                self._deleted_below[lane] = page.alias_floor
+        await together(self._seals.catch_up(lane, page.settings.slots_with(lane, slots), afresh) for lane in lanes)
+        expired = [lane for lane in lanes if self._deleted_below.get(lane, page.first) < page.alias_floor]
+        await together(self._seals.delete_below(lane, page.alias_floor) for lane in expired)
+        self._deleted_below |= dict.fromkeys(expired, page.alias_floor)
         return [seal for slot in reversed(slots) for lane in lanes if (seal := known.get(Window(lane, slot)))]
 
     async def scan(self, lane: int) -> Sequence[Stored]:
