@@ -21,11 +21,11 @@ from msgspec.structs import asdict, replace
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
+from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL, ReleaseTooOld
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import CREW_SIZE, MOST_SKIPPED, RESULTS_OUTLIVE_MESSAGES, Member, Settings, Window
 
 KEY = "calendar"
-FORMAT = 2
 
 # With these, the calendar of 1,000 nodes and a roster fit in one write to the ledger.
 MOST_SPANS = 8192
@@ -73,6 +73,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     opened: tuple[Span, ...] = ()
     outages: tuple[Outage, ...] = ()
     slow: tuple[str, ...] = ()
+    level: int = NEWEST_LEVEL
 
     @property
     def avoided(self) -> frozenset[str]:
@@ -196,18 +197,19 @@ def encode_page(page: Page) -> bytes:
     bits = {name: 1 << place for place, name in enumerate(sorted(set[str]().union(*aways)))}
     masks = {away: f"{sum(map(bits.__getitem__, away)):x}" for away in aways}
     opened = [(span.first, span.last, span.roster, masks[span.away]) for span in page.opened]
-    return msgspec.json.encode({"format": FORMAT, **asdict(page), "opened": opened, "ever_away": list(bits)})
+    fields = asdict(page)
+    return msgspec.json.encode({"format": fields.pop("level"), **fields, "opened": opened, "ever_away": list(bits)})
 
 
 def decode_page(value: bytes) -> Page:
     stored = msgspec.json.decode(value)
-    if stored["format"] == FORMAT:
+    if stored["format"] > NEWEST_LEVEL:
+        raise ReleaseTooOld(stored["format"])
+    if stored["format"] >= LEAST_LEVEL:
         masks = {mask for *_, mask in stored["opened"]}
         aways = {mask: tuple(compress(stored["ever_away"], map(int, f"{int(mask, 16):b}"[::-1]))) for mask in masks}
         stored["opened"] = [(*span, aways[mask]) for *span, mask in stored["opened"]]
-    elif stored["format"] != 1:
-        raise ValueError(f"the calendar has format {stored['format']}, which a later release wrote")
-    return msgspec.convert(stored, Page)
+    return msgspec.convert(stored | {"level": max(stored["format"], LEAST_LEVEL)}, Page)
 
 
 def _encode_roster(roster: Roster, before: Roster | None = None) -> bytes:

@@ -11,6 +11,7 @@ from shoal.node import process
 from shoal.node.config import read_node_config
 from shoal.node.tuning import tune_process
 from shoal.runtime.errors import CommandError
+from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.settings import Member
 
 
@@ -29,4 +30,6 @@ def run(arguments: argparse.Namespace) -> int:
         uvloop.run(process.run(config, Member(config.name, url)))
     except LedgerWentBack as error:
         raise CommandError(f"stopped, because the ledger has gone backwards: {error}") from error
+    except ReleaseTooOld as error:
+        raise CommandError(f"stopped, because {error}") from error
     return 0

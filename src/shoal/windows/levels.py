@@ -1,0 +1,22 @@
+"""A cluster's format level: the newest stored formats that its nodes may write.
+
+A release writes nothing that the one before it cannot read, until `shoal upgrade --finish` raises the level. So code
+that writes a new format first checks the calendar's `level`. The level is stored as the calendar's `format`, which
+every release checks before it reads or writes anything else.
+
+    level 2: release 0.2.0
+    level 3: release 0.3.0
+"""
+
+LEAST_LEVEL = 2  # a cluster of release 0.1.0 rises to this when it is opened
+NEWEST_LEVEL = 3
+
+
+class ReleaseTooOld(Exception):
+    """The cluster writes formats that this release cannot read."""
+
+    def __init__(self, level: int) -> None:
+        super().__init__(
+            f"the cluster is at format level {level}, and this release reads levels up to {NEWEST_LEVEL}; "
+            "install the release that the other nodes run"
+        )
