@@ -54,7 +54,7 @@ def test_sorted_keys_and_small_counts_are_compact():
 def test_zero_bits_below_every_key_cost_nothing():
     words = np.unique(np.random.default_rng(0).integers(0, 2**30, 5000, np.uint64))
     assert_survives(words << 28 | 5)
-    assert len(encode(words << 28)) < len(encode(words)) + 8
+    assert len(encode(words << 28 | 5)) < len(encode(words)) + 8
 
 
 def test_numpy_scalars_keep_their_types():

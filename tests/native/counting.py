@@ -25,17 +25,17 @@ def some_numbers(rng):
     size = int(rng.choice([0, 1, 2, 300, 1000]))
     numbers = rng.integers(0, 2**64, size, np.uint64) >> rng.integers(rng.integers(64), 64, size, np.uint64)
     numbers[rng.random(size) < rng.choice([0, 0.1])] = 2**64 - 1
-    return numbers << np.uint64(rng.choice([0, 0, 9, 63]))
+    return numbers << np.uint64(rng.choice([0, 0, 9, 63])) | np.uint64(rng.choice([0, 0, 5]))
 
 
 def check_numbers(rng):
     array = some_numbers(rng).astype(rng.choice(["u2", "i4", "u4", "i8", "u8"]))
     for variant in array, np.sort(array):
         assert codec.decode(codec.encode(variant)).tobytes() == variant.tobytes()
-        *planes, shift, ascending = numbers.split(variant, variant.itemsize)
+        *planes, shift, ascending, below = numbers.split(variant, variant.itemsize)
         wrong = [rng.bytes(len(plane)) if rng.random() < 0.3 else plane[: rng.choice([None, -1])] for plane in planes]
         with contextlib.suppress(ValueError):
-            numbers.join(*wrong, shift, ascending, np.empty_like(variant), variant.itemsize)
+            numbers.join(*wrong, shift, ascending, below, np.empty_like(variant), variant.itemsize)
 
 
 def check_merging(rng):

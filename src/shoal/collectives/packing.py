@@ -29,6 +29,7 @@ class _Packed(msgspec.Struct, array_like=True, gc=False):
     body: memoryview = memoryview(b"")
     shift: int = 0
     ascending: bool = False
+    below: int = 0
 
 
 class _Zstd(threading.local):
@@ -104,9 +105,9 @@ def pack(array: Array) -> bytes:
     dtype = array.dtype
     if dtype.itemsize == 1:
         return _encode(_Packed(dtype.str, array.shape, (_zstd.packed(array.tobytes()),)))
-    symbols, lows, bits, shift, ascending = numbers.split(array.ravel(), dtype.itemsize)
+    symbols, lows, bits, shift, ascending, below = numbers.split(array.ravel(), dtype.itemsize)
     planes = _zstd.packed(symbols), _zstd.packed(lows)
-    return _encode(_Packed(dtype.str, array.shape, planes, memoryview(bits), shift, ascending))
+    return _encode(_Packed(dtype.str, array.shape, planes, memoryview(bits), shift, ascending, below))
 
 
 def unpack(data: memoryview) -> Array:
@@ -116,5 +117,5 @@ def unpack(data: memoryview) -> Array:
     if len(planes) == 1:
         return np.frombuffer(planes[0], dtype).reshape(packed.shape).copy()
     array, (symbols, lows) = np.empty(packed.shape, dtype), planes
-    numbers.join(symbols, lows, packed.body, packed.shift, packed.ascending, array, dtype.itemsize)
+    numbers.join(symbols, lows, packed.body, packed.shift, packed.ascending, packed.below, array, dtype.itemsize)
     return array

@@ -20,15 +20,15 @@ static inline uint64_t item(size_t width, const uint8_t *items, size_t at) {
 static inline bool is_width(Py_ssize_t width) { return width == 2 || width == 4 || width == 8; }
 
 static inline __attribute__((always_inline)) PyObject *split_items(size_t width, const uint8_t *items, size_t count) {
-    uint64_t used = 0, last = 0;
+    uint64_t first = count ? item(width, items, 0) : 0, used = 0, last = 0;
     bool ascending = true;
     for (size_t at = 0; at < count; at++) {
         uint64_t number = item(width, items, at);
-        used |= number;
+        used |= number ^ first;
         ascending &= number >= last;
         last = number;
     }
-    int shift = used ? __builtin_ctzll(used) : 0;
+    int shift = __builtin_ctzll(used | 1ULL << 63);
     uint8_t *symbols = PyMem_Malloc(count * (2 + width) + SLACK);
     if (!symbols) return PyErr_NoMemory();
     uint8_t *lows = symbols + count, *low = lows, *bits = lows + count, *bit = bits;
@@ -49,8 +49,9 @@ static inline __attribute__((always_inline)) PyObject *split_items(size_t width,
         filled &= 7;
         base = number & carried;
     }
-    PyObject *parts = Py_BuildValue("y#y#y#iN", symbols, (Py_ssize_t)count, lows, low - lows, bits,
-                                    bit - bits + (filled > 0), shift, PyBool_FromLong(ascending));
+    PyObject *parts = Py_BuildValue("y#y#y#iNK", symbols, (Py_ssize_t)count, lows, low - lows, bits,
+                                    bit - bits + (filled > 0), shift, PyBool_FromLong(ascending),
+                                    (unsigned long long)first & ((1ULL << shift) - 1));
     PyMem_Free(symbols);
     return parts;
 }
@@ -73,7 +74,8 @@ static inline uint64_t bytes_from(const uint8_t *bytes, size_t size, size_t at) 
 
 enum { SYMBOLS, LOWS, BITS, OUT, BUFFERS };
 
-static inline __attribute__((always_inline)) bool join_items(size_t width, const Py_buffer *b, int shift, bool ascending) {
+static inline __attribute__((always_inline)) bool join_items(size_t width, const Py_buffer *b, int shift, bool ascending,
+                                                             uint64_t below) {
     const uint8_t *symbols = b[SYMBOLS].buf, *lows = b[LOWS].buf, *bits = b[BITS].buf;
     uint8_t *out = b[OUT].buf;
     size_t count = b[SYMBOLS].len, low_count = b[LOWS].len, size = b[BITS].len, low = 0, bit = 0;
@@ -88,7 +90,7 @@ static inline __attribute__((always_inline)) bool join_items(size_t width, const
         low += is_large;
         bit += rest;
         base = number & carried;
-        number <<= shift;
+        number = number << shift | below;
         memcpy(out + at * width, &number, width);
     }
     return low == low_count && (bit + 7) / 8 == size;
@@ -97,11 +99,12 @@ static inline __attribute__((always_inline)) bool join_items(size_t width, const
 HOT static PyObject *join(PyObject *module, PyObject *args) {
     Py_buffer b[BUFFERS];
     int shift, ascending;
+    unsigned long long below;
     Py_ssize_t width;
-    if (!PyArg_ParseTuple(args, "y*y*y*ipw*n", b + SYMBOLS, b + LOWS, b + BITS, &shift, &ascending, b + OUT, &width))
+    if (!PyArg_ParseTuple(args, "y*y*y*ipKw*n", b + SYMBOLS, b + LOWS, b + BITS, &shift, &ascending, &below, b + OUT, &width))
         return NULL;
     bool fits = is_width(width) && shift >= 0 && shift < 64 && b[OUT].len == b[SYMBOLS].len * width &&
-                BY_WIDTH(width, join_items, b, shift, ascending);
+                BY_WIDTH(width, join_items, b, shift, ascending, below);
     return released(b, BUFFERS, fits ? Py_NewRef(Py_None) : NULL, "an array's body does not fit its shape");
 }
 
