@@ -28,9 +28,13 @@ def by_the_rules(messages, aliases, question, retain_s, since):
         if alias.ts >= since - retain_s:
             known.setdefault(alias.user, []).append((alias.ts, alias.same_as))
     copies = {}
+
+    def spoke(name):
+        return [m.ts for m in messages if m.user == name and since <= m.ts < question.end]
+
     for m in messages:
         if since <= m.ts < question.end:
-            person = resolve(m.user, m.ts, known, retain_s, question.end)
+            person = resolve(m.user, m.ts, known, retain_s, question.end, since, spoke)
             copies.setdefault((person, m.id, m.room, m.text.lower()), []).append((m.ts, m.room, m.text, m.user))
     chosen = [(*key[:2], *min(found)) for key, found in copies.items() if min(found)[0] >= question.start]
     earlier = sum(min(found)[0] < question.start <= max(found)[0] for found in copies.values())
@@ -73,6 +77,7 @@ def test_any_split_counts_what_the_rules_say(seed, since, monkeypatch):
     draw = random.Random(seed)
     names = [f"n{i}" for i in range(draw.choice([3, 8, 30]))]
     times = [float(t) for t in draw.sample(range(40, 220, 10), draw.choice([1, 2, 12]))]
+    times += [t + gap for t in times[:2] for gap in (0.25, 0.5, 0.75, 1.25) if seed % 5 < 2]
     aliases = [Alias(draw.choice(names), draw.choice(times), draw.choice(names)) for _ in range(draw.randrange(60))]
     aliases += [Alias(name, draw.choice(times), name) for name in draw.choices(names, k=draw.choice([0, 5, 20]))]
     messages = [
@@ -162,15 +167,55 @@ def test_freeing_a_name_starts_a_new_person(aliases, speakers, people, seats):
     assert [row[0] for row in sorted(rows(count(messages, aliases, seats)), key=lambda row: row[1])] == people
 
 
-def test_a_name_that_is_freed_and_taken_at_one_instant_parts_two_people_unless_the_rename_is_sent_whole():
-    def people(*aliases):
-        parts = count([said("a", 110.0, "1"), said("c", 130.0, "2")], [Alias(*each) for each in aliases], 5)
-        return len({row[0] for row in rows(parts)})
+def who_spoke(aliases, speeches, seats, since=QUESTION.start):
+    """For speeches such as "a110 c130": a letter for each one's person, in order of first appearance."""
+    messages = [said(each[0], float(each[1:]), str(turn)) for turn, each in enumerate(speeches.split())]
+    people = [row[0] for row in sorted(rows(count(messages, aliases, seats, since=since)), key=lambda row: row[1])]
+    return "".join("PQRS"[list(dict.fromkeys(people)).index(person)] for person in people)
 
-    first = ("b", 120.0, "a"), ("a", 120.0, "a")
-    assert people(*first, ("c", 120.0, "b"), ("b", 120.0, "b")) == 2
-    assert people(*first, ("c", 120.001, "b"), ("b", 120.001, "b")) == 1
-    assert people(("c", 120.0, "a"), ("a", 120.0, "a")) == 1
+
+def path(names, start, gap):
+    steps = enumerate(itertools.pairwise(names))
+    return [alias for step, (old, new) in steps for alias in renames(start + step * gap, old, new)]
+
+
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize("gap", [0, 0.001, 0.3, 0.45, 2])
+@pytest.mark.parametrize(
+    ("names", "other_clock"),
+    [
+        *itertools.product(["abc", "abcd", "aba", "abab", "ababa", "abcab"], [0, 0.04, 0.4]),
+        *itertools.product(["ababc"], [0, 0.04]),  # clocks further apart than these renames make them ambiguous
+    ],
+)
+def test_quick_renames_keep_one_person(names, gap, other_clock, seats):
+    aliases = path(names, 120, gap) + path(names, 120 + other_clock, gap)
+    assert who_spoke(aliases, f"a110 {names[-1]}140", seats) == "PP"
+
+
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize(
+    ("aliases", "speeches", "people"),
+    [
+        pytest.param(path("abc", 120, 0), "a110 b111 b130 c131", "PQPQ", id="b had a holder"),
+        pytest.param(path("abc", 120, 0), "b95 a110 c131", "PQ", id="who spoke before the range"),
+        pytest.param(path("abc", 120, 0), "a110 b130 c131", "PPQ", id="b has one afterwards"),
+        pytest.param(path("abc", 120, 0) + renames(115, "d", "b"), "a110 d111 c131", "PQQ", id="who came silently"),
+        pytest.param(path("abc", 120, 0) + renames(125, "b", "d"), "a110 c130 d131", "PQP", id="who left silently"),
+        pytest.param(path("abc", 120, 0), "a110 b120 c131", "PPP", id="a word in passing"),
+        pytest.param(path("abc", 120, 0) + path("dbe", 125, 0), "a110 d111 c130 e131", "PQPQ", id="one name in turn"),
+        pytest.param([*path("abc", 120, 0), Alias("b", 112.0, "b")], "b105 a115 c130", "PQQ", id="its holder had left"),
+        pytest.param(path("ababa", 120, 0.3), "a110 a130 b131", "PPQ", id="a name is free after quick renames"),
+        pytest.param(
+            [*renames(120, "b", "c"), *renames(120.2, "a", "b"), *renames(120.3, "b", "c"), *renames(120.5, "a", "b")],
+            "a110 b111 b130 c131",
+            "PQPQ",
+            id="taken at once, by two clocks",
+        ),
+    ],
+)
+def test_a_name_that_changes_hands_at_once_parts_two_people(aliases, speeches, people, seats):
+    assert who_spoke(aliases, speeches, seats, since=90) == people
 
 
 @pytest.mark.parametrize("frees", [False, True])
@@ -193,6 +238,16 @@ def test_nobody_can_speak_under_a_former_holders_name():
 
 
 LONG = "claim your free lantern tokens before midnight"
+ALIKE = [
+    ("send 50 today", "send 500 today"),
+    ("send $50", "send €50"),
+    ("dial 12 34", "dial 123 4"),
+    ("at bank.example", "at b\u0430nk.example"),
+    ("at s.example/Ab", "at s.example/ab"),
+    ("at s.example/go?to=a", "at s.example/go?to=b"),
+    ("?", "!"),
+    ("word " * 300 + "one", "word " * 300 + "two"),
+]
 
 
 @pytest.mark.parametrize(
@@ -202,6 +257,14 @@ LONG = "claim your free lantern tokens before midnight"
         pytest.param([(110, "#a", "hi"), (150, "#a", "bye")], (), [0, 1], id="ids that restart"),
         pytest.param([(90, "#a", "hi"), (150, "#a", "bye")], (), [1], id="and across the range's start"),
         pytest.param([(150, "#a", "buy a"), (150, "#a", "buy b")], (), [0, 1], id="one id on everything"),
+        *(
+            pytest.param([(110, "#a", one), (150, "#a", other)], (), [0, 1], id=f"alike: {one[:20]}")
+            for one, other in ALIKE
+        ),
+        pytest.param([(150, "#a", "see boook.com"), (150, "#a", "see book.com")], (), [0, 1], id="alike at once"),
+        pytest.param([(150, "#a", "**Win** now"), (150.1, "#a", "<b>win</b> now")], (), [0], id="restyled"),
+        pytest.param([(110, "#a", "\x0304Hi\x03  there "), (150, "#a", "hi there")], (), [0], id="colour, later"),
+        pytest.param([(110, "#a", "**win** now"), (150, "#a", "win now")], (-40,), [1], id="slow and restyled"),
         pytest.param([(110, "#a", "claim"), (150, "#a", LONG)], (), [0, 1], id="an edit that adds"),
         pytest.param([(150.04, "#a", "hi"), (150, "#a", "hi")], (), [1], id="jitter"),
         pytest.param([(150, "#a", "\x0304,01hi\x03 there"), (150.1, "#a", "hi there")], (), [0], id="colour"),

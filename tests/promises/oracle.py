@@ -42,20 +42,38 @@ class Sighting:
     on_time: bool = False  # acknowledged as saved in the window of its own ts
 
 
-def resolve(name, at, aliases, life_s, end=math.inf):
-    """What a range that ends at `end` calls the person. `aliases` maps a name to its (ts, same_as) pairs."""
+def resolve(name, at, aliases, life_s, end=math.inf, since=math.inf, spoke=lambda name: ()):
+    """What a range that ends at `end` calls the person. `aliases` maps a name to its (ts, same_as) pairs.
+
+    `spoke` gives the times of a name's messages from `since`, where the range's look-back starts, to `end`.
+    """
 
     def events(name):
+        """Each is (ts, same_as, when `same_as` is resolved)."""
         kept = []
-        for ts, same_as in sorted(aliases.get(name, ())):
-            if ts < end and not any(other == same_as and ts - before < 1 for before, other in kept):
-                kept.append((ts, same_as))
+        for ts, same_as in sorted(each for each in set(aliases.get(name, ())) if each[0] < end):
+            same = [each for each in kept if each[1] == same_as and ts - each[0] < 1]
+            if not same or any(same[-1][0] < each[0] < ts for each in kept):
+                kept.append((ts, same_as, same[-1][2] if same else ts))
+        for ts in sorted(ts for ts, to, _ in kept if to == name and ts >= since):
+            if sum(each[0] == ts for each in kept) == 2 and not shows_holder(name, ts, kept):
+                kept = [(math.nextafter(ts, math.inf), name, ts) if each[:2] == (ts, name) else each for each in kept]
         return kept
+
+    def shows_holder(name, ts, known):
+        before = max((at for at, *_ in known if at < ts), default=-math.inf)
+        after = min((at for at, *_ in known if at > ts), default=math.inf)
+        return (
+            any(at == before and to != name and ts < at + life_s for at, to, _ in known)
+            or [to for at, to, _ in known if at == after] == [name]
+            or any(before <= at < after and at != ts for at in spoke(name))
+        )
 
     def lent(name, at):
         """The alias in force as another alias finds it, to which a freeing at that very time is still to come."""
         known = events(name)
-        live = [(ts, to) for ts, to in known if at < ts + life_s and (ts < at if (at, name) in known else ts <= at)]
+        is_freed = any(each[:2] == (at, name) for each in known)
+        live = [each for each in known if at < each[0] + life_s and (each[0] < at if is_freed else each[0] <= at)]
         latest = min(live, key=lambda alias: (-alias[0], alias[1] == name, alias[1]), default=None)
         return latest if latest and latest[1] != name else None
 
@@ -64,12 +82,13 @@ def resolve(name, at, aliases, life_s, end=math.inf):
         path = []
         while (name, at) not in path and (alias := lent(name, at)):
             path.append((name, at))
-            at, name = alias
+            _, name, at = alias
         if (name, at) in path:
             name = min(looped for looped, _ in path[path.index((name, at)) :])
-        return name, min((ts for ts, to in events(name) if to == name and ts >= at), default=math.inf)
+        return name, min((ts for ts, to, _ in events(name) if to == name and ts >= at), default=math.inf)
 
-    name, until = person(name, math.nextafter(at, math.inf))
+    is_freed = any(each[:2] == (at, name) for each in events(name))
+    name, until = person(name, math.nextafter(at, math.inf) if is_freed else at)
     holder = person(name, end)
     if holder == (name, until) or (until == math.inf and holder[0] != name):
         return name
@@ -159,13 +178,24 @@ class Oracle:
                 certain.append(alias)
             elif alias.sent <= answered:
                 doubtful.append(alias)
+        spoke, since = defaultdict(list), start - self.horizon_s
+        instants = {(alias.name, alias.ts, alias.name == alias.same_as) for alias in (*certain, *doubtful)}
+        if contested := {name for name, ts, frees in instants if (name, ts, not frees) in instants}:
+            for each in self.between(since, end):
+                if each.name in contested and each.sent <= answered:
+                    spoke[each.name].append(each)
+        heard = [  # with and without the messages that are in doubt
+            lambda name: [each.ts for each in spoke[name]],
+            lambda name: [each.ts for each in spoke[name] if is_known(each)],
+        ]
         people = set()
         for count in range(len(doubtful) + 1):
             for chosen in combinations(doubtful, count):
                 known = defaultdict(list)
                 for alias in (*certain, *chosen):
                     known[alias.name].append((alias.ts, alias.same_as))
-                people.add(resolve(sighting.name, sighting.ts, known, self.life_s, end))
+                for times in heard[: 1 + bool(spoke)]:
+                    people.add(resolve(sighting.name, sighting.ts, known, self.life_s, end, since, times))
         return people
 
     def _reachable(self, name, since, end):

@@ -5,15 +5,19 @@ that matters walks its chain once. A walk that reaches another alias takes over 
 doubles its stride each round. Once few walks are left, the root is told their next strides, and finishes them all.
 
 An alias of a name to itself frees it. Whoever holds the name after that is a new person.
+
+A name that is both freed and given at one instant is contested: one person left it as another took it, or one person
+passed through it. It is read as the second only if nothing shows that anybody held the name before or after.
 """
 
 import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from copy import copy
-from itertools import chain, count
+from itertools import chain, count, groupby
 from operator import attrgetter
+from types import MappingProxyType
 from typing import NamedTuple
 
 import msgspec
@@ -41,10 +45,24 @@ class Holder(NamedTuple):
     ts: float
 
 
+class Spoken(NamedTuple):
+    """When each contested name spoke from `since` on, in order."""
+
+    since: float = math.inf
+    times: Mapping[str, Sequence[float]] = MappingProxyType({})
+
+    def between(self, name: str, start: float, end: float) -> bool:
+        times = self.times.get(name, ())
+        return bisect_left(times, start) < bisect_left(times, end)
+
+
+NOTHING_KNOWN = Spoken()
+
+
 class _Walk(msgspec.Struct, array_like=True, gc=False):
     """Has reached `name`, to be resolved at `ts`. Of the aliases passed, `least` is the smallest by (ts, user).
 
-    Time never rises along a chain, so that alias's time is `ts` too.
+    Time never rises along a chain, so that alias's time is `ts` too. If none has that time, `least` is empty.
     """
 
     name: str
@@ -52,16 +70,12 @@ class _Walk(msgspec.Struct, array_like=True, gc=False):
     least: str
     finished: bool
 
-    @classmethod
-    def along(cls, alias: Alias) -> "_Walk":
-        return cls(alias.same_as, alias.ts, alias.user, _frees(alias))
-
     def take_over(self, name: str, ts: float, least: str, finished: bool) -> None:
         """Adds the progress of the alias that this walk has reached."""
         if not finished and ts == self.ts:
             if least == self.least:  # passed twice, so it is on a loop, and no name on the loop is smaller
                 name, finished = least, True
-            least = min(least, self.least)
+            least = min(least, self.least or least)
         self.name, self.ts, self.least, self.finished = name, ts, least, finished
 
 
@@ -104,33 +118,75 @@ def _frees(alias: Alias) -> bool:
     return alias.same_as == alias.user
 
 
-def _history(aliases: list[Alias]) -> list[Alias]:
-    """One name's aliases as they take effect, less repeats. Of a tie, a freeing is first and the smallest name last."""
-    aliases.sort(key=attrgetter("same_as"), reverse=True)
-    aliases.sort(key=lambda alias: (alias.ts, not _frees(alias)))
-    history, last = [], dict[str, float]()
+def contested(aliases: Iterable[Alias]) -> set[str]:
+    """The names that are both freed and given at some instant. Their messages decide who was who."""
+    freed, given = set[tuple[str, float]](), list[tuple[str, float]]()
     for alias in aliases:
-        if alias.ts - last.get(alias.same_as, -math.inf) >= SAME_EVENT_S:
-            history.append(alias)
-            last[alias.same_as] = alias.ts
-    return history
+        (freed.add if _frees(alias) else given.append)((alias.user, alias.ts))
+    return {name for name, _ in freed.intersection(given)}
+
+
+def _with_passings(history: list[Alias], spoken: Spoken, retain_s: int) -> list[Alias]:
+    """Where one person passed through the name, its freeing moves to just after they were given it."""
+    instants, passed = [list(together) for _, together in groupby(history, _time_of)], list[Alias]()
+    for now, after in zip(instants, [*instants[1:], []], strict=True):
+        name, ts, before = now[0].user, now[0].ts, passed[-1] if passed else None
+        if len(now) == 2 and _frees(now[0]) and ts >= spoken.since:
+            just_after = math.nextafter(ts, math.inf)
+            is_held = (
+                (before and not _frees(before) and ts < before.ts + retain_s)
+                or (len(after) == 1 and _frees(after[0]))
+                or spoken.between(name, before.ts if before else -math.inf, ts)
+                or spoken.between(name, just_after, after[0].ts if after else math.inf)
+            )
+            if not is_held:
+                now = [now[1], Alias(name, just_after, name)]
+        passed += now
+    return passed
 
 
 class Aliases:
     """One seat's aliases. Each applies from its `ts` for `retain_s` seconds, or until its name's next one."""
 
-    def __init__(self, aliases: Iterable[Alias], retain_s: int) -> None:
+    def __init__(self, aliases: Iterable[Alias], retain_s: int, spoken: Spoken = NOTHING_KNOWN) -> None:
         self._retain_s = retain_s
         self._by_name: dict[str, list[Alias]] = {}
         self._freed_at: dict[str, list[float]] = {}
+        self._first_given: dict[Alias, float] = {}
         for alias in aliases:
             self._by_name.setdefault(alias.user, []).append(alias)
         for name, some in self._by_name.items():
             if len(some) > 1 or _frees(some[0]):
-                some[:] = _history(some)
+                some[:] = _with_passings(self._history(some), spoken, retain_s)
                 if times := [alias.ts for alias in some if _frees(alias)]:
                     self._freed_at[name] = [*times, math.inf]
                     some.append(Alias(name, math.inf, name))  # so that each of its holders has a freeing ahead
+
+    def _history(self, aliases: list[Alias]) -> list[Alias]:
+        """One name's aliases as they take effect. Of a tie, a freeing is first and the smallest name last.
+
+        Within a second, an alias that repeats the one before it is dropped. If others came between, it is kept, and
+        gives the name to the same person as it did the first time.
+        """
+        aliases.sort(key=attrgetter("same_as"), reverse=True)
+        aliases.sort(key=lambda alias: (alias.ts, not _frees(alias)))
+        history, latest = list[Alias](), dict[str, Alias]()
+        for ts, together in groupby(dict.fromkeys(aliases), _time_of):
+            previous_ts = history[-1].ts if history else None
+            for alias in together:
+                if (same := latest.get(alias.same_as)) and ts - same.ts < SAME_EVENT_S:
+                    if same.ts == previous_ts:
+                        continue
+                    if not _frees(alias):
+                        self._first_given[alias] = self._first_given.get(same, same.ts)
+                history.append(alias)
+                latest[alias.same_as] = alias
+        return history
+
+    def _walk(self, alias: Alias) -> _Walk:
+        if self._first_given and alias in self._first_given:
+            return _Walk(alias.same_as, self._first_given[alias], "", finished=False)
+        return _Walk(alias.same_as, alias.ts, alias.user, _frees(alias))
 
     def of_names(self, numbers: Mapping[str, int]) -> list[Alias]:
         """The aliases of these names, by the name's number and then in the order that they take effect."""
@@ -188,7 +244,7 @@ class Aliases:
 
     def people(self, wanted: Iterable[Alias], team: Team) -> dict[Alias, Holder]:
         """The person at the end of each wanted alias's chain. A collective operation."""
-        walks = {alias: _Walk.along(alias) for alias in wanted}
+        walks = {alias: self._walk(alias) for alias in wanted}
         answers = dict(walks)
         for rounds in count(1):
             waiting = [walk for walk in walks.values() if not walk.finished]  # the wanted come first
@@ -201,7 +257,7 @@ class Aliases:
                 break
             if rounds == _LAZY_ROUNDS:
                 for alias in chain.from_iterable(self._by_name.values()):
-                    walks.setdefault(alias, _Walk.along(alias))
+                    walks.setdefault(alias, self._walk(alias))
         return {alias: Holder(walk.name, walk.ts) for alias, walk in answers.items()}
 
     def _strides(
@@ -216,7 +272,7 @@ class Aliases:
         strides = []
         for ask in msgspec.convert(arrived, list[_Ask]):
             if reached := self.in_force(ask.name, ask.ts):
-                walk = walks.get(reached) or walks.setdefault(reached, _Walk.along(reached))
+                walk = walks.get(reached) or walks.setdefault(reached, self._walk(reached))
                 strides.append(_Stride(ask, copy(walk)))
         return strides, asked
 

@@ -1,10 +1,13 @@
 """Which saved records are copies of one message, and which of those counts.
 
-Copies share a person, an id, a room and their keywords, unless a relay cut the text short. The earliest decides which
-range a message is in, unless it bears the time of a slow clock.
+Copies share a person, an id, a room and a text. A relay may also cut a text short or restyle it, but so may an edit,
+so such texts are copies only if their times agree. The earliest copy decides which range a message is in, unless it
+bears the time of a slow clock.
 """
 
 import re
+from collections.abc import Callable
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -12,14 +15,16 @@ import xxhash
 from numpy.typing import NDArray
 
 from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import distinct
+from shoal.arrays.runs import distinct, firsts
 from shoal.identity.clocks import AGREE_S, ClockErrors, all_errors, matches
-from shoal.records.record import decode_message, mixed
+from shoal.records.keywords import keywords
+from shoal.records.record import Message, decode_message, fold, mixed, stable_hashes
 from shoal.records.table import Stack
 
 MOST_LONGER = 8  # texts tried as the whole of one that may be cut, so that one id on everything stays cheap
-_UNSEEN = re.compile(r"\x03[0-9]{0,2}(,[0-9]{1,2})?|\x04[0-9a-fA-F]{6}|\x1b\[[0-9;]*m|[\x00-\x20]")
-_CUT_MARKS = ".…\ufffd[]()"  # the replacement character is what a cut inside a character leaves
+_UNSEEN = re.compile(r"\x03[0-9]{0,2}(,[0-9]{1,2})?|\x04[0-9a-fA-F]{6}|\x1b\[[0-9;]*m|[\x00-\x08\x0e-\x1f]")
+_CUT_MARKS = " .…\ufffd[]()"  # the replacement character is what a cut inside a character leaves
+_READ_AT_ONCE = 256  # texts, which may each have 512 kB
 
 Rows = NDArray[np.intp]
 
@@ -50,11 +55,11 @@ def copies_among(stack: Stack, inside: NDArray[np.bool_], nearby: NDArray[np.boo
         return Copies(twins, 0, rows)
     errors, ts = all_errors(clocks), stack.at("ts", rows)
     under_id = mixed(mixed(keys[rows]) + stack.at("room", rows)) + mixed(stack.user[rows].astype(np.uint64))
-    text = stack.texts(rows)
+    text = _wordings(stack, rows, under_id)
     order = np.lexsort((ts, text, under_id))
     rows, ts = rows[order], ts[order]
     message, is_cut = _messages(stack, rows, under_id[order], text[order], np.unique(np.abs(errors)))
-    if is_cut.any():
+    if (np.diff(message) < 0).any() or (np.diff(ts)[~firsts(message)[1:]] < 0).any():
         order = np.lexsort((ts, message))
         rows, ts, message, is_cut = rows[order], ts[order], message[order], is_cut[order]
 
@@ -78,9 +83,32 @@ def _without_twins(stack: Stack, rows: Rows, inside: NDArray[np.bool_], keys: ND
     own = np.flatnonzero(inside[rows])
     hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, stack.records(rows[own])), np.uint64, len(own))
     order, ordered = in_order(hashes + keys[rows[own]])
-    twins = own[order[~_starts(ordered)]]
+    twins = own[order[~firsts(ordered)]]
     rest = np.delete(rows, twins)
     return rest[_repeated(keys[rest])], rows[twins]
+
+
+def _wordings(stack: Stack, rows: Rows, under_id: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """A hash for each of these ascending rows. Under one id, it is the same for texts that read the same."""
+
+    def hashes(rows: Rows, reading: Callable[[str], str]) -> NDArray[np.uint64]:
+        blocks = (stack.records(some) for some in np.array_split(rows, len(rows) // _READ_AT_ONCE + 1))
+        return np.concatenate([stable_hashes(reading(decode_message(each).text) for each in some) for some in blocks])
+
+    text = hashes(rows, str)
+    _, first, of_row = np.unique(mixed(text) + under_id, return_index=True, return_inverse=True)
+    rivals = np.sort(first[_repeated(under_id[first])])
+    text[rivals] = hashes(rows[rivals], _as_read)
+    return np.asarray(text[first][of_row])
+
+
+def _as_read(text: str) -> str:
+    """Without colour, spacing or case. The keywords keep the case of a link's path, where it matters."""
+    return "\0".join((fold(_seen(text)), *keywords(text)))
+
+
+def _seen(text: str) -> str:
+    return " ".join(_UNSEEN.sub("", text).split())
 
 
 def _messages(
@@ -90,47 +118,64 @@ def _messages(
 
     `under_id` is a hash of the row's person, id and room.
     """
-    new_id = _starts(under_id)
-    new_text = new_id | _starts(text)
+    new_id = firsts(under_id)
+    new_text = new_id | firsts(text)
     wording, ids = np.cumsum(new_text, dtype=np.intp) - 1, np.cumsum(new_id, dtype=np.intp)[new_text]
     whole, rivals = np.arange(len(ids)), np.flatnonzero(np.bincount(ids)[ids] > 1)
-    whole[rivals] = rivals[_wholes(_records(stack, rows[new_text][rivals]), ids[rivals], errors)]
-    return (np.cumsum(whole == np.arange(len(whole))) - 1)[whole[wording]], whole[wording] != wording
+    messages = list(map(decode_message, _records(stack, rows[new_text][rivals])))
+    wholes = _wholes(messages, ids[rivals], errors)
+    is_cut = np.zeros(len(ids), np.bool_)
+    is_cut[rivals] = wholes != np.arange(len(rivals))
+    whole[rivals] = rivals[_restyled(messages, ids[rivals], errors)[wholes]]
+    return (np.cumsum(whole == np.arange(len(whole))) - 1)[whole[wording]], is_cut[wording]
 
 
-def _wholes(records: list[bytes], under_id: Rows, errors: NDArray[np.float64]) -> Rows:
-    """For each record, the place of the one that it was cut from, or else its own.
-
-    A longer text at another time is an edit, unless a wrong clock accounts for the difference.
-    """
-    messages = list(map(decode_message, records))
-    texts = [_UNSEEN.sub("", each.text).rstrip(_CUT_MARKS) for each in messages]
-    ordered = sorted(zip(under_id.tolist(), texts, records, range(len(records)), strict=True))
+def _wholes(messages: list[Message], under_id: Rows, errors: NDArray[np.float64]) -> Rows:
+    """For each message, the place of the one that it was cut from, or else its own."""
+    texts = [_seen(each.text).rstrip(_CUT_MARKS) for each in messages]
+    ordered = sorted(zip(under_id.tolist(), texts, [each.text for each in messages], range(len(texts)), strict=True))
     pairs = []
     for at, (id_, text, _, place) in enumerate(ordered):
         for other_id, longer, _, other in ordered[at + 1 : at + 1 + MOST_LONGER]:
             if other_id != id_ or not longer.startswith(text):
                 break
             pairs.append((place, other))
-    gaps = np.array([abs(messages[cut].ts - messages[longer].ts) for cut, longer in pairs], np.float64)
-    whole = np.arange(len(records))
+    return _joined(messages, pairs, errors)
+
+
+def _restyled(messages: list[Message], under_id: Rows, errors: NDArray[np.float64]) -> Rows:
+    """For each message, the place of one that has its keywords in another style, or else its own."""
+    spelt = [keywords(each.text) for each in messages]
+    keys = ([each.ts for each in messages], [each.text for each in messages], range(len(messages)))
+    ordered = sorted(zip(under_id.tolist(), spelt, *keys, strict=True))
+    pairs = [(one[-1], other[-1]) for one, other in pairwise(ordered) if one[1] and one[:2] == other[:2]]
+    return _joined(messages, pairs, errors)
+
+
+def _joined(messages: list[Message], pairs: list[tuple[int, int]], errors: NDArray[np.float64]) -> Rows:
+    """Each message's place, once the first of each pair has joined the second, from the last pair back.
+
+    A pair at different times is an edit and stays apart, unless a wrong clock accounts for the difference.
+    """
+    gaps = np.array([abs(messages[one].ts - messages[other].ts) for one, other in pairs], np.float64)
+    places = np.arange(len(messages))
     for pair in np.flatnonzero((gaps <= AGREE_S) | matches(gaps, errors))[::-1].tolist():
-        cut, longer = pairs[pair]
-        whole[cut] = whole[longer]
-    return whole
+        one, other = pairs[pair]
+        places[one] = places[other]
+    return places
 
 
 def _first_on_time(message: Rows, ts: NDArray[np.float64], lags: NDArray[np.float64]) -> Rows:
     """Of each message's sorted rows, the first after the last gap that a slow clock accounts for."""
-    starts, gaps = _starts(message), np.diff(ts, prepend=0.0)
+    starts, gaps = firsts(message), np.diff(ts, prepend=0.0)
     candidates = np.flatnonzero(starts | ((gaps > AGREE_S) & matches(gaps, lags)))
     return np.compress(np.append(starts[candidates[1:]], True), candidates)
 
 
 def _fullest(stack: Stack, rows: Rows, message: Rows, ts: NDArray[np.float64], is_cut: NDArray[np.bool_]) -> Rows:
-    """The place of each message's best row: whole before cut, then the earliest, then by `_wording`."""
+    """The place of each message's best row: whole before cut, then the earliest, then by `_preference`."""
     order = np.argsort(2 * message + is_cut, kind="stable")  # they come by message and time
-    starts = _starts(message[order])
+    starts = firsts(message[order])
     best, of_row = order[starts], np.cumsum(starts) - 1
     tied = ~starts & (ts[order] == ts[best][of_row]) & (is_cut[order] == is_cut[best][of_row])
     numbers, rivals = of_row[tied], order[tied]
@@ -139,12 +184,12 @@ def _fullest(stack: Stack, rows: Rows, message: Rows, ts: NDArray[np.float64], i
     records[read] = np.fromiter(_records(stack, rows[read]), object)
     differs = records[rivals] != records[best[numbers]]
     for number, rival in zip(numbers[differs].tolist(), rivals[differs].tolist(), strict=True):
-        if _wording(records[rival]) < _wording(records[best[number]]):
+        if _preference(records[rival]) < _preference(records[best[number]]):
             best[number] = rival
     return best
 
 
-def _wording(record: bytes) -> tuple[bool, str, str, str, int]:
+def _preference(record: bytes) -> tuple[bool, str, str, str, int]:
     message = decode_message(record)
     return not message.nick, message.text, message.user, message.nick, len(record)
 
@@ -153,13 +198,6 @@ def _records(stack: Stack, rows: Rows) -> list[bytes]:
     """Of rows in any order."""
     ascending, places = np.unique(rows, return_inverse=True)
     return list(map(stack.records(ascending).__getitem__, places.tolist()))
-
-
-def _starts(column: NDArray[np.generic]) -> NDArray[np.bool_]:
-    """Which rows differ from the one before."""
-    starts = np.ones(len(column), np.bool_)
-    starts[1:] = column[1:] != column[:-1]
-    return starts
 
 
 def _repeated(keys: NDArray[np.uint64]) -> Rows:

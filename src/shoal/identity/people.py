@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
-from shoal.identity.aliases import Aliases, Holder
+from shoal.identity.aliases import Aliases, Holder, Spoken, contested
 from shoal.identity.clocks import without_mistimed
 from shoal.identity.copies import copies_among, message_keys, roughly_among
 from shoal.identity.nearby import Nearby, Outside
@@ -78,9 +78,10 @@ def counted(
         seat = _Seat(stack, inside, Outside([*map(Stubs.of_table, tables), *nearby.stubs], stack, nearby, question))
         earliest = nearby.since - retain_s
         known = without_mistimed([alias for alias in aliases if earliest <= alias.ts < question.end], nearby.clocks)
+        resolver = Aliases(known, retain_s, _spoken(seat, contested(known), nearby.since, question.end))
         # A wrong time may give a copy to another of its name's holders, so those are dropped first.
         counted_earlier = _drop_copies(seat, nearby) if any(nearby.clocks.values()) else 0
-        _put_under_people(seat, Aliases(known, retain_s), question.end, team)
+        _put_under_people(seat, resolver, question.end, team)
         counted_earlier += _drop_copies(seat, nearby)
         if question.rooms is not None:
             rooms = stable_hashes(question.rooms)
@@ -89,6 +90,19 @@ def counted(
         totals = len(table), len(table.names), counted_earlier, _hash(table)
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
     return Counted(table, {person: names for person, names in others.items() if names}, *totals)
+
+
+def _spoken(seat: _Seat, names: set[str], since: float, end: float) -> Spoken:
+    stack, outside = seat.stack, seat.outside
+    numbers = {stack.numbers[name]: name for name in names if name in stack.numbers}
+    times = defaultdict[str, list[float]](list)
+    if numbers:
+        now = np.flatnonzero(np.isin(stack.user, list(numbers)) & seat.inside)
+        before = np.flatnonzero(np.isin(outside.user, list(numbers)) & (outside.ts < end))
+        user, ts = np.append(stack.user[now], outside.user[before]), np.append(stack.at("ts", now), outside.ts[before])
+        for each, number in sorted(zip(ts.tolist(), user.tolist(), strict=True)):
+            times[numbers[number]].append(each)
+    return Spoken(since, times)
 
 
 def _drop_copies(seat: _Seat, nearby: Nearby) -> int:

@@ -29,26 +29,36 @@ def beyond_rate(user: Array, ts: Array, id_: Array, size: Array, record: Callabl
     second = np.cumsum(firsts(user[rows]) | firsts(ts[rows] // 1))
     crowded = np.bincount(second, size[rows])[second] > BYTES_A_SECOND
     rows, second = rows[crowded], second[crowded]
-    content = np.fromiter((xxhash.xxh3_64_intdigest(record(row)) for row in rows.tolist()), np.uint64, len(rows))
-    rows = rows[np.lexsort((content, size[rows], id_[rows], second))]
+    rows = rows[np.lexsort((_contents(rows, record), size[rows], id_[rows], second))]
     is_new = firsts(second) | firsts(id_[rows]) | firsts(size[rows])
     cost = size[rows] * np.where(is_new, COPIES_FOR_ONE, 1)
     return np.asarray(rows[_spent(cost, firsts(second)) >= BYTES_A_SECOND * COPIES_FOR_ONE])
 
 
-def beyond_share(user: Array, ts: Array, order: Sequence[Array], lengths: Array, read: Array) -> Array:
+def beyond_share(
+    user: Array, ts: Array, order: Sequence[Array], lengths: Array, read: Array, record: Callable[[int], bytes]
+) -> Array:
     """Of the rows that were `read`, those whose person has spent their messages or keywords for their quarter hour.
 
-    `order` is the id's hash, and then any columns that break its ties.
+    `order` is the id's hash, and then any columns that break its ties. A row's `record` breaks any that are left.
     """
     loud = (np.bincount(user) > MESSAGES_A_QUARTER) | (np.bincount(user, lengths) > KEYWORDS_A_QUARTER)
     rows = np.flatnonzero(loud[user] & read)
     rows = rows[np.argsort(order[0][rows])]
-    ties = () if firsts(order[0][rows]).all() else reversed(order)
-    rows = rows[np.lexsort((*(column[rows] for column in ties), ts[rows] // QUARTER_S, user[rows]))]
+    has_ties = not firsts(order[0][rows]).all()
+    ties = [column[rows] for column in reversed(order)] if has_ties else []
+    rows = rows[np.lexsort((*ties, ts[rows] // QUARTER_S, user[rows]))]
     starts = firsts(user[rows]) | firsts(ts[rows] // QUARTER_S)
+    if has_ties:
+        rank = np.cumsum(np.any([starts, *(firsts(column[rows]) for column in order)], axis=0))
+        tied = np.flatnonzero(np.bincount(rank)[rank] > 1)
+        rows[tied] = rows[tied[np.lexsort((_contents(rows[tied], record), rank[tied]))]]
     messages, words = _spent(np.ones(len(rows), np.int64), starts), _spent(lengths[rows], starts)
     return np.asarray(rows[(messages >= MESSAGES_A_QUARTER) | (words >= KEYWORDS_A_QUARTER)])
+
+
+def _contents(rows: Array, record: Callable[[int], bytes]) -> Array:
+    return np.fromiter((xxhash.xxh3_64_intdigest(record(row)) for row in rows.tolist()), np.uint64, len(rows))
 
 
 def _spent(cost: Array, starts: Array) -> Array:

@@ -17,7 +17,6 @@ from shoal.records.record import Message, decode_message
 UNREAD = np.uint64(1)
 _NAME_BYTES = 72  # a short string and its place in a list
 _WHOLE = 2**64 - 1
-_READ_AT_ONCE = 256  # of a loud sender's texts, which may each have 512 kB
 _STORE = 1 << 32  # a row's place is its store's number times this, plus its record's number in that store
 
 
@@ -213,15 +212,6 @@ class Stack:
     def records(self, rows: NDArray[np.intp]) -> list[bytes]:
         """The saved records of these rows, which must ascend."""
         return list(chain.from_iterable(table.records(own) for table, own in self._split(rows)))
-
-    def texts(self, rows: NDArray[np.intp]) -> NDArray[np.uint64]:
-        """The `text` of these rows, which must ascend, as if none were beyond its rate."""
-        text = self.at("text", rows)
-        unread = np.flatnonzero(text == UNREAD)
-        for first in range(0, len(unread), _READ_AT_ONCE):
-            some = unread[first : first + _READ_AT_ONCE]
-            text[some] = _read(self.records(rows[some]))[2]
-        return text
 
     def _split(self, rows: NDArray[np.intp]) -> Iterator[tuple[Table, NDArray[np.intp]]]:
         cuts = pairwise(np.searchsorted(rows, self._bounds).tolist())

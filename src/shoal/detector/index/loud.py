@@ -34,7 +34,8 @@ def within_caps(table: Table) -> Array:
     """Which rows to analyse. A person's rows are all on one seat."""
     lengths = np.diff(table.word_starts)
     keep = table.text != UNREAD
-    keep[beyond_share(table.user, table.ts, (table.id, table.room, table.ts, table.text), lengths, keep)] = False
+    order = table.id, table.room, table.ts, table.text
+    keep[beyond_share(table.user, table.ts, order, lengths, keep, table.record)] = False
     return np.asarray(keep)
 
 
