@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.support.cluster import json_lines, shoal, shoal_json
+from tests.support.cluster import json_lines, seat_on_cores, shoal, shoal_json
 from tests.support.scripted import END, START, bot_names, bots, member_lists, sighting
 
 TINY = [sighting("m1", START + 1), sighting("m1", START + 1, "ALICE", relay="r1"), sighting("m2", START + 400, "bob")]
@@ -36,6 +36,13 @@ def test_netsplit_traffic_gives_the_central_groups_and_the_true_counts(netsplits
     assert (result["messages"], result["users"]) == (truth["unique_messages"], truth["users"])
     assert len(result["groups"]) >= 5
     assert len({window["owner"] for window in result["coverage"]["windows"]}) == nodes
+
+
+@pytest.mark.parametrize(("nodes", "cores"), [(3, 4), (17, 2)])
+def test_seats_on_several_cores_give_the_central_answer(netsplits, nodes, cores, tmp_path, monkeypatch):
+    files, _, central = netsplits
+    seat_on_cores(cores, tmp_path, monkeypatch)
+    assert_same(shoal_json("analyze", *files, "--nodes", nodes), central)
 
 
 @pytest.mark.parametrize("nodes", [3, 8, 24])

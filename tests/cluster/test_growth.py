@@ -2,7 +2,9 @@
 
 from collections import Counter
 
-from tests.support.cluster import rig, shoal_json, wait_for
+import pytest
+
+from tests.support.cluster import rig, seat_on_cores, shoal_json, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 
 MIDDLE = START + 450
@@ -14,7 +16,9 @@ def guest(name):
     return f"guest-{name}"
 
 
-def test_a_cluster_that_grows_counts_each_message_once():
+@pytest.mark.parametrize("cores", [1, 2])
+def test_a_cluster_that_grows_counts_each_message_once(cores, tmp_path, monkeypatch):
+    seat_on_cores(cores, tmp_path, monkeypatch)
     usual = chatter(100) + bots(1)
     aliases = [{"ts": START - 100, "user": guest(name), "same_as": name} for name in bot_names(0) + USERS]
     renamed = [each | {"user": guest(each["user"])} for each in bots(1) if each["ts"] >= MIDDLE]

@@ -8,17 +8,17 @@ from tests.support.cluster import json_lines, rig, shoal, wait_for
 from tests.support.scripted import END, START, bots, chatter, sighting
 
 POISON = """
-import os
-from shoal.refresh.work import worker
+import os, resource
+from shoal.refresh.work import seat
 
-examine = worker.examine
+examine = seat.examine
 
 def poisoned(holdings, *rest):
     if any("poison" in table.names for table in holdings.tables):
         {}
     return examine(holdings, *rest)
 
-worker.examine = poisoned
+seat.examine = poisoned
 """
 
 
@@ -49,14 +49,16 @@ def test_a_backlog_is_in_queries_at_once_and_in_a_result_after_the_next_refresh(
 
 
 @pytest.mark.parametrize(
-    ("statement", "reason", "most_dead"),
+    ("statement", "reason"),
     [
-        ("raise MemoryError('no room')", "MemoryError: no room", 0),
-        ("import time; time.sleep(1); os._exit(9)", "went down", 2),
+        ("raise MemoryError('no room')", "MemoryError: no room"),
+        ("bytearray(resource.getrlimit(resource.RLIMIT_DATA)[0])", "MemoryError"),
+        ("import time; time.sleep(1); os._exit(9)", "its process crashed"),
+        ("import ctypes; ctypes.string_at(0)", "its process crashed (Segmentation fault)"),
     ],
 )
-def test_a_period_that_cannot_be_analysed_fails_and_the_next_goes_on(
-    tmp_path, monkeypatch, statement, reason, most_dead
+def test_a_period_that_cannot_be_analysed_fails_with_no_node_lost_and_the_next_goes_on(
+    tmp_path, monkeypatch, statement, reason
 ):
     poison(tmp_path, monkeypatch, statement)
     with rig(6, clock=float(START)) as cluster:
@@ -67,21 +69,37 @@ def test_a_period_that_cannot_be_analysed_fails_and_the_next_goes_on(
         cluster.save([*chatter(50, START, END), sighting("p", START + 1, "poison")])
         cluster.close_through(END)
         wait_for(lambda: published(END), "the failure")
-        dead = [name for name, process in cluster.local.processes.items() if process.poll() is not None]
-        assert len(dead) == most_dead
         assert reason in shoal("groups", "--cluster", cluster.directory, status=1).stdout
         assert reason in shoal("versions", "--cluster", cluster.directory).stdout
         assert reason in shoal("status", "--check", "--cluster", cluster.directory, status=1).stdout
-        alive = next(name for name in cluster.names if name not in dead)
-        refusal = cluster.when_sealed("POST", "/v1/queries", {"from": START, "to": END}, alive)
+        refusal = cluster.when_sealed("POST", "/v1/queries", {"from": START, "to": END})
         assert (refusal.status, reason in refusal.json()["error"]) == (422, True)
 
         cluster.close_through(END + 900)
-        assert cluster.latest(lambda result: result["to"] == END + 900, alive)["failure"] is None
-        assert sum(process.poll() is not None for process in cluster.local.processes.values()) == most_dead
+        assert cluster.latest(lambda result: result["to"] == END + 900)["failure"] is None
+        assert sum(process.poll() is not None for process in cluster.local.processes.values()) == 0
 
 
 def test_analyze_fails_with_the_reason(tmp_path, monkeypatch):
     poison(tmp_path, monkeypatch, "raise MemoryError('no room')")
     done = shoal("analyze", "-", stdin=json_lines([sighting("p", START + 1, "poison")]), status=1)
     assert "could not be analysed: MemoryError: no room" in done.stderr
+
+
+def test_seats_that_are_killed_from_outside_fail_no_range_and_no_query(tmp_path, monkeypatch):
+    (lives := tmp_path / "lives").mkdir()
+    kill = "os.kill(os.getppid(), 9), os.kill(os.getpid(), 9)"
+    poison(tmp_path, monkeypatch, f"(left := os.listdir('{lives}')) and (os.rmdir('{lives}/' + left[0]), {kill})")
+
+    def kill_the_next(count):
+        for number in range(count):
+            (lives / str(number)).mkdir()
+
+    with rig(6, clock=float(START)) as cluster:
+        saved = cluster.save([*chatter(50, START, END), sighting("p", START + 1, "poison")])["saved"]
+        kill_the_next(6)
+        cluster.close_through(END)
+        result = cluster.latest()
+        assert (result["version"], result["failure"], result["messages"], os.listdir(lives)) == (1, None, saved, [])
+        kill_the_next(6)
+        assert (cluster.query(START, END)["messages"], os.listdir(lives)) == (saved, [])

@@ -5,8 +5,6 @@ import itertools
 from tests.promises.counting import describe
 
 DOWN_AFTER_S = 10  # a slot that closes this late had nobody to close it
-MOST_DEATHS = 4
-NOTED_WITHIN_S = 1  # a kill is written down once the process has gone
 
 
 def _covers(outages, start, end):
@@ -66,12 +64,10 @@ def a_failure_claims_nothing_new(history, oracle):
 
 
 def no_range_fails(history, oracle):
-    """Holds only while one node fails at a time. A query is also given up once four have died while it ran."""
-    kills = [fault["at"] for fault in history.of("fault") if fault["what"].startswith("killed")]
+    """Holds only while one node fails at a time."""
     for call in history.versions():
         if failure := call["answer"].get("failure"):
             yield f"{describe(call)} failed: {failure}"
     for call in history.of("query"):
-        died = sum(call["began"] < at < call["ended"] + NOTED_WITHIN_S for at in kills)
-        if call["status"] == 422 and died < MOST_DEATHS:
+        if call["status"] == 422:
             yield f"{describe(call)} failed: {call['answer']}"

@@ -4,14 +4,14 @@ import numpy as np
 
 from shoal.records.record import Message, encode
 from shoal.records.table import Table
-from shoal.records.workers import LONG_BYTES, Parcel
+from shoal.runtime.mapped import LONG_BYTES, Mapped
 
 
 def test_a_parcelled_table_gives_its_records_back_without_holding_them_in_memory(tmp_path):
     records = [
         encode(Message(user=f"u{i % 7}", id=str(i), ts=float(i), room="#r", text="é" * 500)) for i in range(2000)
     ]
-    parcel = Parcel.of(Table.of(records), tmp_path / "table")
+    parcel = Mapped.of(Table.of(records), tmp_path / "table")
     tracemalloc.start()
     table = parcel.open()
     _, peak_bytes = tracemalloc.get_traced_memory()
@@ -25,5 +25,5 @@ def test_a_parcelled_table_gives_its_records_back_without_holding_them_in_memory
 
 def test_bytes_of_any_length_and_arrays_share_a_parcel(tmp_path):
     value = [b"", np.arange(3), b"a" * (LONG_BYTES - 1), b"b" * LONG_BYTES, np.arange(5), b"c" * (LONG_BYTES + 1)]
-    opened = Parcel.of(value, tmp_path / "mixed").open()
+    opened = Mapped.of(value, tmp_path / "mixed").open()
     assert [list(part[:]) for part in opened] == [list(part) for part in value]

@@ -4,10 +4,6 @@ import asyncio
 
 import pytest
 
-from shoal.refresh.archive.entries import Head
-from shoal.refresh.lead.casualties import CannotAnalyse
-from shoal.refresh.lead.failures import NotTried, with_failure
-from shoal.windows.settings import Settings
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
 from tests.simulation.world import EPOCH
@@ -48,15 +44,17 @@ def test_a_range_that_raises_is_published_as_failed_once_and_made_again_later():
     perform(script, retain_s=20)
 
 
-def test_a_reissue_that_fails_keeps_what_the_range_had():
+def test_a_reissue_that_fails_leaves_the_sound_version_as_the_newest():
     async def script(stage):
         raising(stage, "r1")
         await period(stage, 1, 1)
         await period(stage, 2, 2)
         newest = stage.history.newest[EPOCH + 10]
-        assert (newest.version, newest.failure, counted_in(newest)) == (3, "ZeroDivisionError: no room", {"r0"})
+        assert (newest.version, newest.failure, counted_in(newest)) == (1, None, {"r0"})
+        assert [failure.reason for failure in stage.history.head.failed] == ["ZeroDivisionError: no room"]
         cure(stage)
         await period(stage, 3, 21)
+        assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0", "r1"}
 
     perform(script)
 
@@ -76,24 +74,13 @@ def test_a_failed_range_is_made_again_though_refreshes_leave_no_time_for_it():
     perform(script)
 
 
-def test_a_range_that_waits_for_anothers_casualties_does_not_back_off():
-    head, settings = Head(done=900), Settings(lanes=1)
-    for _ in range(3):
-        head = with_failure(head, 900, NotTried("it overlaps"), settings)
-    assert (
-        head.failed[0].retry_at
-        == with_failure(head, 900, CannotAnalyse("no room"), settings).failed[0].retry_at
-        == 1800
-    )
-
-
 @pytest.mark.parametrize("restarts", [False, True])
-def test_a_range_that_kills_its_leads_is_given_up_and_refuses_queries(restarts):
+def test_leads_that_die_one_after_another_fail_no_range(restarts):
     async def script(stage):
         world, dead = stage.world, []
 
         async def poison(node, labels):
-            if "r0" in labels:
+            if "r0" in labels and len(dead) < (6 if restarts else 3):
                 await asyncio.sleep(0.5)
                 dead.append(node.machine)
                 stage.blame(node.machine)
@@ -106,25 +93,16 @@ def test_a_range_that_kills_its_leads_is_given_up_and_refuses_queries(restarts):
                 await asyncio.sleep(0.2)
                 world.start(machine)
 
-        async def ask(node):
-            with pytest.raises(CannotAnalyse, match="went down"):
-                await node.queries.answer(EPOCH + 5, EPOCH + 20, None, allow_missing=True)
-            return True
-
-        world.poison, world.promises.may_fail = poison, True
+        world.poison = poison
         await period(stage, 1, 1)
-        assert "went down while analysing it" in stage.history.results[1].failure
-        assert len(dead) in ((4,) if restarts else (2, 3))
-        died = len(dead)
-        await period(stage, 2, 11)
-        assert not stage.history.results[2].failure
-        assert len(dead) == died + restarts, "it is tried again only once they are back, and only until one dies"
-        assert await world.ask(node := world.ready()[0], lambda: ask(node))
-        cure(stage)
+        await asyncio.sleep(30)
+        assert len(dead) == (6 if restarts else 3)
         for machine in dead:
             world.start(machine)
-        await asyncio.sleep(10)
-        await period(stage, 11, 21)
+        await asyncio.sleep(30)
+        assert not any(result.failure for result in stage.history.results.values())
+        assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
+        cure(stage)
 
     perform(script, nodes=8)
 

@@ -17,8 +17,8 @@ def one_group(monkeypatch):
     """Every result has the same people, under an id of its own unless they are recognised."""
     count = Node._count
 
-    async def with_group(node, job, casualties):
-        if result := await count(node, job, casualties):
+    async def with_group(node, job):
+        if result := await count(node, job):
             name = f"g-{(result.end - EPOCH) // WINDOW_S}"
             result.groups = [Group(id=name, members=["ann", "bo"], keywords=["tide"], rooms=[], score=1)]
         return result

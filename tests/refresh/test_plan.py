@@ -1,9 +1,11 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from shoal.records.question import Question
 from shoal.refresh.work.handover import Seating
 from shoal.refresh.work.plan import Job, Plan
+from shoal.refresh.work.prepared import draws_of
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member, Settings
 
@@ -25,7 +27,16 @@ def test_nothing_is_split_while_every_node_is_present():
 )
 def test_no_stand_in_has_a_quarter_more_than_an_even_share(nodes, absent):
     plan, settings = plan_without(nodes, absent)
-    hosts = np.array([int(host[1:]) for host in plan.hosts])[Seating(plan, settings).seats_of(HASHES)]
+    hosts = np.array([int(host[1:]) for host in plan.hosts])[Seating(plan, settings).members_of(HASHES)]
     users = np.bincount(hosts, minlength=nodes)
     assert not users[list(absent)].any()
     assert users.max() < 1.25 * len(HASHES) / (nodes - len(absent))
+
+
+@pytest.mark.parametrize("cores", [2, 4])
+def test_a_seats_processes_share_its_users_as_their_shards_do(cores):
+    plan, settings = plan_without(24, [7])
+    members = Seating(replace(plan, cores=cores), settings).members_of(HASHES)
+    assert (members % cores == draws_of(HASHES) % 4 % cores).all()
+    users = np.bincount(members, minlength=24 * cores).reshape(24, cores)
+    assert not users[7].any() and users.max() < 1.25 * len(HASHES) / 23 / cores

@@ -24,7 +24,7 @@ def keeper_of(name, zones=3, trip_s=0.1, records=4_000, nodes=NODES):
     page = Page(settings=Settings(lanes=nodes), first=0, closed=4, floor=0, clock=None, opened=(Span(0, 5, 0, ()),))
     return SimpleNamespace(
         name=name,
-        calendar=SimpleNamespace(page=page, settings=page.settings, roster=roster, placement=lambda: layout),
+        calendar=SimpleNamespace(urls={}, page=page, settings=page.settings, roster=roster, placement=lambda: layout),
         liveness=SimpleNamespace(
             round_trips_s={mate: 0.001 if zone_of[mate] == zone_of[name] else trip_s for mate in ring[1:3] + ring[-2:]}
         ),

@@ -32,8 +32,11 @@ async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
         await tables.QueryMemory().bounding(loaded)(seal(9))  # few messages, but long ones
 
 
-@pytest.mark.parametrize(("closed", "slots"), [(11, []), (12, range(6, 12)), (16, range(6, 12))])
-async def test_stubs_are_made_between_refreshes_for_own_lanes(closed, slots, monkeypatch):
+@pytest.mark.parametrize(
+    ("closed", "with_words", "without"),
+    [(11, range(6, 12), []), (12, [12], range(6, 12)), (16, range(12, 17), range(6, 12))],
+)
+async def test_the_next_refreshs_tables_and_stubs_are_made_once_for_own_lanes(closed, with_words, without, monkeypatch):
     settings, fetched = Settings(lanes=3), []
     page = Page(settings=settings, first=0, closed=-1, floor=0, clock=None).opening(range(18))
     seals = {
@@ -46,12 +49,18 @@ async def test_stubs_are_made_between_refreshes_for_own_lanes(closed, slots, mon
         fetched.append(digest)
         return pack(Window(lane, 0), [encode(Message("ann", digest, 1.0, "", ""))], settings).main
 
+    async def run(work, niceness):
+        return work()
+
     monkeypatch.setattr(tables, "lanes_to_keep_ready", lambda keeper: [0, 2])
-    calendar = SimpleNamespace(page=msgspec.structs.replace(page, closed=closed), settings=settings)
+    calendar = SimpleNamespace(page=msgspec.structs.replace(page, closed=closed), settings=settings, urls={})
     objects, known = SimpleNamespace(fetch=fetch), SimpleNamespace(known=seals)
-    made = tables.Tables(SimpleNamespace(name="a", calendar=calendar, seals=known, objects=objects))
-    made._prepare_stubs()
-    await asyncio.sleep(0)
-    wanted = [seals[lane, slot] for lane in (0, 2) for slot in slots]
+    keeper = SimpleNamespace(name="a", calendar=calendar, seals=known, objects=objects)
+    made = tables.Tables(keeper, SimpleNamespace(run=run))
+    made._prepare_next()
+    await asyncio.sleep(0.01)
+    wanted = [seals[lane, slot] for slot in reversed([*without, *with_words]) for lane in (0, 2)]
     assert fetched == [seal.digest for seal in wanted]
-    assert [(await made.stubs(seal)).names for seal in wanted * 2] == [["ann"]] * 2 * len(fetched)
+    assert [bool(made.if_ready(seal)) for seal in wanted] == [seal.slot in with_words for seal in wanted]
+    names = [[name for each in (await made.stubs(seal)).stubs() for name in each.names] for seal in wanted * 2]
+    assert names == [["ann"]] * 2 * len(fetched)

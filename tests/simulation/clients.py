@@ -6,7 +6,7 @@ import itertools
 import msgspec
 
 from shoal.records.parse import parse
-from shoal.refresh.lead.casualties import CannotAnalyse
+from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result
 from shoal.windows.save.owner import Save

@@ -9,7 +9,6 @@ from shoal.records.record import decode
 from shoal.refresh.archive.catalog import ResultCatalog
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.leading import Lead
-from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
 from shoal.refresh.result import Coverage, Result
 from shoal.refresh.work.reading import Reader
@@ -60,14 +59,14 @@ class Node(Process):
             await keep_trying(calendar.refresh, "read the ledger")
         keeper = self.keeper = Keeper(me, calendar, ledger, Links(world, self), Disk(world, self), self.wall)
         self.archive, self._reader = Archive(keeper), Reader(keeper)
-        overload, lead = Overload(keeper, self.archive), Lead(keeper, self.archive, self._count)
-        self.queries = Queries(keeper, self.archive, overload, self._count)
+        lead = Lead(keeper, self.archive, self._count)
+        self.queries = Queries(keeper, self.archive, self._count)
         self.lead = lead
         keeper.repair.catalogs.append(ResultCatalog(self.archive, calendar.settings.founding_lanes))
         self.handlers = keeper.handlers | lead.handlers
         self.calls = tuple(self.handlers)
         world.joined(self)
-        duties = [*keeper.duties(), self.archive.follow(), lead.run(), overload.watch()]
+        duties = [*keeper.duties(), self.archive.follow(), lead.run()]
         await first_done(keeper.until_retired(), together(duties))
 
     def _ended(self, life):
@@ -79,11 +78,11 @@ class Node(Process):
     async def _load(self, seal):
         return unpack(await self.keeper.objects.fetch(seal.digest, seal.holders, seal.lane)).messages
 
-    async def _count(self, job, _casualties):
+    async def _count(self, job):
         """`other_names` carries what was counted, for the checker."""
         settings, start, end = self.calendar.settings, job.question.start, job.question.end
         scope, load = job.looking_back(self.calendar.page).scope, self._load
-        drafts = not job.is_query and job.unless is None
+        drafts = job.kind == "refresh"
         await self._reader.until_readable(scope, drafts)
         numbers = range(self.calendar.settings.lanes)
         lanes = await together(self._reader.lane(lane, scope, load, load, drafts) for lane in numbers)

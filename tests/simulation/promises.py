@@ -123,9 +123,7 @@ class Promises:
             page = self.history.page
             oldest_roster = min([page.roster, *(span.roster for span in page.opened)])
             floors = {"seal": page.alias_floor, "result": self.history.head.oldest, "roster": oldest_roster}
-            self._check(
-                kind in ("range", "casualties") or int(numbers[-1]) < floors[kind], WENT_BACK, key, "was deleted"
-            )
+            self._check(kind == "range" or int(numbers[-1]) < floors[kind], WENT_BACK, key, "was deleted")
         elif kind == "calendar":
             self._world.tell(f"    {key} = {value.decode().partition('},')[2]}")
             self._page_written(decode_page(value))

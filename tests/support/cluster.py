@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import http.client
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -34,6 +35,14 @@ def shoal(*arguments, stdin=None, status=0, **options):
 
 def shoal_json(*arguments, **options):
     return json.loads(shoal(*arguments, "--json", **options).stdout)
+
+
+def seat_on_cores(cores, folder, monkeypatch):
+    """Nodes started from now on run each seat as this many processes, whatever the machine and the load."""
+    (folder / "sitecustomize.py").write_text(
+        f"import shoal.refresh.work.cores as c; c._power_of_two = lambda _: {cores}"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
 
 
 def wait_for(condition, what, patience_s=PATIENCE_S):

@@ -156,8 +156,8 @@ class Excerpts:
             return theirs if rooms is None else [record for record in theirs if decode_message(record).room in rooms]
 
         async with self._room:
-            if loaded := self._tables.if_ready(seal):
-                return await asyncio.to_thread(from_table, loaded.table)
+            if ready := self._tables.if_ready(seal):
+                return await asyncio.to_thread(lambda: [r for shard in ready.tables() for r in from_table(shard.table)])
             blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
             return await asyncio.to_thread(from_object, blob)
 

@@ -87,7 +87,7 @@ class Nicks:
             self._indexes = {window: each for window, each in self._indexes.items() if window.slot >= page.floor}
             self._indexed_bytes = sum(each.nbytes for each in self._indexes.values())
             for window in (Window(lane, slot) for slot in page.opened_in(page.floor, page.closed) for lane in lanes):
-                has_room = self._indexed_bytes < MOST_INDEXED_BYTES and not self._keeper.is_shedding
+                has_room = self._indexed_bytes < MOST_INDEXED_BYTES and not self._keeper.is_refreshing
                 if has_room and window not in self._indexes and (seal := known.get(window)) and seal.records:
                     await or_none(self._index(seal))
                     await asyncio.sleep(INDEX_PAUSE_S)

@@ -21,9 +21,10 @@ from shoal.records.question import Question
 from shoal.records.record import Alias, Stamp, encode
 from shoal.records.stubs import Stubs
 from shoal.records.table import RecordStore, Table
-from shoal.records.workers import Parcel, Workers
+from shoal.records.workers import Workers
 from shoal.refresh.result import Result
 from shoal.refresh.work.reading import look_ahead
+from shoal.runtime.mapped import Mapped
 from shoal.runtime.terminal import progress
 from shoal.windows.lanes import Lanes
 from shoal.windows.seal.contents import pack, unpack
@@ -135,7 +136,7 @@ def _read_lane(files: list[Path], scope: RecountScope, seat: int) -> _Lane:
     # Only the table's stores outlive the counting, so they are not in the parcel.
     stores = [RecordStore(data, mapped(starts, scope.folder)) for data, starts in shelved(table.stores, shelf)]
     parts = replace(table, stores=[]), stubs._replace(stores=shelved(stubs.stores, shelf))
-    table, stubs = Parcel.of(parts, scope.folder / f"{seat}.table").open()
+    table, stubs = Mapped.of(parts, scope.folder / f"{seat}.table").open()
     return _Lane(replace(table, stores=stores), stubs._replace(stamps=stamps), aliases)
 
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from shoal.node.listeners import deaf
 from shoal.node.status import FailedRange, NodeStatus, Trouble
-from shoal.refresh.overload import OVERDUE_AFTER_S
+from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page
 
@@ -95,10 +95,7 @@ def summary(nodes: list[NodeStatus], troubles: list[Trouble]) -> str:
     if wrong := [trouble.text for trouble in troubles]:
         sentence = f"{', '.join(wrong[:-1])}, and {wrong[-1]}." if wrong[1:] else f"{wrong[0]}."
         return sentence[0].upper() + sentence[1:] if sentence.startswith(("the ", "no ")) else sentence
-    doings = {
-        "draining": [node.name for node in nodes if node.state == "draining"],
-        "shedding work for want of CPU": [node.name for node in nodes if node.shedding],
-    }
+    doings = {"draining": [node.name for node in nodes if node.state == "draining"]}
     for node in nodes:
         if node.slow:
             doings.setdefault(f"set aside for {node.slow}", []).append(node.name)

@@ -40,6 +40,7 @@ from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.links import Links
 from shoal.node.tls import client_context, serial_of, server_context
 from shoal.refresh.service import Refresher
+from shoal.runtime.processes.forker import Forker
 from shoal.runtime.tasks import first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
@@ -49,7 +50,7 @@ from shoal.windows.store.disk import Store
 log = logging.getLogger(__name__)
 
 
-async def run(config: NodeConfig, me: Member) -> None:
+async def run(config: NodeConfig, me: Member, forker: Forker) -> None:
     """Ends on SIGINT or SIGTERM, or when the node is retired. A duty that fails ends it too, with that error."""
     stop, folder = asyncio.Event(), Path(config.dir)
     for number in (signal.SIGINT, signal.SIGTERM):
@@ -71,7 +72,7 @@ async def run(config: NodeConfig, me: Member) -> None:
         tls = server_context(config.tls) if config.tls else None
         await web.TCPSite(runner, config.host, config.port, ssl_context=tls, backlog=2048).start()
         async with Audit(ledger).writing() as audit:
-            await first_done(stop.wait(), _live(config, me, ledger, store, audit, readiness))
+            await first_done(stop.wait(), _live(config, me, ledger, store, audit, forker, readiness))
 
 
 def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
@@ -85,7 +86,7 @@ def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
 
 
 async def _live(
-    config: NodeConfig, me: Member, ledger: Ledger, store: Store, audit: Audit, readiness: Readiness
+    config: NodeConfig, me: Member, ledger: Ledger, store: Store, audit: Audit, forker: Forker, readiness: Readiness
 ) -> None:
     calendar = Calendar(ledger)
     await keep_trying(lambda: calendar.join(config.settings, config.founders, time.time()), "read the ledger")
@@ -103,7 +104,7 @@ async def _live(
         lambda name: go_betweens(calendar.placement(), me.name, name),
     )
     keeper = Keeper(me, calendar, ledger, links, store, time.time)
-    refresher = Refresher(keeper)
+    refresher = Refresher(keeper, forker)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
     webhooks = Webhooks(ledger, refresher.archive, casework.report)
     checkups = Checkups(me.name, calendar, links, keeper.liveness)

@@ -44,7 +44,6 @@ def own_status(parts: Parts) -> NodeStatus:
         release=__version__,
         refresh_failure=parts.refresher.lead.setback,
         disk_full=keeper.disk.is_full(),
-        shedding=keeper.is_shedding,
         slow=parts.checkups.reason if parts.checkups.is_set_aside else None,
         copies_short=keeper.repair.copies_short,
         backlog=keeper.backlog,
@@ -114,7 +113,7 @@ async def cluster_status(parts: Parts) -> Status:
     signs = Signs(
         failed=failed,
         missing_windows=missing,
-        overdue_s=parts.refresher.overload.overdue_s,
+        overdue_s=parts.refresher.lead.overdue_s,
         ledger_full=ledger_full,
         unclosed_since=unclosed_since(page, now),
         silent_since=silent_since(page, now),

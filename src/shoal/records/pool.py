@@ -25,7 +25,8 @@ from shoal.records.receipt import RejectedLine
 from shoal.records.record import ALIAS_PREFIX, Alias, Heard, Stamp
 from shoal.records.stamps import Sampler
 from shoal.records.table import Table
-from shoal.records.workers import Parcel, Workers
+from shoal.records.workers import Workers
+from shoal.runtime.mapped import Mapped
 
 OnRejected = Callable[[str, int, str], None]  # the file, its line and the reason
 OnProgress = Callable[[int], object]  # how many more bytes of JSON Lines have been read
@@ -42,7 +43,7 @@ _decode_alias = msgspec.msgpack.Decoder(Alias).decode
 class Lane:
     """Its distinct messages and aliases, and how many messages are in the period with each start."""
 
-    table: Parcel[Table]
+    table: Mapped[Table]
     aliases: list[Alias]
     periods: dict[int, int]
     size_bytes: int
@@ -147,4 +148,4 @@ def _tabulate(period_s: int, pile: Path) -> Lane:
     del hands
     table = Table.of_blob(records)
     aliases = list(map(_decode_alias, blobs.split(blobs.starting_with(records, ALIAS_PREFIX))))
-    return Lane(Parcel.of(table, pile.with_suffix(".table")), aliases, by_period(table.ts, period_s), len(records))
+    return Lane(Mapped.of(table, pile.with_suffix(".table")), aliases, by_period(table.ts, period_s), len(records))

@@ -1,10 +1,7 @@
-"""Work spread over the cores that this process may use, with large answers passed back through mapped files."""
+"""Work spread over the cores that this process may use."""
 
-import io
-import mmap
 import multiprocessing
 import os
-import pickle
 import shutil
 import signal
 import threading
@@ -13,9 +10,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ProcessPoolExecutor, as_completed
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Generic, Self, TypeVar, cast
+from typing import Self, TypeVar
 
 from shoal.runtime.memory import keep_freed_memory
 
@@ -24,8 +20,6 @@ R = TypeVar("R")
 
 MOST_WORKERS = 16  # one process reads the files, and cannot feed more
 WORTH_A_WORKER_BYTES = 24 << 20  # analysing so much takes about as long as starting a process
-LONG_BYTES = 4096
-_ALIGNMENT = 64
 
 
 def usable_cores() -> int:
@@ -118,58 +112,3 @@ def _follow_parent(scratch: Path) -> None:
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_after_parent, daemon=True).start()
-
-
-@dataclass(frozen=True)
-class Parcel(Generic[T]):
-    """A value whose arrays wait in a file. They are mapped, so the system can drop them when memory is short.
-
-    So are long bytes, which come back as something that can only be measured and sliced.
-    """
-
-    path: Path
-    outline: bytes
-    spans: list[slice]
-
-    @classmethod
-    def of(cls, value: T, path: Path) -> "Parcel[T]":
-        outline, spans = io.BytesIO(), list[slice]()
-
-        def write(buffer: pickle.PickleBuffer | bytes) -> slice:
-            file.write(bytes(_ALIGNMENT - file.tell() % _ALIGNMENT))
-            return slice(file.tell(), file.tell() + file.write(buffer))
-
-        class Packer(pickle.Pickler):
-            def persistent_id(self, part: object) -> slice | None:
-                return write(part) if isinstance(part, bytes) and len(part) >= LONG_BYTES else None
-
-        with path.open("wb") as file:
-            Packer(outline, 5, buffer_callback=lambda buffer: spans.append(write(buffer))).dump(value)
-        return cls(path, outline.getvalue(), spans)
-
-    def open(self) -> T:
-        """The value, which outlives the file's name."""
-        with self.path.open("rb") as file:
-            view = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        self.path.unlink()
-        return cast(T, _Unpacker(self, view).load())
-
-
-class _Unpacker(pickle.Unpickler):
-    def __init__(self, parcel: Parcel[T], view: memoryview) -> None:
-        super().__init__(io.BytesIO(parcel.outline), buffers=[view[span] for span in parcel.spans])
-        self._view = view
-
-    def persistent_load(self, span: slice) -> "_MappedBytes":
-        return _MappedBytes(self._view[span])
-
-
-@dataclass(frozen=True)
-class _MappedBytes:
-    view: memoryview
-
-    def __len__(self) -> int:
-        return len(self.view)
-
-    def __getitem__(self, span: slice) -> bytes:
-        return self.view[span].tobytes()

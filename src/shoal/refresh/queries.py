@@ -5,9 +5,7 @@ import math
 
 from shoal.records.question import Question
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
 from shoal.refresh.lead.ranges import RunJob
-from shoal.refresh.overload import Overload
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.reading import Scope, doubt_gaps, look_back_retained
@@ -29,17 +27,13 @@ class NotRetained(Exception):
 
 
 class Queries:
-    def __init__(self, keeper: Keeper, archive: Archive, overload: Overload, run_job: RunJob) -> None:
-        self._keeper, self._archive, self._overload, self._run_job = keeper, archive, overload, run_job
+    def __init__(self, keeper: Keeper, archive: Archive, run_job: RunJob) -> None:
+        self._keeper, self._archive, self._run_job = keeper, archive, run_job
 
     async def answer(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
-        settings = self._keeper.calendar.settings
-        for failure in self._archive.head.deadly_within(start, end, settings.horizon_s):
-            span = f"{moment(failure.end - settings.horizon_s)} to {moment(failure.end)}"
-            raise CannotAnalyse(f"it overlaps {span}, which failed: {failure.reason}")
-        job = Job(Question(start, end, rooms), scope.read_through, is_query=True, open=scope.open)
-        result = await self._run_job(job, Casualties(self._keeper))
+        job = Job(Question(start, end, rooms), scope.read_through, "query", open=scope.open)
+        result = await self._run_job(job)
         assert result is not None
         coverage = result.coverage
         if not allow_missing:
@@ -53,7 +47,6 @@ class Queries:
 
     async def scope(self, start: int, end: int) -> Scope:
         """Every window, closed or open, that may hold a record of the range that has been acknowledged by now."""
-        self._overload.admit_query()
         page = await self._keeper.calendar.refresh()
         settings = page.settings
         slots, closed_through = settings.slots(start, end), (page.closed + 1) * settings.window_s

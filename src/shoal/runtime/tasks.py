@@ -62,6 +62,13 @@ async def first_done(*works: Awaitable[object], timeout_s: float | None = None) 
             task.cancel()
 
 
+async def first_value(*works: Awaitable[T]) -> T:
+    """What the first to end returns or raises. Of several that end together, the one listed first counts."""
+    tasks = [asyncio.ensure_future(work) for work in works]
+    await first_done(*tasks)
+    return next(task.result() for task in tasks if task.done())
+
+
 async def keep_trying(step: Callable[[], Awaitable[T]], what: str, longest_pause_s: float = 2.0) -> T:
     pause_s = 0.1
     while True:

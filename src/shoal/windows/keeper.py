@@ -27,7 +27,6 @@ from shoal.windows.store.repair import Repair
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
-SHEDDING_GAP_S = 0.75
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +42,7 @@ class Keeper:
         self._arrivals = calendar.roster.arrivals.count(me.name)
         self.member = CrewMember(me.name, calendar, network, disk)
         self.caught_up = asyncio.Event()
-        self.is_shedding = False
+        self.is_refreshing = False  # while this node works on a period's first result, which other work gives way to
         self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
         self.liveness = Liveness(me.name, calendar, network, wall)
@@ -59,7 +58,7 @@ class Keeper:
             calendar, network, self.liveness, self.sealer, self.objects, self.open_windows
         )
         self.repair = Repair(
-            me.name, calendar, ledger, network, disk, self.objects, self.seals, lambda: self.is_shedding
+            me.name, calendar, ledger, network, disk, self.objects, self.seals, lambda: self.is_refreshing
         )
         self._leaving = Leaving(me.name, calendar, disk, self.seals, self.repair.catalogs)
         roles = (
@@ -83,7 +82,7 @@ class Keeper:
 
     def _own_gap_s(self) -> float:
         """For the convoys that need not keep step with other nodes', as the hubs' must."""
-        return SHEDDING_GAP_S if self.is_shedding else self._passing_gap_s()
+        return self._passing_gap_s()
 
     def _passing_gap_s(self) -> float:
         return LONGEST_GAP_S if self.live_relays.are_many else self._gap_s()

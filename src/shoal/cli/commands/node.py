@@ -11,6 +11,7 @@ from shoal.node import process
 from shoal.node.config import read_node_config
 from shoal.node.tuning import tune_process
 from shoal.runtime.errors import CommandError
+from shoal.runtime.processes.forker import Forker
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.settings import Member
 
@@ -26,8 +27,9 @@ def run(arguments: argparse.Namespace) -> int:
         raise CommandError(f"{config.name} is not a founder, so {arguments.config} must give its url")
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name.replace('%', '%%')} %(message)s")
     tune_process()
+    (forker := Forker()).copy_this_process()
     try:
-        uvloop.run(process.run(config, Member(config.name, url)))
+        uvloop.run(process.run(config, Member(config.name, url), forker))
     except LedgerWentBack as error:
         raise CommandError(f"stopped, because the ledger has gone backwards: {error}") from error
     except ReleaseTooOld as error:

@@ -17,7 +17,7 @@ from shoal.access.table import Role, Token
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node.http.auditing import BODY, CALLER, note_call
 from shoal.node.parts import parts_of
-from shoal.refresh.lead.casualties import CannotAnalyse
+from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.tasks import PASSING

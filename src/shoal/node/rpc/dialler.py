@@ -13,7 +13,7 @@ from shoal.access.gate import Gate
 from shoal.node.rpc.channel import UPGRADE
 from shoal.node.tls import Shown
 
-PATH = "/peer/3"  # the number is the wire format's version
+PATH = "/peer/4"  # the number is the wire format's version
 CONNECT_TIMEOUT_S = 5.0
 
 

@@ -20,11 +20,11 @@ MOST_MISSING = 256
 
 
 class Failure(msgspec.Struct, frozen=True):
-    """A range whose newest version is a failure. It is tried again once a refresh has reached `retry_at`."""
+    """A range whose last analysis failed. It is tried again once a refresh has reached `retry_at`."""
 
     end: int
     reason: str
-    casualties: tuple[str, ...]
+    casualties: tuple[str, ...]  # the format has it, but nothing is listed in it any more
     tries: int
     retry_at: int
 
@@ -66,10 +66,6 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     def failure_of(self, end: int) -> Failure | None:
         return next((failure for failure in self.failed if failure.end == end), None)
 
-    def deadly_within(self, start: int, end: int, horizon_s: int) -> list[Failure]:
-        """The ranges that overlap this one, and that nodes died on."""
-        return [each for each in self.failed if each.casualties and each.end - horizon_s < end and start < each.end]
-
     def without(self, end: int) -> "Head":
         """With nothing left to do for this range."""
         return replace(
@@ -78,6 +74,10 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
             gapped=tuple(other for other in self.gapped if other != end),
             failed=tuple(failure for failure in self.failed if failure.end != end),
         )
+
+    def with_stale(self, ends: Sequence[int]) -> "Head":
+        stale = list(dict.fromkeys([*ends, *self.stale]))
+        return replace(self, stale=tuple(stale[:MOST_QUEUED])).with_overflow(stale[MOST_QUEUED:])
 
     def with_gap(self, end: int) -> "Head":
         gapped = sorted({*self.gapped, end})
@@ -128,10 +128,6 @@ class Published(msgspec.Struct):
 
 def pointer_key(version: int) -> str:
     return f"result/{version:012}"
-
-
-def casualties_key(end: int) -> str:
-    return f"casualties/{max(end, 0):012}"
 
 
 def range_key(end: int) -> str:

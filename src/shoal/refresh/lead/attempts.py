@@ -1,22 +1,27 @@
-"""Gets a job done by the cluster, starting again without whichever nodes fail it."""
+"""Gets a job done by the cluster, starting again without whichever nodes drop out of it.
+
+A job is given up only on what a node has seen for itself: its analysis raised an error or lost its process, or never
+ended. A node that dies or falls silent says nothing about the job, however often that happens.
+"""
 
 import asyncio
 import itertools
 import logging
+import math
 import time
-from collections.abc import Awaitable
+from typing import NoReturn
 
 from msgspec.structs import replace
 
 from shoal.refresh.everyone import Route
-from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
+from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job, Plan
 from shoal.refresh.work.region import plan_for
 from shoal.refresh.work.tables import TooLarge
 from shoal.refresh.work.worker import Outcome, RollCall, Work
 from shoal.runtime.network import Unavailable
-from shoal.runtime.tasks import spawn
+from shoal.runtime.tasks import first_value
 from shoal.runtime.terminal import moment
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import Settings
@@ -39,73 +44,53 @@ class Attempts:
         self._keeper = keeper
         self._ids = (f"{keeper.name}-{time.time_ns()}-{number}" for number in itertools.count())
 
-    async def run(self, job: Job, casualties: Casualties) -> Result | None:
+    async def run(self, job: Job) -> Result | None:
         """None only if the result would have the signature that the job excepts."""
-        limit_s = patience_s(job, self._keeper.calendar.settings)
-        try:
-            async with asyncio.timeout(limit_s) as deadline:
-                return await self._until_done(job, casualties)
-        except TimeoutError:
-            if not deadline.expired():
-                raise
-            raise CannotAnalyse(f"the analysis did not end within {limit_s:.0f} s") from None
-
-    async def _until_done(self, job: Job, casualties: Casualties) -> Result | None:
         name, network, calendar = self._keeper.name, self._keeper.network, self._keeper.calendar
         layout = calendar.placement()
         if name not in layout.seats:
             raise Unavailable(f"{name} has left the cluster")
-        route = Route.from_node(name, calendar)
-        absent, blamed = set(calendar.page.away), set(casualties.names)
-        errors = 0
+        absent, dropped, errors = set(calendar.page.away), set[str](), 0
         for number in range(1, MOST_ATTEMPTS + 1):
-            attempt, left_out = next(self._ids), absent | blamed | set(filter(network.is_down, layout.names))
-            left_out.update(calendar.page.slow)
-            plan = plan_for(attempt, job, self._keeper, left_out)
-            # Only a node that was alive when an attempt began can have died of it.
-            alive = spawn(network.call(name, RollCall(route))) if casualties.has_suspects else None
-            working = network.call(name, Work(plan, Route.from_root(plan.hosts, plan.root).seats))
-            outcome = await (self._unless_slow(plan, working) if number == 1 else working)
+            left_out = {*absent, *dropped, *calendar.page.slow, *filter(network.is_down, layout.names)}
+            outcome = await self._attempt(plan_for(next(self._ids), job, self._keeper, left_out), is_first=number == 1)
             if outcome.too_large:
                 raise TooLarge(outcome.too_large)
             if outcome.busy:
                 raise Unavailable(f"{outcome.busy} is busy with other queries")
-            if outcome.blamed is None:
+            if outcome.dropped is None:
                 if (result := outcome.result) and result.cost:
                     result.read_through = job.read_through
                     result.cost = replace(result.cost, lead=name, attempts=number)
                 return result
             end = moment(job.question.end)
-            log.warning("%s failed attempt %d at the range that ends at %s.", outcome.blamed, number, end)
-            if outcome.error:
-                if (errors := errors + 1) == MOST_ERRORS:
-                    raise CannotAnalyse(outcome.error)
-            elif outcome.blamed == name:
+            log.warning("%s dropped out of attempt %d at the range that ends at %s.", outcome.dropped, number, end)
+            if outcome.error and (errors := errors + 1) == MOST_ERRORS:
+                raise CannotAnalyse(outcome.error)
+            if outcome.dropped == name and not outcome.error:
                 break
-            elif alive is None or outcome.blamed in await alive:
-                casualties.suspect(outcome.blamed)
-                await casualties.check()
-            blamed.add(outcome.blamed)
+            dropped.add(outcome.dropped)
             if number > 1:  # one failure is the usual case, and needs no roll call
-                absent = set(layout.names).difference(await network.call(name, RollCall(route)))
-        raise Unavailable("too many nodes failed during the analysis")
+                present = await network.call(name, RollCall(Route.from_node(name, calendar)))
+                absent = set(layout.names).difference(present)
+        raise Unavailable("too many nodes dropped out of the analysis")
 
-    async def _unless_slow(self, plan: Plan, working: Awaitable[Outcome]) -> Outcome:
+    async def _attempt(self, plan: Plan, is_first: bool) -> Outcome:
         """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""
-        work = asyncio.ensure_future(working)
-        straggler = asyncio.ensure_future(self._straggler(plan))
-        try:
-            done, _ = await asyncio.wait([work, straggler], return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            work.cancel()
-            straggler.cancel()
-        if work in done:
-            return work.result()
-        return Outcome(blamed=straggler.result())
+        work = self._keeper.network.call(self._keeper.name, Work(plan, Route.from_root(plan.hosts, plan.root).seats))
+        return await first_value(work, self._time_limit(plan.job), *([self._straggler(plan)] if is_first else []))
 
-    async def _straggler(self, plan: Plan) -> str:
-        """Waits until a host other than the lead sets itself aside."""
+    async def _time_limit(self, job: Job) -> NoReturn:
+        """It counts from the close, in this node's own ticks, so that neither a pause nor a lost ledger uses it up."""
+        calendar = self._keeper.calendar
+        await calendar.until_closed(job.read_through)
+        for _ in range(math.ceil(limit_s := patience_s(job, calendar.settings))):
+            await asyncio.sleep(1)
+        raise CannotAnalyse(f"the analysis did not end within {limit_s:.0f} s")
+
+    async def _straggler(self, plan: Plan) -> Outcome:
+        """Waits until a host other than the lead finds itself slow."""
         calendar = self._keeper.calendar
         while not (slow := set(calendar.page.slow).intersection(plan.hosts) - {self._keeper.name}):
             await calendar.changed.after(calendar.changed.count)
-        return min(slow)
+        return Outcome(dropped=min(slow))

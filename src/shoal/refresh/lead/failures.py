@@ -9,19 +9,22 @@ from msgspec.structs import replace
 from shoal.ledger.interface import LedgerWentBack
 from shoal.refresh.archive.entries import MOST_FAILED, Failure, Head
 from shoal.refresh.archive.versions import Replaced
-from shoal.refresh.lead.casualties import CannotAnalyse
 from shoal.refresh.result import Coverage, CoveredWindow, Result
 from shoal.runtime.errors import described
 from shoal.runtime.tasks import PASSING
 from shoal.windows.settings import Settings
 
 RETRY_BACK_OFF = 8  # 1, 8 and 64 periods: three more tries in a day of quarter hours
+LONGEST_REASON = 200
 
 log = logging.getLogger(__name__)
 
 
-class NotTried(CannotAnalyse):
-    """The range overlaps one whose casualties are still away. That says nothing of it, so it costs no try."""
+class CannotAnalyse(Exception):
+    """The analysis itself failed."""
+
+    def __init__(self, reason: str) -> None:
+        super().__init__(reason[:LONGEST_REASON])
 
 
 @contextlib.contextmanager
@@ -50,13 +53,8 @@ def uncounted(end: int, settings: Settings) -> Result:
 
 
 def with_failure(head: Head, end: int, error: CannotAnalyse, settings: Settings) -> Head:
-    """The range leaves every queue until its next try. One that only overlaps a deadly range is not deadly itself."""
-    if before := head.failure_of(end):
-        tries, casualties = before.tries, before.casualties or error.casualties
-    else:
-        overlaps = head.deadly_within(end - settings.horizon_s, end, settings.horizon_s)
-        tries, casualties = 0, () if overlaps else error.casualties
-    periods, tries = (1, tries) if isinstance(error, NotTried) else (RETRY_BACK_OFF**tries, tries + 1)
-    retry_at = max(head.done, end) + settings.every_s * periods
-    rest = head.without(end)
-    return replace(rest, failed=(*rest.failed, Failure(end, str(error), casualties, tries, retry_at))[-MOST_FAILED:])
+    """The range leaves every queue until its next try."""
+    tries = before.tries if (before := head.failure_of(end)) else 0
+    retry_at = max(head.done, end) + settings.every_s * RETRY_BACK_OFF**tries
+    failure, rest = Failure(end, str(error), (), tries + 1, retry_at), head.without(end)
+    return replace(rest, failed=(*rest.failed, failure)[-MOST_FAILED:])

@@ -8,25 +8,21 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable
-from functools import partial
-from typing import Literal
 
 from msgspec.structs import replace
 
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive, Replaced
 from shoal.refresh.lead import retention, schedule
-from shoal.refresh.lead.casualties import Casualties
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges, RunJob
 from shoal.refresh.lead.review import Review
 from shoal.runtime.network import Call, Handlers
-from shoal.runtime.tasks import PASSING, first_done, keep_trying, or_none, together
+from shoal.runtime.tasks import PASSING, first_done, keep_trying, or_none
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES
 
 TURN_S = 0.5
-WITNESSES_FIRST_S = 2.0
 RECOVERY_POLL_S = 1.0
 LONGEST_REST_S = 10.0
 TIMER_SLACK_S = 0.002
@@ -34,10 +30,7 @@ TIMER_SLACK_S = 0.002
 log = logging.getLogger(__name__)
 
 
-Fate = Literal["leading", "stood back", "restarted"]
-
-
-class IsLeading(Call[Fate]):
+class IsLeading(Call[bool]):
     is_patient = True  # or a stand-in behind a silent link would take over from a lead that is at work
     term: int
 
@@ -49,7 +42,6 @@ class Lead:
         self._review, self._publisher = Review(keeper, archive), Publisher(keeper, archive)
         self._ranges = Ranges(keeper, archive, self._review, self._publisher, run_job)
         self._term: int | None = None
-        self._last_term = self._term_at_start = 0
         self._setback: tuple[object, str] | None = None
 
     @property
@@ -59,15 +51,17 @@ class Lead:
         is_waiting = head.stale or head.reviewed < head.done or schedule.due(head.done, self._calendar.page)
         return self._setback[1] if self._setback and self._setback[0] == _progress(head) and is_waiting else None
 
-    async def _is_leading(self, call: IsLeading) -> Fate:
-        if call.term == self._term:
-            return "leading"
-        return "stood back" if self._last_term >= call.term else "restarted"
+    @property
+    def overdue_s(self) -> float:
+        return schedule.overdue_s(self._archive.head.done, self._calendar.page, self._keeper.liveness.now())
+
+    async def _is_leading(self, call: IsLeading) -> bool:
+        return call.term == self._term
 
     def _duty(self, head: Head) -> int | None:
         """The end of the range whose lead has work to do."""
         page, tidying = self._calendar.page, head.reviewed < head.done or head.stale or head.gapped
-        due = schedule.due(head.done, page)
+        due = schedule.newest_due(head.done, page)
         if not due and (head.claimed_for > head.done or self._until_lead_in_s(head) <= 0):  # clocks may differ
             due = schedule.due_next(head.done, page)
         return due or (head.done if tidying else None)
@@ -77,7 +71,7 @@ class Lead:
         return schedule.lead_in_at(self._calendar.page, is_reissuing) - self._keeper.liveness.now()
 
     async def run(self) -> None:
-        self._term_at_start = (await keep_trying(self._archive.fresh_head, "read the results")).term
+        await keep_trying(self._archive.fresh_head, "read the results")
         rest_s = 0.0
         while True:
             try:
@@ -85,7 +79,7 @@ class Lead:
                     rest_s = 0.0
                     await self._any_change()
                 elif claimed := await self._claim(duty):
-                    await self._while_lead(*claimed)
+                    await self._while_lead(claimed)
             except (*PASSING, Replaced) as error:
                 if not isinstance(error, Replaced):
                     self._setback = _progress(self._archive.head), str(error)
@@ -101,77 +95,60 @@ class Lead:
             timeout_s = lead_in_s + 2 * TIMER_SLACK_S
         return first_done(*(signal.after(signal.count) for signal in signals), timeout_s=timeout_s)
 
-    async def _claim(self, duty: int) -> tuple[Head, Casualties | None] | None:
-        """The head, and who has died on the first range to be made, if this node takes that over from another."""
+    async def _claim(self, duty: int) -> Head | None:
+        """A first result is never taken from a lead that is at work on it, even for a newer range."""
         keeper, loop = self._keeper, asyncio.get_running_loop()
         names, avoided = self._calendar.placement().names, self._calendar.page.avoided
         candidates = [name for name in names if name not in avoided] or names
         until = loop.time() + TURN_S * schedule.turn(keeper.name, candidates, duty // self._calendar.settings.every_s)
         if keeper.name in self._calendar.page.slow:
             until += TURN_S * len(candidates)
-        if self._archive.head.claimed_for == duty and self._archive.head.term <= self._term_at_start:
-            until += WITNESSES_FIRST_S  # only a node that saw the last lead begin can tell that it died at its work
         while loop.time() < until and self._duty(self._archive.head) == duty:
             await self._any_change(until - loop.time())
         if self._duty(self._archive.head) != duty or self._duty(head := await self._archive.fresh_head()) != duty:
             return None
-        must_ask = head.claimed_for == duty or self._must_reissue(head)
-        fate = await or_none(keeper.network.call(head.lead, IsLeading(head.term))) if must_ask else "stood back"
-        if fate == "leading" or not keeper.liveness.has_company:
+        must_ask = head.claimed_for == duty or head.claimed_for > head.done or self._must_reissue(head)
+        is_led = must_ask and await or_none(keeper.network.call(head.lead, IsLeading(head.term)))
+        if is_led or not keeper.liveness.has_company:
             await asyncio.sleep(TURN_S)
             return None
-        self._term = self._last_term = head.term + 1  # set first: a stand-in may ask before the swap's answer arrives
+        self._term = head.term + 1  # set first: a stand-in may ask before the swap's answer arrives
         try:
-            claimed = replace(head, lead=keeper.name, term=self._term, claimed_for=duty)
-            if head.claimed_for != duty or (end := _in_hand(head)) is None:
-                return await self._archive.advance(head, claimed), None
-            casualties = self._ranges.casualties(head, end)
-            await together([self._archive.advance(head, claimed), casualties.recall()])
+            return await self._archive.advance(head, replace(head, lead=keeper.name, term=self._term, claimed_for=duty))
         except BaseException:
             self._term = None
             raise
-        was_witness = head.term > self._term_at_start or len(names) == 1  # or else the whole cluster may have stopped
-        if fate != "stood back" and was_witness:
-            casualties.suspect(head.lead, partial(self._has_restarted, head, fate))
-        return claimed, casualties
 
-    async def _has_restarted(self, head: Head, fate: Fate | None) -> bool:
-        """A lead that was silent may be back by the time that it is looked for, and its link a moment later."""
-        if fate is None:
-            await asyncio.sleep(TURN_S)
-            fate = await or_none(self._keeper.network.call(head.lead, IsLeading(head.term)))
-        return fate == "restarted"
-
-    async def _while_lead(self, head: Head, casualties: Casualties | None) -> None:
+    async def _while_lead(self, head: Head) -> None:
         async def until_replaced() -> None:
             while self._archive.head.term == head.term:
                 await self._archive.changed.after(self._archive.changed.count)
             raise Replaced
 
         try:
-            await first_done(self._lead(head, casualties), until_replaced())
+            await first_done(self._lead(head), until_replaced())
         finally:
             self._term = None
 
-    async def _lead(self, head: Head, casualties: Casualties | None) -> None:
+    async def _lead(self, head: Head) -> None:
         """A newer refresh has a lead of its own, which takes over whatever is left here.
 
         If a reissue cannot wait, each lead makes one before it gives way.
         """
         if head.claimed_for > head.done:
-            head, casualties = await self._ranges.refresh(head, head.claimed_for, casualties), None
+            head = await self._ranges.refresh(head, head.claimed_for)
         must_reissue = self._must_reissue(head)
         while self._duty(head) == head.claimed_for or (must_reissue and (head.reviewed < head.done or head.stale)):
             if head.reviewed < head.done:
                 head = await self._let_go(await self._archive.advance(head, await self._review.after_refresh(head)))
             elif head.stale:
-                head = await self._let_go(await self._ranges.reissue(head, head.stale[0], casualties))
-                must_reissue, casualties = False, None
+                head = await self._let_go(await self._ranges.reissue(head, head.stale[0]))
+                must_reissue = False
             else:
                 head = await self._await_recovery(head)
 
     def _must_reissue(self, head: Head) -> bool:
-        """When reissues are starved; or to try a failed range again, since it holds up queries and health."""
+        """When reissues are starved; or to try a failed range again, since the cluster is unhealthy until then."""
         is_retrying = any(failure.end in head.stale[:1] for failure in head.failed)
         return is_retrying or retention.is_starved(head, self._calendar.page)
 
@@ -193,13 +170,6 @@ class Lead:
                 head = await self._ranges.reissue(head, end)
             await asyncio.sleep(RECOVERY_POLL_S * len(lanes) / 100 if end in head.gapped else 0)
         return head
-
-
-def _in_hand(head: Head) -> int | None:
-    """The end of the range that the head's lead is making."""
-    if head.claimed_for > head.done:
-        return head.claimed_for
-    return head.stale[0] if head.stale and head.reviewed == head.done else None
 
 
 def _progress(head: Head) -> object:

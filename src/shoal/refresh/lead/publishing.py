@@ -4,7 +4,7 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, casualties_key, pointer_key, range_key
+from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
@@ -24,7 +24,7 @@ class Publisher:
     async def publish(self, head: Head, result: Result, memory: Memory, after: Head | None = None) -> Head:
         """Stores the result as the next version, then moves the head in the same write that adds its pointer.
 
-        `after` is what the head becomes, if the range is to stay on one of its lists.
+        `after` is the head with the lead's other changes, if there are any.
         """
         settings, version, end = self._keeper.calendar.settings, head.version + 1, result.end
         result.version = version
@@ -47,8 +47,11 @@ class Publisher:
         )
         spawn(self._archive.fresh_head())  # etcd is sent a write at once only if it has just answered
         pointer = replace(pointer, holders=await self._store(pointer, blob))
+        after = after or head
+        if not result.failure:
+            after = after.without(end).with_gap(end) if missing else after.without(end)
         after = replace(
-            after or (head.without(end).with_gap(end) if missing else head.without(end)),
+            after,
             version=version,
             latest=version if end >= head.done else head.latest,
             done=max(head.done, end),
@@ -90,5 +93,4 @@ class Publisher:
         head = await self._archive.advance(head, replace(head, oldest=oldest))
         await self._keeper.ledger.delete(pointer_key(0), pointer_key(oldest))
         await self._keeper.ledger.delete(range_key(0), range_key(before))
-        await self._keeper.ledger.delete(casualties_key(0), casualties_key(before))
         return head

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.lead.casualties import CannotAnalyse, Casualties
-from shoal.refresh.lead.failures import NotTried, errors_as_failure, uncounted, with_failure
+from shoal.refresh.lead import schedule
+from shoal.refresh.lead.failures import CannotAnalyse, errors_as_failure, uncounted, with_failure
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
@@ -20,7 +20,7 @@ from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
 from shoal.windows.keeper import Keeper
 
-RunJob = Callable[[Job, Casualties], Awaitable[Result | None]]
+RunJob = Callable[[Job], Awaitable[Result | None]]
 
 log = logging.getLogger(__name__)
 
@@ -30,49 +30,37 @@ class Ranges:
         self._keeper, self._calendar, self._archive = keeper, keeper.calendar, archive
         self._review, self._publisher, self._run_job = review, publisher, run_job
 
-    def casualties(self, head: Head, end: int) -> Casualties:
-        horizon_s = self._calendar.settings.horizon_s
-        return Casualties(self._keeper, end, on_probation=bool(head.deadly_within(end - horizon_s, end, horizon_s)))
-
-    async def refresh(self, head: Head, end: int, casualties: Casualties | None = None) -> Head:
-        casualties = casualties or self.casualties(head, end)
+    async def refresh(self, head: Head, end: int) -> Head:
+        """Earlier ranges that were due, and were passed over for this one, join the reissues."""
+        after = head.with_stale(schedule.passed_over(head.done, end, self._calendar.page))
         try:
             with errors_as_failure():
                 remembering = asyncio.ensure_future(self._archive.memory_to_build_on(head))
-                result, *_ = await together([self._examine(head, end, end, casualties), remembering])
+                result, *_ = await together([self._examine(Job(self._question(end), end)), remembering])
                 assert isinstance(result, Result)
-                head = await self._publisher.publish(head, result, remembering.result())
+                head = await self._publisher.publish(head, result, remembering.result(), after)
             log.info("Published version %d, for the range that ends at %s.", head.version, moment(end))
+            return head
         except CannotAnalyse as error:
-            head = await self._fail(head, end, None, error)
-        await casualties.forget()
-        return head
+            return await self._fail(head, after, end, None, error)
 
-    async def reissue(self, head: Head, end: int, casualties: Casualties | None = None) -> Head:
-        if casualties is None:
-            await (casualties := self.casualties(head, end)).recall()
+    async def reissue(self, head: Head, end: int) -> Head:
         last = await self._review.newest(end)
+        job = Job(self._question(end), head.done, "reissue", unless=last.signature if last else None)
         try:
             with errors_as_failure():
-                result = await self._examine(head, end, head.done, casualties, last.signature if last else None)
-                head = await self._publish_if_better(head, end, last, result)
+                return await self._publish_if_better(head, end, last, await self._examine(job))
         except CannotAnalyse as error:
-            head = await self._fail(head, end, last, error)
-        await casualties.forget()
-        return head
+            return await self._fail(head, head, end, last, error)
 
-    async def _examine(
-        self, head: Head, end: int, read_through: int, casualties: Casualties, unless: str | None = None
-    ) -> Result | None:
-        settings, started = self._calendar.settings, asyncio.get_running_loop().time()
-        question = Question(end - settings.horizon_s, end)
-        for failure in head.deadly_within(question.start, end, settings.horizon_s):
-            if failure.end != end and any(name in self._calendar.page.away for name in failure.casualties):
-                raise NotTried(f"it overlaps the range that ends at {moment(failure.end)}: {failure.reason}")
-        await casualties.check()
-        if result := await self._run_job(Job(question, read_through, unless=unless), casualties):
+    def _question(self, end: int) -> Question:
+        return Question(end - self._calendar.settings.horizon_s, end)
+
+    async def _examine(self, job: Job) -> Result | None:
+        started = asyncio.get_running_loop().time()
+        if result := await self._run_job(job):
             doubt_gaps(self._keeper, result.coverage, started)
-            result.coverage.outages = self._calendar.page.outages_in(result.start, end)
+            result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)
         return result
 
     async def _publish_if_better(self, head: Head, end: int, last: Pointer | None, result: Result | None) -> Head:
@@ -98,16 +86,14 @@ class Ranges:
         )
         return await self._archive.advance(head, after)
 
-    async def _fail(self, head: Head, end: int, last: Pointer | None, error: CannotAnalyse) -> Head:
-        """A range that has a version keeps what that found, so a failure only says that it lacks the latest records."""
+    async def _fail(self, head: Head, after: Head, end: int, last: Pointer | None, error: CannotAnalyse) -> Head:
+        """A range that has a version keeps it as its newest, and only status says that it lacks the latest records."""
         settings = self._calendar.settings
         log.error("The range that ends at %s could not be analysed: %s.", moment(end), error)
-        after = with_failure(head, end, error, settings)
-        if last and last.failure:
+        after = with_failure(after, end, error, settings)
+        if last:
             return await self._archive.advance(head, after)
-        result = await self._archive.result(last.version) if last else uncounted(end, settings)
-        if result is None:
-            return await self._archive.advance(head, after)
+        result = uncounted(end, settings)
         result.failure = str(error)
         result.coverage.outages = self._calendar.page.outages_in(result.start, end)
         return await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head), after)

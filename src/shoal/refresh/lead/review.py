@@ -7,14 +7,13 @@ from itertools import compress
 
 from msgspec.structs import replace
 
-from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Failure, Head, Pointer
+from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
 from shoal.refresh.work.reading import look_back
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Page
 from shoal.windows.keeper import Keeper
-from shoal.windows.liveness import Probe
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Settings, Window
 
@@ -78,17 +77,10 @@ class Review:
         for some in (gapped[first : first + GAPS_AT_ONCE] for first in range(0, len(gapped), GAPS_AT_ONCE)):
             mending += compress(some, map(any, await together(map(self.recovered, some))))
         overflow = range(head.overflow[0], head.overflow[1] + 1, page.settings.every_s) if head.overflow else ()
-        retries = [failure.end for failure in head.failed if await self._may_retry(failure, head)]
+        retries = [failure.end for failure in head.failed if failure.retry_at <= head.done]
         resting = {failure.end for failure in head.failed}.difference(retries)
         queue = dict.fromkeys([*retries, *mending, *head.stale, *head.deferred, *overflow, *touched])
         return [end for end in queue if page.retains(end) and end not in resting]
-
-    async def _may_retry(self, failure: Failure, head: Head) -> bool:
-        """A try may cost another node, so those that died on the range must be back."""
-        if head.done < failure.retry_at:
-            return False
-        listed = (name for name in failure.casualties if name in self._keeper.calendar.urls)
-        return None not in await together(or_none(self._keeper.network.call(name, Probe())) for name in listed)
 
     async def _seals_of(self, windows: set[Window]) -> list[Seal]:
         spans: dict[int, range] = {}

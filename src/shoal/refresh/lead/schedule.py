@@ -9,6 +9,7 @@ from shoal.records.record import stable_hash
 from shoal.windows.calendar import Page
 
 CATCH_UP_AFTER_S = 60
+OVERDUE_AFTER_S = 30
 LEAD_IN_S = 2.0  # enough to claim, send the plan and find a silent node; queries and reissues wait meanwhile
 MOST_TAKEN_FROM_REISSUES = 0.02  # of a period
 
@@ -22,13 +23,36 @@ def due(done: int, page: Page) -> int | None:
     settings = page.settings
     every, window = settings.every_s, settings.window_s
     first = (max(done, page.first * window) // every + 1) * every
-    last = (page.closed + 1) * window // every * every
+    last = _last_end(page)
     if first > last:
         return None
     if settings.clock is None and last - first > CATCH_UP_AFTER_S:
         first += max(settings.horizon_s // every - 1, 0) * every
     slot = next(page.opened_in(settings.slot(first - settings.horizon_s), page.closed + 1), None)
     return last if slot is None else min(last, max(first, (slot * window // every + 1) * every))
+
+
+def newest_due(done: int, page: Page) -> int | None:
+    """The range to lead. A cluster on the wall clock that has fallen far behind makes the newest first."""
+    first, last = due(done, page), _last_end(page)
+    return last if first and page.settings.clock is None and last - first > CATCH_UP_AFTER_S else first
+
+
+def passed_over(done: int, end: int, page: Page) -> list[int]:
+    """The ranges that fell due after `done` and before `end`, newest first."""
+    ends = [done]
+    while (following := due(ends[-1], page)) and following < end:
+        ends.append(following)
+    return ends[:0:-1]
+
+
+def _last_end(page: Page) -> int:
+    return (page.closed + 1) * page.settings.window_s // page.settings.every_s * page.settings.every_s
+
+
+def overdue_s(done: int, page: Page, now: float) -> float:
+    """How long ago the range that is being waited for ended. A replay clock says nothing about that."""
+    return max(now - end, 0) if (end := due(done, page)) and page.settings.clock is None else 0
 
 
 def lead_in_at(page: Page, is_reissuing: bool) -> float:

@@ -4,10 +4,10 @@ That is so for a lane that the plan splits, and for a window that was saved unde
 is still read, and listed as covered or missing, by one seat. It deals the records out in one direct hop.
 """
 
-import asyncio
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,27 +16,28 @@ from numpy.typing import NDArray
 from shoal.collectives.team import Post, Team
 from shoal.records.stubs import Stubs
 from shoal.refresh.work.plan import Plan
+from shoal.refresh.work.prepared import Loaded, Prepared, draws_of
 from shoal.refresh.work.reading import Reading
-from shoal.refresh.work.tables import Loaded
+from shoal.runtime.mapped import Mapped, MemoryFile
 from shoal.runtime.network import Unavailable
+from shoal.runtime.processes.pool import Pool
 from shoal.windows.seal.contents import Contents, unpack
-from shoal.windows.seal.seals import Seal
 from shoal.windows.seal.shares import shares_of
 from shoal.windows.settings import Settings
 
-T = TypeVar("T")
-
-_SPLIT_SHIFT = np.uint64(16)  # bits of a name's hash that say next to nothing about its lane
-
 
 class Dealt(NamedTuple):
-    """One window's contents, by seat."""
+    """One window's contents, by member of the team."""
 
-    shares: dict[int, Contents]
+    file: MemoryFile
+    shares: Mapped[dict[int, Contents]]
 
     @property
     def nbytes(self) -> int:
-        return sum(len(share.blob) for share in self.shares.values())
+        return self.file.path.stat().st_size
+
+
+SeatReading = Reading[Prepared | Dealt, Prepared | Dealt]
 
 
 class _Delivery(NamedTuple):
@@ -47,72 +48,80 @@ class _Delivery(NamedTuple):
 
 
 class Seating:
-    """Where each user is analysed. The lanes are those of the range's last slot."""
+    """Which member of the team analyses each user. The lanes are those of the range's last slot."""
 
     def __init__(self, plan: Plan, settings: Settings) -> None:
         scope = plan.job.scope
         self.lanes = settings.lanes_in(settings.slots(scope.start, scope.end)[-1])
         self.by_lane = [plan.split.get(lane) or [plan.lanes[lane]] for lane in self.lanes.all]
+        self._cores = plan.cores
         self._seats = np.array([seat for seats in self.by_lane for seat in seats], np.int64)
         self._widths = np.array(list(map(len, self.by_lane)), np.int64)
         self._firsts = np.cumsum(self._widths) - self._widths
 
-    def seats_of(self, name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
-        lanes, draws = self.lanes.of(name_hashes), (name_hashes >> _SPLIT_SHIFT).view(np.int64)
-        return self._seats[self._firsts[lanes] + draws % self._widths[lanes]]
+    def members_of(self, name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
+        lanes, (draws, processes) = self.lanes.of(name_hashes), np.divmod(draws_of(name_hashes), self._cores)
+        members: NDArray[np.int64] = self._seats[self._firsts[lanes] + draws % self._widths[lanes]] * self._cores
+        return members + processes
+
+
+def _dealt(contents: Contents, seating: Seating, reader: int) -> dict[int, Contents]:
+    """By member of the team. The relays that were heard stay with the member that lists the window."""
+    shares = shares_of(contents, seating.members_of)
+    shares[reader] = shares.get(reader, Contents(b"", [], [], []))._replace(heard=contents.heard)
+    return shares
+
+
+async def deal(pool: Pool, stored: bytes, seating: Seating, reader: int, niceness: int) -> Dealt:
+    file = MemoryFile()
+    return Dealt(file, await pool.run(partial(_deal_into, file.path, stored, seating, reader), niceness))
+
+
+def _deal_into(path: Path, stored: bytes, seating: Seating, reader: int) -> Mapped[dict[int, Contents]]:
+    return Mapped.of(_dealt(unpack(stored), seating, reader), path)
 
 
 class Handover(Team):
-    """A team whose seats may have records for each other. `settings` must know every slot that the job reads."""
+    """A team whose members may have records for each other. `settings` must know every slot that the job reads.
 
-    def __init__(self, post: Post, seat: int, plan: Plan, settings: Settings) -> None:
-        super().__init__(post, seat, plan.lanes, len(plan.hosts), plan.root, plan.width)
-        scope = plan.job.scope
+    A user has the same process number on any seat, so each process deals only to its likes.
+    """
+
+    def __init__(self, post: Post, member: int, plan: Plan, settings: Settings) -> None:
+        cores, scope = plan.cores, plan.job.scope
+        readers = [seat * cores for seat in plan.lanes]
+        super().__init__(post, member, readers, len(plan.hosts) * cores, plan.root * cores, plan.grid.width * cores)
         last = max([settings.slot(scope.read_through - 1), *scope.open.slots])
         cuts = settings.lanes_between(settings.slot(scope.since - settings.alias_life_s), last)
         if cuts[-1].number > len(plan.lanes):
             raise Unavailable("the cluster has grown since the plan was made")
-        self._plan, self._settings, self._seating = plan, settings, Seating(plan, settings)
+        self._cores, self._process, self._seating = cores, member % cores, Seating(plan, settings)
         routes = {
-            (plan.lanes[lane], target)
+            (plan.lanes[lane] * cores + self._process, target * cores + self._process)
             for cut in cuts
             for lane in (plan.split.keys() & cut.all if cut == self._seating.lanes else cut.all)
             for overlapping in cut.overlapping(lane, self._seating.lanes)
             for target in self._seating.by_lane[overlapping]
         }
-        self.is_needed = bool(routes)
-        self._targets = sorted(target for source, target in routes if source == seat != target)
-        self._sources = sorted(source for source, target in routes if target == seat != source)
+        self.is_needed = bool(routes) or cores > 1
+        self._targets = sorted(target for source, target in routes if source == member != target)
+        self._sources = sorted(source for source, target in routes if target == member != source)
 
     def seats_of(self, name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
-        return self._seating.seats_of(name_hashes)
+        return self._seating.members_of(name_hashes)
 
-    def dealing(
-        self, load: Callable[[Seal], Awaitable[T]], fetch: Callable[[Seal], Awaitable[bytes]]
-    ) -> Callable[[Seal], Awaitable[T | Dealt]]:
-        """`load` for the windows whose users are all this seat's. The others are fetched and dealt."""
-
-        async def load_or_deal(seal: Seal) -> T | Dealt:
-            if seal.lane not in self._plan.split and self._settings.lanes_in(seal.slot) == self._seating.lanes:
-                return await load(seal)
-            stored = await fetch(seal)
-            return await asyncio.to_thread(lambda: self._dealt(unpack(stored)))
-
-        return load_or_deal
-
-    def _dealt(self, contents: Contents) -> Dealt:
-        shares = shares_of(contents, self.seats_of)
-        shares[self.seat] = shares.get(self.seat, Contents(b"", [], [], []))._replace(heard=contents.heard)
-        return Dealt(shares)
-
-    def hand_over(self, readings: Sequence[Reading[Loaded | Dealt, Stubs | Dealt]]) -> Reading[Loaded, Stubs]:
-        """This seat's users' records, and the windows that it read. A collective operation, if it `is_needed`."""
+    def hand_over(self, readings: Sequence[SeatReading]) -> Reading[Loaded, Stubs]:
+        """This member's users' records, and the windows that it lists. A collective operation, if it `is_needed`."""
+        listed = () if self._process else readings
         whole = Reading[Loaded, Stubs](
-            parts=[part for reading in readings for part in reading.parts if not isinstance(part, Dealt)],
-            nearby=[part for reading in readings for part in reading.nearby if not isinstance(part, Dealt)],
-            windows=[window for reading in readings for window in reading.windows],
-            alias_gaps=[gap for reading in readings for gap in reading.alias_gaps],
+            windows=[window for reading in listed for window in reading.windows],
+            alias_gaps=[gap for reading in listed for gap in reading.alias_gaps],
         )
+        for reading in readings:
+            for part in (each for each in reading.parts if isinstance(each, Prepared)):
+                whole.parts += part.tables(self._process, self._cores)
+            for part in (each for each in reading.nearby if isinstance(each, Prepared)):
+                whole.nearby += part.stubs(self._process, self._cores)
         if self.is_needed:
             with self.phase("hand over", "aliases"):
                 deliveries = self._exchanged(readings)
@@ -125,20 +134,25 @@ class Handover(Team):
             whole.aliases += [alias for share in nearby for alias in share.aliases]
         return whole
 
-    def _exchanged(self, readings: Sequence[Reading[Any, Any]]) -> list[_Delivery]:
-        deliveries = defaultdict[int, _Delivery](lambda: _Delivery([], []))
+    def _exchanged(self, readings: Sequence[SeatReading]) -> list[_Delivery]:
+        cut = partial(_dealt, seating=self._seating, reader=self.seat - self._process)
+        parts, nearby = list[dict[int, Contents]](), list[dict[int, Contents]]()
         for reading in readings:
-            parts = [*reading.parts, *(self._dealt(late._replace(aliases=[])) for late in reading.late)]
-            nearby = [*reading.nearby, self._dealt(Contents(b"", reading.aliases, [], []))]
-            for side, windows in enumerate((parts, nearby)):
-                for dealt in (each for each in windows if isinstance(each, Dealt)):
-                    while dealt.shares:  # so that a share is freed once it has been sent
-                        seat, share = dealt.shares.popitem()
-                        deliveries[seat][side].append(share)
-        if strays := deliveries.keys() - {self.seat, *self._targets}:
+            parts += [each.shares.read() for each in reading.parts if isinstance(each, Dealt)]
+            parts += [cut(late._replace(aliases=[])) for late in reading.late]
+            nearby += [each.shares.read() for each in reading.nearby if isinstance(each, Dealt)]
+            nearby.append(cut(Contents(b"", reading.aliases, [], [])))
+        members = {member for shares in (*parts, *nearby) for member in shares if member % self._cores == self._process}
+        if strays := members - {self.seat, *self._targets}:
             raise ValueError(f"Seat {self.seat} read records of other lanes, which belong to seats {sorted(strays)}.")
+
+        def delivery(member: int) -> _Delivery:
+            """Only now are its shares copied out of their mapped files."""
+            sides = ([shares[member] for shares in side if member in shares] for side in (parts, nearby))
+            return _Delivery(*([share._replace(blob=share.blob[:]) for share in side] for side in sides))
+
         self._wire.next_step()
         for target in self._targets:
-            self._wire.send(target, msgspec.msgpack.encode(deliveries.pop(target, _Delivery([], []))))
+            self._wire.send(target, msgspec.msgpack.encode(delivery(target)))
         theirs = (msgspec.msgpack.decode(self._wire.receive(source), type=_Delivery) for source in self._sources)
-        return [deliveries[self.seat], *theirs]
+        return [delivery(self.seat), *theirs]

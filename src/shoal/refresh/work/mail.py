@@ -1,19 +1,21 @@
-"""Carries a team's payloads between its seats, which run in threads, over the node's network.
+"""Carries a team's payloads between its members, which are child processes, over their nodes' network.
 
-A refresh sends a few thousand payloads from every node, so each goes one way with no reply, and a thread is woken
-only for the one that it is waiting for.
+A refresh sends hundreds of payloads from every node, so each goes one way with no reply. The node reads only the
+address, and passes the rest on as it is.
 """
 
 import asyncio
-import threading
-from collections import deque
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Callable, Iterator
 
 import msgspec
 
+from shoal.refresh.work.plan import Plan
 from shoal.runtime.network import Network
+from shoal.runtime.processes.child import Notes
 
 UNCLAIMED_FOR_S = 120.0
+_NODE = -1  # as the source of a letter: the member's own node
 
 
 class _Letter(msgspec.Struct, array_like=True, gc=False):
@@ -28,54 +30,57 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(_Letter).decode
 
 
-class Abandoned(Exception):
-    """The attempt is over, so this seat's thread should stop."""
-
-
-class _Box:
-    def __init__(self) -> None:
-        self.letters: dict[tuple[int, int], memoryview] = {}
-        self.awaited: tuple[int, int] | None = None
-        self.changed = threading.Condition()
-        self.claimed = self.abandoned = False
-
-
 class SeatPost:
-    """One seat's `Post`. `lost` ends with the name of a node that a payload could not reach by any route.
+    """One member's `Post`, in its own process."""
 
-    A seat that is given `may_run` stops at its next payload whenever that is clear.
-    """
-
-    def __init__(self, network: Network, box: _Box, attempt: str, seat: int, hosts: Sequence[str]) -> None:
-        self.may_run: threading.Event | None = None
-        self._loop = asyncio.get_running_loop()
-        self.lost: asyncio.Future[str] = self._loop.create_future()
-        self._network, self._box, self._attempt, self._seat, self._hosts = network, box, attempt, seat, hosts
-        self._outgoing = deque[tuple[str, bytes]]()
-        self._collection_due = False
+    def __init__(self, notes: Notes, attempt: str, member: int) -> None:
+        self._notes, self._attempt, self._member = notes, attempt, member
+        self._letters: dict[tuple[int, int], memoryview] = {}
 
     def send(self, seat: int, step: int, payload: bytes) -> None:
-        letter = _Letter(self._attempt, self._seat, seat, step, memoryview(payload))
-        self._outgoing.append((self._hosts[seat], _encode(letter)))
-        if not self._collection_due:
-            self._collection_due = True
-            self._loop.call_soon_threadsafe(self._collect)
+        self._notes.send(_encode(_Letter(self._attempt, self._member, seat, step, memoryview(payload))))
 
     def receive(self, seat: int, step: int) -> bytes:
-        if self.may_run:
-            self.may_run.wait()
-        box = self._box
-        with box.changed:
-            box.awaited = seat, step
-            box.changed.wait_for(lambda: box.abandoned or box.awaited in box.letters)
-            if box.abandoned:
-                raise Abandoned
-            return bytes(box.letters.pop(box.awaited))
+        while (seat, step) not in self._letters:
+            letter = _decode(self._notes.receive())
+            self._letters[letter.source, letter.step] = letter.payload
+        return bytes(self._letters.pop((seat, step)))
 
-    def _collect(self) -> None:
-        self._collection_due = False
-        while self._outgoing:
-            self._network.tell(*self._outgoing.popleft(), self.lost)
+    def await_release(self) -> None:
+        """Until the node calls `Box.release`."""
+        self.receive(_NODE, 0)
+
+
+class Box:
+    """One member's letters, on its node. They wait here until its process has started, or while it is held."""
+
+    def __init__(self, attempt: str, member: int) -> None:
+        self._attempt, self._member = attempt, member
+        self._waiting: list[bytes] = []
+        self._tell: Callable[[bytes], None] | None = None
+        self._is_held = False
+
+    def connect(self, tell: Callable[[bytes], None]) -> None:
+        self._tell = tell
+        self._pass_on()
+
+    def put(self, note: bytes) -> None:
+        self._waiting.append(note)
+        self._pass_on()
+
+    def hold(self, is_held: bool) -> None:
+        """A member that is held stops at its next payload."""
+        self._is_held = is_held
+        self._pass_on()
+
+    def release(self) -> None:
+        self.put(_encode(_Letter(self._attempt, _NODE, self._member, 0, memoryview(b""))))
+
+    def _pass_on(self) -> None:
+        if self._tell and not self._is_held:
+            for note in self._waiting:
+                self._tell(note)
+            self._waiting.clear()
 
 
 class Mail:
@@ -83,35 +88,36 @@ class Mail:
 
     def __init__(self, network: Network) -> None:
         self._network = network
-        self._boxes: dict[tuple[str, int], _Box] = {}
+        self._boxes: dict[tuple[str, int], Box] = {}
+        self._claimed = set[tuple[str, int]]()
         network.listen(self._accept)
 
-    def open(self, attempt: str, seat: int, hosts: Sequence[str]) -> SeatPost:
-        box = self._box(attempt, seat)
-        box.claimed = True
-        return SeatPost(self._network, box, attempt, seat, hosts)
+    @contextlib.contextmanager
+    def open(self, plan: Plan, seat: int) -> Iterator[dict[int, Box]]:
+        """The box of each of the seat's members."""
+        keys = [(plan.attempt, seat * plan.cores + process) for process in range(plan.cores)]
+        self._claimed.update(keys)
+        try:
+            yield {key[1]: self._box(key) for key in keys}
+        finally:
+            self._claimed.difference_update(keys)
+            for key in keys:
+                del self._boxes[key]
 
-    def close(self, attempt: str, seat: int) -> None:
-        box = self._boxes.pop((attempt, seat))
-        with box.changed:
-            box.abandoned = True
-            box.changed.notify()
+    def send(self, plan: Plan, lost: asyncio.Future[str], note: bytes) -> None:
+        """`lost` gets the name of a node that a payload could not reach by any route."""
+        self._network.tell(plan.hosts[_decode(note).target // plan.cores], note, lost)
 
     def _accept(self, note: bytes) -> None:
         letter = _decode(note)
-        box, key = self._box(letter.attempt, letter.target), (letter.source, letter.step)
-        with box.changed:
-            box.letters[key] = letter.payload
-            if key == box.awaited:
-                box.changed.notify()
+        self._box((letter.attempt, letter.target)).put(note)
 
-    def _box(self, attempt: str, seat: int) -> _Box:
-        key = attempt, seat
+    def _box(self, key: tuple[str, int]) -> Box:
         if key not in self._boxes:
-            self._boxes[key] = _Box()
+            self._boxes[key] = Box(*key)
             asyncio.get_running_loop().call_later(UNCLAIMED_FOR_S, self._drop_if_unclaimed, key)
         return self._boxes[key]
 
     def _drop_if_unclaimed(self, key: tuple[str, int]) -> None:
-        if key in self._boxes and not self._boxes[key].claimed:
-            del self._boxes[key]
+        if key not in self._claimed:
+            self._boxes.pop(key, None)

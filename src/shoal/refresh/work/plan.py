@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Set
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -16,13 +17,15 @@ from shoal.windows.seal.open_windows import OpenSlots
 MOST_SHARES = 16  # each is then 6% of a lane; more would only add payloads
 WHOLE_LANE, DEALING_COST = 1000, 200  # the work of analysing a lane, and of reading and dealing one
 
+JobKind = Literal["refresh", "reissue", "query"]
+
 
 class Job(msgspec.Struct, frozen=True):
     """`unless` is the signature of a result that need not be made again. `since` and `open` are as in `Scope`."""
 
     question: Question
     read_through: int
-    is_query: bool = False
+    kind: JobKind = "refresh"
     unless: str | None = None
     since: int | None = None
     open: OpenSlots = OpenSlots()
@@ -44,6 +47,8 @@ class Plan(msgspec.Struct, frozen=True):
 
     An absent member's seat is filled by a crew mate, so every other seat keeps its place and its open links.
     That seat still reads its lanes, but `split` names the seats that share each one's users.
+
+    A seat is `cores` processes, which share its users. Process p of seat s is member `s * cores + p` of the team.
     """
 
     attempt: str
@@ -53,6 +58,7 @@ class Plan(msgspec.Struct, frozen=True):
     root: int
     split: dict[int, list[int]] = {}
     width: int = 0
+    cores: int = 1
 
     @property
     def grid(self) -> Grid:

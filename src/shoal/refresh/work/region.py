@@ -8,6 +8,9 @@ from collections import Counter
 from collections.abc import Collection
 from itertools import islice
 
+from msgspec.structs import replace
+
+from shoal.refresh.work.cores import cores_for, own_cores
 from shoal.refresh.work.plan import Job, Plan
 from shoal.runtime.grid import DIRECT_UP_TO
 from shoal.windows.keeper import Keeper
@@ -69,6 +72,12 @@ def lanes_to_keep_ready(keeper: Keeper) -> list[int]:
 
 def plan_for(attempt: str, job: Job, keeper: Keeper, absent: Collection[str]) -> Plan:
     """With this node at the root."""
+    slots = keeper.calendar.settings.slots(job.question.start, job.question.end)
+    cores = cores_for(_records_a_lane(slots, keeper), own_cores(keeper.name, keeper.calendar.urls))
+    return replace(_seated(attempt, job, keeper, absent), cores=cores)
+
+
+def _seated(attempt: str, job: Job, keeper: Keeper, absent: Collection[str]) -> Plan:
     layout = keeper.calendar.placement()
     if plan := _plan_in_region(attempt, job, keeper, absent):
         return plan

@@ -1,27 +1,28 @@
 """Sealed windows as tables of keywords. They are made as each window seals, so a refresh finds most of them ready."""
 
 import asyncio
-import os
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import NamedTuple, Protocol, TypeVar
 
 from shoal.native import blobs
-from shoal.records.record import Heard, Stamp
-from shoal.records.stubs import Stubs
-from shoal.records.table import Table
-from shoal.refresh.work.reading import look_back, look_back_retained
+from shoal.refresh.work.cores import own_cores
+from shoal.refresh.work.prepared import Prepared, prepare
+from shoal.refresh.work.reading import look_back_retained
 from shoal.refresh.work.region import lanes_to_keep_ready
-from shoal.runtime.tasks import Once
+from shoal.runtime.memory import memory_limit
+from shoal.runtime.processes.pool import Pool
+from shoal.runtime.tasks import Once, spawn
 from shoal.windows.keeper import Keeper
 from shoal.windows.save.quota import ROW_BYTES
-from shoal.windows.seal.contents import Contents, unpack
+from shoal.windows.seal.contents import Contents
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
 
 QUERY_SLACK = 4  # times what the analysis needs, since a node has other work
 QUERY_BYTES_A_RECORD = QUERY_SLACK * ROW_BYTES
-MOST_QUERY_RECORDS = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // QUERY_BYTES_A_RECORD
+MOST_QUERY_RECORDS = memory_limit() // QUERY_BYTES_A_RECORD
 
 
 class _InMemory(Protocol):
@@ -36,20 +37,6 @@ class TooLarge(Exception):
     """A query's range holds more than a node has memory for."""
 
 
-class Loaded(NamedTuple):
-    table: Table
-    heard: list[Heard]
-    stamps: list[Stamp]
-
-    @classmethod
-    def of(cls, contents: Contents) -> "Loaded":
-        return cls(Table.of_blob(contents.blob), contents.heard, contents.stamps)
-
-    @property
-    def nbytes(self) -> int:
-        return self.table.nbytes
-
-
 class _Key(NamedTuple):
     """A window is not enough, since what is loaded may be a draft that loses to a rival's seal."""
 
@@ -59,15 +46,6 @@ class _Key(NamedTuple):
     @classmethod
     def of(cls, seal: Seal) -> "_Key":
         return cls(seal.slot, seal.digest)
-
-
-def _loaded(blob: bytes) -> Loaded:
-    return Loaded.of(unpack(blob))
-
-
-def _stubs(blob: bytes) -> Stubs:
-    contents = unpack(blob)
-    return Stubs.of_blob(contents.blob, contents.stamps)
 
 
 class QueryMemory:
@@ -97,78 +75,70 @@ class QueryMemory:
 
 
 class Tables:
-    def __init__(self, keeper: Keeper) -> None:
-        self._keeper = keeper
-        self._ready: dict[_Key, Loaded] = {}
-        self._stubs: dict[_Key, Stubs] = {}
-        self._loading = Once[_Key, Loaded]()
-        self._stubbing = Once[_Key, Stubs]()
-        self._one_at_a_time = asyncio.Lock()  # more threads would only take turns with the event loop
+    """Keeps the last two horizons: a refresh's range, and what it looks back at. Children make them and map them."""
 
-    def if_ready(self, seal: Seal) -> Loaded | None:
-        return self._ready.get(_Key.of(seal))
+    def __init__(self, keeper: Keeper, pool: Pool) -> None:
+        self._keeper, self._pool = keeper, pool
+        self._ready: dict[_Key, Prepared] = {}
+        self._making = Once[tuple[_Key, int, bool], Prepared]()
+        self._room = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(self._own_cores()))
+        self._cores_asked = 1
 
-    async def load(self, seal: Seal) -> Loaded:
-        return self._ready.get(_Key.of(seal)) or await self._loading.run(_Key.of(seal), partial(self._make, seal))
+    def room(self, niceness: int) -> asyncio.Semaphore:
+        """For one window on each core. A refresh's windows do not queue behind a query's."""
+        return self._room[niceness]
 
-    async def stubs(self, seal: Seal) -> Stubs:
-        """A table's stubs outlive it by a horizon. Without them, only the front of each record is decoded."""
-        return self._stubs.get(_Key.of(seal)) or await self._stubbing.run(
-            _Key.of(seal), partial(self._make_stubs, seal)
+    def if_ready(self, seal: Seal) -> Prepared | None:
+        prepared = self._ready.get(_Key.of(seal))
+        return prepared if prepared and prepared.has_words else None
+
+    async def load(self, seal: Seal, cores: int = 1, niceness: int = 0) -> Prepared:
+        return await self._prepared(seal, cores, niceness, with_words=True)
+
+    async def stubs(self, seal: Seal, cores: int = 1, niceness: int = 0) -> Prepared:
+        """A table will do. Without one, only the front of each record is decoded."""
+        return await self._prepared(seal, cores, niceness, with_words=False)
+
+    async def _prepared(self, seal: Seal, cores: int, niceness: int, with_words: bool) -> Prepared:
+        key, self._cores_asked = _Key.of(seal), max(self._cores_asked, cores)
+        if (ready := self._ready.get(key)) and len(ready.shards) >= cores and ready.has_words >= with_words:
+            return ready
+        shards = max(self._own_cores(), self._cores_asked)
+        return await self._making.run(
+            (key, shards, with_words), partial(self._make, seal, shards, niceness, with_words)
         )
 
-    async def _make_stubs(self, seal: Seal) -> Stubs:
-        blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
-        async with self._one_at_a_time:
-            stubs = await asyncio.to_thread(_stubs, blob)
-        if seal.slot >= self._oldest_stubs():
-            self._stubs[_Key.of(seal)] = stubs
-        return stubs
+    async def _make(self, seal: Seal, shards: int, niceness: int, with_words: bool) -> Prepared:
+        async with self.room(niceness):
+            stored = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+            prepared = await prepare(self._pool, stored, shards, with_words, niceness)
+        if seal.slot >= self._oldest_kept() and (with_words or not self.if_ready(seal)):
+            self._ready[_Key.of(seal)] = prepared
+        return prepared
 
-    async def _make(self, seal: Seal) -> Loaded:
-        blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
-        async with self._one_at_a_time:
-            loaded = await asyncio.to_thread(_loaded, blob)
-        if seal.slot >= self._oldest_kept():
-            self._ready[_Key.of(seal)], self._stubs[_Key.of(seal)] = loaded, Stubs.of_table(loaded.table, loaded.stamps)
-        return loaded
+    def _own_cores(self) -> int:
+        return own_cores(self._keeper.name, self._keeper.calendar.urls)
 
     def _oldest_kept(self) -> int:
-        """Enough for the next refresh, and for reissuing the last one."""
-        settings = self._keeper.calendar.settings
-        span_s = settings.horizon_s + min(settings.every_s, settings.horizon_s)
-        return self._keeper.calendar.page.closed + 1 - span_s // settings.window_s
-
-    def _oldest_stubs(self) -> int:
-        settings = self._keeper.calendar.settings
-        return settings.slot(look_back(self._oldest_kept() * settings.window_s, settings))
-
-    def _own_lanes(self) -> list[int]:
-        return lanes_to_keep_ready(self._keeper)
+        page = self._keeper.calendar.page
+        return page.closed + 1 - 2 * page.settings.horizon_s // page.settings.window_s
 
     async def keep_ready(self) -> None:
-        keeper = self._keeper
         while True:
-            seen, page, oldest = keeper.sealer.sealed.count, keeper.calendar.page, self._oldest_kept()
-            self._ready = {key: loaded for key, loaded in self._ready.items() if key.slot >= oldest}
-            lanes, oldest_stubs = self._own_lanes(), self._oldest_stubs()
-            self._stubs = {key: stubs for key, stubs in self._stubs.items() if key.slot >= oldest_stubs}
-            horizon = page.settings.horizon_s // page.settings.window_s
-            for slot in page.opened_in(page.closed + 1 - horizon, page.closed + 1):
-                for window in (Window(lane, slot) for lane in lanes):
-                    if (seal := keeper.seals.known.get(window)) and seal.records and _Key.of(seal) not in self._ready:
-                        self._loading.start(_Key.of(seal), partial(self._make, seal))
-            self._prepare_stubs()
-            await keeper.sealer.sealed.after(seen)
+            seen, oldest = self._keeper.sealer.sealed.count, self._oldest_kept()
+            self._ready = {key: prepared for key, prepared in self._ready.items() if key.slot >= oldest}
+            self._prepare_next()
+            await self._keeper.sealer.sealed.after(seen)
 
-    def _prepare_stubs(self) -> None:
-        """Between refreshes, makes what the next will look back at."""
+    def _prepare_next(self) -> None:
+        """What the next refresh will read, newest first. Between refreshes, that includes what it will look back at."""
         keeper, page, settings = self._keeper, self._keeper.calendar.page, self._keeper.calendar.settings
         closed_through = (page.closed + 1) * settings.window_s
-        if not (wait_s := -closed_through % settings.every_s):
-            return
+        wait_s = -closed_through % settings.every_s
         start = closed_through + wait_s - settings.horizon_s
-        slots = list(page.opened_in(settings.slot(look_back_retained(start, page)), settings.slot(start)))
-        for window in (Window(lane, slot) for lane in self._own_lanes() for slot in slots):
-            if (seal := keeper.seals.known.get(window)) and seal.records and _Key.of(seal) not in self._stubs:
-                self._stubbing.start(_Key.of(seal), partial(self._make_stubs, seal))
+        first, lanes = settings.slot(look_back_retained(start, page) if wait_s else start), lanes_to_keep_ready(keeper)
+        for slot in reversed(list(page.opened_in(first, page.closed + 1))):
+            make = self.load if slot >= settings.slot(start) else self.stubs
+            for seal in (keeper.seals.known.get(Window(lane, slot)) for lane in lanes):
+                if seal and seal.records and _Key.of(seal) not in self._ready:
+                    spawn(make(seal))

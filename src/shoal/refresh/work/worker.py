@@ -7,26 +7,28 @@ silent therefore fails its caller, and the end of the lead's call stops every se
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.nearby import Nearby
 from shoal.refresh.everyone import Route, ask_the_rest, branches
 from shoal.refresh.result import Result
-from shoal.refresh.work.examine import Holdings, examine
-from shoal.refresh.work.handover import Handover
-from shoal.refresh.work.mail import Mail, SeatPost
+from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
+from shoal.refresh.work.mail import Box, Mail
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.reading import Reader, Scope, look_ahead
-from shoal.refresh.work.right_of_way import RightOfWay
-from shoal.refresh.work.seat_thread import on_seat_thread
+from shoal.refresh.work.precedence import NICENESS, Precedence
+from shoal.refresh.work.prepared import Prepared
+from shoal.refresh.work.reading import Reader, Scope
+from shoal.refresh.work.seat import sit
 from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described
 from shoal.runtime.network import Call, Handlers
-from shoal.runtime.tasks import PASSING, or_none, together
+from shoal.runtime.processes.child import TaskFailed
+from shoal.runtime.processes.pool import Correspondent, Pool
+from shoal.runtime.tasks import PASSING, first_value, or_none, spawn, together
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
@@ -35,13 +37,13 @@ log = logging.getLogger(__name__)
 
 
 class Outcome(msgspec.Struct):
-    """`blamed` is a node that failed the attempt, and `busy` one that has no room for another query.
+    """`dropped` is a node that did not do its part, and `error` is set only if that node saw its analysis fail.
 
-    `too_large` says why the query does not fit in a node's memory, and `error` what the blamed node's analysis raised.
+    `busy` is a node that has no room for another query, and `too_large` says why a query does not fit in a node.
     """
 
     result: Result | None = None
-    blamed: str | None = None
+    dropped: str | None = None
     busy: str | None = None
     too_large: str | None = None
     error: str | None = None
@@ -62,9 +64,10 @@ class RollCall(Call[list[str]]):
 
 
 class Worker:
-    def __init__(self, keeper: Keeper, reader: Reader, tables: Tables) -> None:
-        self._keeper, self._reader, self._tables, self._mail = keeper, reader, tables, Mail(keeper.network)
-        self._right_of_way = RightOfWay()
+    def __init__(self, keeper: Keeper, reader: Reader, tables: Tables, pool: Pool) -> None:
+        self._keeper, self._reader, self._tables, self._pool = keeper, reader, tables, pool
+        self._mail = Mail(keeper.network)
+        self._precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
         self.handlers: Handlers = {Work: self._work, RollCall: self._roll_call}
 
     async def _roll_call(self, call: RollCall) -> list[str]:
@@ -74,92 +77,95 @@ class Worker:
         plan, seat = call.plan, call.seats[0]
         if seat == plan.root:
             plan = replace(plan, job=plan.job.looking_back(self._keeper.calendar.page))
-        others = branches(plan.grid, plan.root, call.seats)
-        if plan.job.is_query and not self._right_of_way.has_room_for(plan):
+        if plan.job.kind == "query" and not self._precedence.has_room_for(plan):
             return Outcome(busy=self._keeper.name)
         for neighbour in plan.neighbours(seat):  # a link to another region takes most of a second to open
             self._keeper.network.sound(plan.hosts[neighbour])
-        post = self._mail.open(plan.attempt, seat, plan.hosts)
-        post.may_run = self._right_of_way.enter(plan)
-        works = [self._fill(plan, seat, post), self._lose_mail(post), *(self._delegate(plan, some) for some in others)]
-        tasks = [asyncio.ensure_future(work) for work in works]
-        try:
-            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            return next(task.result() for task in tasks if task in done)
-        finally:
-            for task in tasks:
-                task.cancel()
-            self._mail.close(plan.attempt, seat)
-            self._right_of_way.leave(plan)
-
-    @staticmethod
-    async def _lose_mail(post: SeatPost) -> Outcome:
-        return Outcome(blamed=await post.lost)
+        lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+        with self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
+            others = (self._delegate(plan, some) for some in branches(plan.grid, plan.root, call.seats))
+            holds = [spawn(self._precedence.give_way(box.hold)) for box in boxes.values() if plan.job.kind == "query"]
+            try:
+                return await first_value(self._fill(plan, seat, boxes, lost), _lose_mail(lost), *others)
+            finally:
+                for hold in holds:
+                    hold.cancel()
 
     async def _delegate(self, plan: Plan, seats: list[int]) -> Outcome:
         host = plan.hosts[seats[0]]
-        return await or_none(self._keeper.network.call(host, Work(plan, seats))) or Outcome(blamed=host)
+        return await or_none(self._keeper.network.call(host, Work(plan, seats))) or Outcome(dropped=host)
 
-    async def _fill(self, plan: Plan, seat: int, post: SeatPost) -> Outcome:
+    async def _fill(self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str]) -> Outcome:
+        name = self._keeper.name
         try:
-            result = await self._run_seat(plan, seat, post)
+            result = await self._run_seat(plan, seat, boxes, lost)
         except TooLarge as error:
-            return Outcome(too_large=f"{self._keeper.name} {error}")
+            return Outcome(too_large=f"{name} {error}")
+        except (*PASSING, TaskFailed) as error:
+            log.warning("Seat %d stopped: %s", seat, error)
+            return Outcome(dropped=name, error=str(error) if isinstance(error, TaskFailed) else None)
         except Exception as error:
-            log.warning("Seat %d failed: %s", seat, error, exc_info=not isinstance(error, PASSING))
-            return Outcome(blamed=self._keeper.name, error=None if isinstance(error, PASSING) else described(error))
+            log.exception("Seat %d failed.", seat)
+            return Outcome(dropped=name, error=described(error))
         if seat != plan.root:
             await asyncio.Future()  # its last payload may yet be lost, and only the root can know that it was not
         return Outcome(result)
 
-    async def _run_seat(self, plan: Plan, seat: int, post: SeatPost) -> Result | None:
+    async def _run_seat(self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str]) -> Result | None:
         job, calendar = plan.job, self._keeper.calendar
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
-        is_awaited = not job.is_query and job.unless is None
-        await self._reader.until_readable(job.scope, is_awaited)
+        await self._reader.until_readable(job.scope, from_drafts=job.kind == "refresh")
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
-        settings = calendar.settings
-        team = Handover(post, seat, plan, settings)
-        load, load_nearby = team.dealing(self._tables.load, self._fetch), team.dealing(self._tables.stubs, self._fetch)
-        memory = QueryMemory()
-        load = memory.bounding(load) if job.is_query else load
-        closing = asyncio.ensure_future(self._await_close(lanes, job.scope))
-        reading = asyncio.ensure_future(
-            together(self._reader.lane(lane, job.scope, load, load_nearby, is_awaited) for lane in lanes)
-        )
+        closing = asyncio.ensure_future(self._await_close(lanes, job.scope, plan.cores))
+        reading = asyncio.ensure_future(self._read(plan, seat, lanes))
         await together([closing, reading])
-        team.seconds["seal and read"], readings = time.perf_counter() - closing.result(), reading.result()
-        if job.is_query:
-            memory.add_open(late for each in readings for late in each.late)
-        own = await on_seat_thread(partial(team.hand_over, readings))
-        holdings = Holdings(
-            tables=[part.table for part in own.parts],
-            aliases=own.aliases,
-            heard=[heard for part in own.parts for heard in part.heard],
-            stamps=[stamp for part in own.parts for stamp in part.stamps],
-            nearby=Nearby(job.scope.since, look_ahead(job.scope.end, job.read_through, settings), own.nearby),
-            windows=own.windows,
-            alias_gaps=own.alias_gaps,
-        )
-        result = await on_seat_thread(partial(examine, holdings, job.question, settings, team, job.unless))
-        if is_awaited:  # this word follows each seat's last payload up the tree, so the root hardly waits for it
+        reading_s, readings = time.perf_counter() - closing.result(), reading.result()
+
+        async def run(member: int) -> Result | None:
+            work = partial(sit, plan, member, calendar.settings, readings, reading_s)
+            correspondent = Correspondent(boxes[member].connect, partial(self._mail.send, plan, lost))
+            return await self._pool.converse(work, correspondent, NICENESS[job.kind])
+
+        async def confirm() -> None:
             await self._reader.confirm(readings)
-            await on_seat_thread(partial(team.collect, True, all))
-        return result
+            for box in boxes.values():
+                box.release()
 
-    def _sealed_records(self, lanes: list[int], scope: Scope) -> int:
-        known, settings = self._keeper.seals.known, self._keeper.calendar.settings
-        slots = settings.slots(max(scope.start, scope.end - settings.horizon_s), scope.end)
-        return sum(seal.records for lane in lanes for slot in slots if (seal := known.get(Window(lane, slot))))
+        return (await together([*map(run, boxes), confirm()]))[0]
 
-    async def _await_close(self, lanes: list[int], scope: Scope) -> float:
+    async def _read(self, plan: Plan, seat: int, lanes: list[int]) -> list[SeatReading]:
+        job, settings, memory = plan.job, self._keeper.calendar.settings, QueryMemory()
+        seating, niceness = Seating(plan, settings), NICENESS[job.kind]
+
+        async def load_or_deal(load: Callable[[Seal, int, int], Awaitable[Prepared]], seal: Seal) -> Prepared | Dealt:
+            """A window is dealt if some of its users are other seats'."""
+            if seal.lane not in plan.split and settings.lanes_in(seal.slot) == seating.lanes:
+                return await load(seal, plan.cores, niceness)
+            async with self._tables.room(niceness):
+                stored = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+                return await deal(self._pool, stored, seating, seat * plan.cores, niceness)
+
+        load, load_nearby = partial(load_or_deal, self._tables.load), partial(load_or_deal, self._tables.stubs)
+        bounded = memory.bounding(load) if job.kind == "query" else load
+        readings = await together(
+            self._reader.lane(lane, job.scope, bounded, load_nearby, job.kind == "refresh") for lane in lanes
+        )
+        memory.add_open(late for each in readings for late in each.late)
+        return readings
+
+    async def _await_close(self, lanes: list[int], scope: Scope, cores: int) -> float:
         """Returns the time of the close, from which a result's seconds count."""
-        warming = asyncio.ensure_future(warm_up(self._sealed_records(lanes, scope)))
-        try:
-            await self._keeper.calendar.until_closed(scope.read_through)
-        finally:
-            warming.cancel()
+        calendar, known = self._keeper.calendar, self._keeper.seals.known
+        settings = calendar.settings
+        if settings.slot(scope.read_through - 1) > calendar.page.closed:
+            slots = settings.slots(scope.start, scope.end)
+            records = sum(seal.records for lane in lanes for slot in slots if (seal := known.get(Window(lane, slot))))
+            until = time.monotonic() + scope.read_through + settings.grace_s - self._keeper.liveness.now()
+            for _ in range(cores):
+                spawn(self._pool.run(partial(warm_up, records // cores, until)))
+        await calendar.until_closed(scope.read_through)
         return time.perf_counter()
 
-    async def _fetch(self, seal: Seal) -> bytes:
-        return await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+
+async def _lose_mail(lost: asyncio.Future[str]) -> Outcome:
+    return Outcome(dropped=await lost)

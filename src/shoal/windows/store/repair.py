@@ -18,7 +18,7 @@ from shoal.windows.store.interface import Copy, Disk
 from shoal.windows.store.objects import Holds, Objects
 
 EVERY_S = 2.0
-AUDIT_EVERY_S, SHEDDING_AUDIT_EVERY_S = 30.0, 300.0
+AUDIT_EVERY_S, BUSY_AUDIT_EVERY_S = 30.0, 300.0
 REFRESH_S = 6.0
 MOST_LEFT_TO_REFRESH = 0.05  # of a period
 HOLDS_AT_ONCE = 8
@@ -40,12 +40,12 @@ class Repair:
         disk: Disk,
         objects: Objects,
         seals: Seals,
-        is_shedding: Callable[[], bool],
+        is_refreshing: Callable[[], bool],
     ) -> None:
         self.catalogs: list[Catalog] = [SealCatalog(calendar, seals)]
         self.copies_short = 0
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
-        self._disk, self._objects, self._seals, self._is_shedding = disk, objects, seals, is_shedding
+        self._disk, self._objects, self._seals, self._is_refreshing = disk, objects, seals, is_refreshing
         self._unchecked: list[str] = []
         self._audited_at = -math.inf
         self._is_out_of_room = False
@@ -81,7 +81,7 @@ class Repair:
     async def _pass(self) -> bool:
         """An audit trusts no memory: it reads the entries again, then each object over the passes that follow."""
         now = asyncio.get_running_loop().time()
-        rest_s = SHEDDING_AUDIT_EVERY_S if self._is_shedding() else AUDIT_EVERY_S
+        rest_s = BUSY_AUDIT_EVERY_S if self._is_refreshing() else AUDIT_EVERY_S
         audit, short, surplus = not self._unchecked and now >= self._audited_at + rest_s, 0, 0
         if audit:
             self._unchecked, self._audited_at = list(self._disk.copies()), now
@@ -137,7 +137,7 @@ class Repair:
             await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
             return False
         gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
-        expected = {self._name} if self._is_shedding() else set(crew)
+        expected = {self._name} if self._is_refreshing() else set(crew)
         if lacking or gone or not expected <= set(item.holders):
             await self._change_holders(catalog, item, add=[self._name], remove=gone)
         return True

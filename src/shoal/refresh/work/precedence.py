@@ -1,0 +1,61 @@
+"""The order in which a node's work gets its cores. It never changes, so no overload has to be noticed first.
+
+| Order | Work                                    | How the rest gives way                                      |
+|-------|-----------------------------------------|-------------------------------------------------------------|
+| 1     | Live records, and a period's result     |                                                             |
+| 2     | Backlog                                 | It is slowed by back-pressure, and more so during a refresh |
+| 3     | Reissues, queries and repair            | Their processes have a lower priority, and queries wait     |
+
+The last never stops for good: it keeps a quarter of a contested core, and a query waits only so long in all.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
+
+from shoal.refresh.work.plan import JobKind, Plan
+from shoal.runtime.tasks import Signal
+
+NICENESS: dict[JobKind, int] = {"refresh": 0, "reissue": 5, "query": 5}
+MOST_QUERIES = 4
+LONGEST_WAIT_S = 30.0
+
+
+class Precedence:
+    """`on_refreshing` is told whether this node has a seat in a refresh."""
+
+    def __init__(self, on_refreshing: Callable[[bool], None]) -> None:
+        self._seated: list[Plan] = []
+        self._on_refreshing, self._changed = on_refreshing, Signal()
+
+    @property
+    def is_refreshing(self) -> bool:
+        return any(plan.job.kind == "refresh" for plan in self._seated)
+
+    def has_room_for(self, query: Plan) -> bool:
+        others = (plan.attempt for plan in self._seated if plan.job.kind == "query")
+        return len({query.attempt, *others}) <= MOST_QUERIES
+
+    @contextlib.contextmanager
+    def seated(self, plan: Plan) -> Iterator[None]:
+        self._seated.append(plan)
+        self._announce()
+        try:
+            yield
+        finally:
+            self._seated.remove(plan)
+            self._announce()
+
+    async def give_way(self, hold: Callable[[bool], None]) -> None:
+        """Holds a query whenever a refresh runs, until it has waited long enough."""
+        loop, left_s = asyncio.get_running_loop(), LONGEST_WAIT_S
+        while left_s > 0:
+            hold(is_held := self.is_refreshing)
+            began = loop.time()
+            await self._changed.after(self._changed.count, left_s if is_held else None)
+            left_s -= (loop.time() - began) * is_held
+        hold(False)
+
+    def _announce(self) -> None:
+        self._on_refreshing(self.is_refreshing)
+        self._changed.fire()

@@ -1,0 +1,73 @@
+"""One window as tables in a mapped file, cut by user into shards, so that several processes can share its seat."""
+
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.records.record import Heard, Stamp
+from shoal.records.stubs import Stubs
+from shoal.records.table import Table
+from shoal.runtime.mapped import Mapped, MemoryFile
+from shoal.runtime.processes.pool import Pool
+from shoal.windows.seal.contents import Contents, unpack
+from shoal.windows.seal.shares import shares_of
+
+_DRAW_SHIFT = np.uint64(16)  # the bits of a name's hash above this say next to nothing about its lane
+
+
+def draws_of(name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
+    """A number for each name, whose remainder spreads one lane's users evenly."""
+    return (name_hashes >> _DRAW_SHIFT).view(np.int64)
+
+
+class Loaded(NamedTuple):
+    table: Table
+    heard: list[Heard]
+    stamps: list[Stamp]
+
+    @classmethod
+    def of(cls, contents: Contents) -> "Loaded":
+        return cls(Table.of_blob(contents.blob), contents.heard, contents.stamps)
+
+
+class Prepared(NamedTuple):
+    """Shard s of n has the users whose draw leaves s when divided by n. Without words, the shards are only stubs."""
+
+    file: MemoryFile
+    shards: list[Mapped[Loaded | Stubs]]
+    has_words: bool
+
+    @property
+    def nbytes(self) -> int:
+        return self.file.path.stat().st_size
+
+    def tables(self, process: int = 0, processes: int = 1) -> list[Loaded]:
+        """One process's shards. The number of processes must divide the number of shards."""
+        return [cast(Loaded, shard.read()) for shard in self.shards[process::processes]]
+
+    def stubs(self, process: int = 0, processes: int = 1) -> list[Stubs]:
+        read = (shard.read() for shard in self.shards[process::processes])
+        return [Stubs.of_table(each.table, each.stamps) if isinstance(each, Loaded) else each for each in read]
+
+
+async def prepare(pool: Pool, stored: bytes, shards: int, with_words: bool, niceness: int) -> Prepared:
+    file = MemoryFile()
+    return Prepared(file, await pool.run(partial(_write, file.path, stored, shards, with_words), niceness), with_words)
+
+
+def _write(path: Path, stored: bytes, shards: int, with_words: bool) -> list[Mapped[Loaded | Stubs]]:
+    return [
+        Mapped.of(Loaded.of(part) if with_words else Stubs.of_blob(part.blob, part.stamps), path)
+        for part in _cut(unpack(stored), shards)
+    ]
+
+
+def _cut(contents: Contents, shards: int) -> list[Contents]:
+    if shards == 1:
+        return [contents]
+    shares = shares_of(contents, lambda name_hashes: draws_of(name_hashes) % shards)
+    first, *rest = (shares.get(shard, Contents(b"", [], [], [])) for shard in range(shards))
+    return [first._replace(heard=contents.heard), *rest]

@@ -1,0 +1,92 @@
+"""Values that pass between processes through mapped files, with their arrays never copied again."""
+
+import io
+import mmap
+import os
+import pickle
+import sys
+import tempfile
+import weakref
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Generic, TypeVar, cast
+
+T = TypeVar("T")
+
+LONG_BYTES = 4096
+_ALIGNMENT = 64
+
+
+@dataclass(frozen=True)
+class Mapped(Generic[T]):
+    """A value whose arrays wait in a file. They are mapped, so the system can drop them when memory is short.
+
+    So are long bytes, which come back as something that can only be measured and sliced.
+    """
+
+    path: Path
+    outline: bytes
+    spans: list[slice]
+
+    @classmethod
+    def of(cls, value: T, path: Path) -> "Mapped[T]":
+        """Adds the value to the file."""
+        outline, spans = io.BytesIO(), list[slice]()
+
+        def write(buffer: pickle.PickleBuffer | bytes) -> slice:
+            file.write(bytes(_ALIGNMENT - file.tell() % _ALIGNMENT))
+            return slice(file.tell(), file.tell() + file.write(buffer))
+
+        class Packer(pickle.Pickler):
+            def persistent_id(self, part: object) -> slice | None:
+                return write(part) if isinstance(part, bytes) and len(part) >= LONG_BYTES else None
+
+        with path.open("ab") as file:
+            write(b"")  # an empty file cannot be mapped
+            Packer(outline, 5, buffer_callback=lambda buffer: spans.append(write(buffer))).dump(value)
+        return cls(path, outline.getvalue(), spans)
+
+    def read(self) -> T:
+        with self.path.open("rb") as file:
+            view = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        return cast(T, _Unpacker(self, view).load())
+
+    def open(self) -> T:
+        """The value, for the last time. It outlives the file's name."""
+        value = self.read()
+        self.path.unlink()
+        return value
+
+
+class MemoryFile:
+    """A file that this process's children can open for as long as this object lives. On Linux it is on no disk."""
+
+    def __init__(self) -> None:
+        if sys.platform == "linux":
+            number = os.memfd_create("shoal")
+            self.path = Path(f"/proc/{os.getpid()}/fd/{number}")
+        else:
+            number, name = tempfile.mkstemp(prefix="shoal-")
+            self.path = Path(name)
+            weakref.finalize(self, os.unlink, name)
+        weakref.finalize(self, os.close, number)  # a copy that was pickled owns nothing
+
+
+class _Unpacker(pickle.Unpickler):
+    def __init__(self, mapped: Mapped[T], view: memoryview) -> None:
+        super().__init__(io.BytesIO(mapped.outline), buffers=[view[span] for span in mapped.spans])
+        self._view = view
+
+    def persistent_load(self, span: slice) -> "_MappedBytes":
+        return _MappedBytes(self._view[span])
+
+
+@dataclass(frozen=True)
+class _MappedBytes:
+    view: memoryview
+
+    def __len__(self) -> int:
+        return len(self.view)
+
+    def __getitem__(self, span: slice) -> bytes:
+        return self.view[span].tobytes()

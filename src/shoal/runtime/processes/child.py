@@ -1,0 +1,82 @@
+"""A child's life: it runs the node's tasks one at a time, until the node hangs up."""
+
+import contextlib
+import logging
+import os
+import pickle
+import resource
+import socket
+import threading
+from pathlib import Path
+
+from shoal.runtime.errors import described
+from shoal.runtime.memory import memory_limit
+from shoal.runtime.processes.frames import HEADER, FrameKind, Task, header
+from shoal.runtime.tasks import PASSING
+
+MOST_OF_MEMORY = 0.75  # the rest is the node's
+READ_BYTES = 1 << 16
+
+log = logging.getLogger(__name__)
+
+
+class TaskFailed(Exception):
+    """The work itself raised an error, or its process died. Silence and slowness never give this."""
+
+
+class Notes:
+    """The child's end of its socket. If the node has gone, the process ends."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._reader, self._writer = connection.makefile("rb", READ_BYTES), connection.makefile("wb", READ_BYTES)
+
+    def send(self, body: bytes, kind: FrameKind = FrameKind.NOTE) -> None:
+        try:
+            self._writer.writelines([header(kind, body), body])
+            self._writer.flush()
+        except ConnectionError:
+            os._exit(0)
+
+    def receive(self, kind: FrameKind = FrameKind.NOTE) -> bytes:
+        """The next frame of this kind. Notes that came after their task had ended are passed over."""
+        while True:
+            size, its_kind = HEADER.unpack(self._read(HEADER.size))
+            body = self._read(size)
+            if its_kind == kind:
+                return body
+
+    def _read(self, size: int) -> bytes:
+        with contextlib.suppress(ConnectionError):
+            if len(data := self._reader.read(size)) == size:
+                return data
+        os._exit(0)
+
+
+def serve(connection: socket.socket) -> None:
+    _limit_memory()
+    notes = Notes(connection)
+    while True:
+        # Linux keeps a priority for each thread, and only root may raise one again.
+        (thread := threading.Thread(target=_run, args=(notes.receive(FrameKind.TASK), notes))).start()
+        thread.join()
+
+
+def _limit_memory() -> None:
+    """Alone, a child gets MemoryError at its limit. If several run out together, the kernel ends one, not the node."""
+    most = int(memory_limit() * MOST_OF_MEMORY)
+    resource.setrlimit(resource.RLIMIT_DATA, (most, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    with contextlib.suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text("1000")
+
+
+def _run(pickled: bytes, notes: Notes) -> None:
+    try:
+        task: Task = pickle.loads(pickled)
+        os.nice(task.niceness)
+        kind, answer = FrameKind.RETURNED, pickle.dumps(task.work(notes) if task.takes_notes else task.work(), 5)
+    except PASSING as error:
+        kind, answer = FrameKind.RAISED, pickle.dumps(error)
+    except Exception as error:
+        log.exception("An analysis failed.")
+        kind, answer = FrameKind.RAISED, pickle.dumps(TaskFailed(described(error)))
+    notes.send(answer, kind=kind)

@@ -1,0 +1,27 @@
+"""What a node and one of its children say to each other: frames of a length, a kind and a body."""
+
+import struct
+from collections.abc import Callable
+from enum import IntEnum
+from typing import Any, NamedTuple
+
+HEADER = struct.Struct("=QB")
+
+
+class FrameKind(IntEnum):
+    TASK = 0  # to the child: a pickled `Task`
+    NOTE = 1  # either way, while a task runs
+    RETURNED = 2  # to the node: the pickled value
+    RAISED = 3  # to the node: the pickled error
+
+
+class Task(NamedTuple):
+    """If it `takes_notes`, `work` is given the child's `Notes`. `niceness` is the priority that it gives up."""
+
+    work: Callable[..., Any]
+    takes_notes: bool
+    niceness: int
+
+
+def header(kind: FrameKind, body: bytes) -> bytes:
+    return HEADER.pack(len(body), kind)

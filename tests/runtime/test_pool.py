@@ -1,0 +1,61 @@
+import asyncio
+import os
+import signal
+from functools import partial
+from pathlib import Path
+
+import psutil
+import pytest
+
+from shoal.runtime.network import Unavailable
+from shoal.runtime.processes import pool as pool_module
+from shoal.runtime.processes.child import TaskFailed
+from shoal.runtime.processes.forker import Forker
+from shoal.runtime.processes.pool import Correspondent, Pool
+from tests.runtime.tasks_for_children import reverse, spin, throw
+from tests.support.cluster import wait_for
+
+
+@pytest.fixture
+def pool(monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    return Pool(Forker(), lambda: 1)
+
+
+async def spinning(pool):
+    heard = asyncio.get_running_loop().create_future()
+    task = asyncio.create_task(pool.converse(spin, Correspondent(lambda _: None, heard.set_result)))
+    return task, int(await heard)
+
+
+async def test_a_task_exchanges_large_notes_at_its_own_priority_and_its_process_is_used_again(pool):
+    note, heard, pid = os.urandom(3 << 20), [], await pool.run(os.getpid)
+    assert await pool.converse(reverse, Correspondent(lambda tell: tell(note), heard.append), 5) == os.nice(0) + 5
+    assert heard == [note[::-1]]
+    assert await pool.run(partial(os.nice, 0)) == os.nice(0)
+    assert await pool.run(os.getpid) == pid != os.getpid()
+
+
+async def test_a_cancelled_task_in_an_endless_loop_is_stopped(pool):
+    task, pid = await spinning(pool)
+    task.cancel()
+    await asyncio.to_thread(wait_for, lambda: not psutil.pid_exists(pid), "its process to end")
+
+
+async def test_only_an_error_of_the_task_itself_is_a_failure(pool):
+    with pytest.raises(TaskFailed, match="ZeroDivisionError: no room"):
+        await pool.run(partial(throw, ZeroDivisionError("no room")))
+    with pytest.raises(Unavailable, match="not now"):
+        await pool.run(partial(throw, Unavailable("not now")))
+
+
+@pytest.mark.parametrize(("kills", "error"), [(7, Unavailable), (8, TaskFailed)])
+async def test_a_kill_is_a_failure_only_if_the_kernel_did_it_for_memory(pool, kills, error, tmp_path, monkeypatch):
+    monkeypatch.setattr(pool_module, "KERNEL_COUNTS", counts := tmp_path / "vmstat")
+    counts.write_text("pgfault 1\noom_kill 7\n")
+    task, pid = await spinning(pool)
+    counts.write_text(f"pgfault 2\noom_kill {kills}\n")
+    os.kill(pid, signal.SIGTERM)  # the node's to act on
+    os.kill(pid, signal.SIGKILL)
+    with pytest.raises(error, match="killed" if error is Unavailable else "ran out of memory"):
+        await task
