@@ -61,8 +61,3 @@ def test_every_record_is_taken_whatever_its_time(span_s):
     result = shoal_json("analyze", "-", "--nodes", 4, stdin=lines)
     assert_same(result, shoal_json("analyze", "-", "--central", stdin=lines))
     assert (result["messages"], result["users"]) == (94, 17)
-
-
-def test_the_released_merge_flag_is_still_taken():
-    result = shoal_json("analyze", "-", "--nodes", 3, "--merge", "once", stdin=json_lines(bots(3)))
-    assert member_lists(result) == [bot_names(group) for group in range(3)]

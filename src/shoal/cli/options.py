@@ -56,11 +56,6 @@ def add_json(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
 
 
-def add_merge(parser: argparse.ArgumentParser) -> None:
-    """Release 0.1.0 documented a choice here. There is now one way to merge, which is exact."""
-    parser.add_argument("--merge", choices=("rounds", "once"), help=argparse.SUPPRESS)
-
-
 def add_settings(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group("settings, fixed when the cluster is made")
 
@@ -74,7 +69,6 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
     add("retain_s", positive, "S", "how long messages are kept and aliases last (default: 86400)")
     add("clock", epoch, "EPOCH", "start a replay clock here; it moves only when told (default: the wall clock)")
     add("lanes", positive, "N", f"how many lanes there are at first (default: one a node, at least {LEAST_LANES})")
-    add_merge(parser)
 
 
 def given_settings(arguments: argparse.Namespace) -> dict[str, Any]:

@@ -26,7 +26,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         f"(default: {DEFAULT_NODES}, or for large files one a core, up to {LEAST_LANES})",
     )
     where.add_argument("--central", action="store_true", help="pool the files, with no cluster")
-    options.add_merge(parser)
     render.add_arguments(parser)
 
 
