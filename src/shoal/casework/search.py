@@ -87,7 +87,7 @@ class _Track(msgspec.Struct, gc=False):
     status: str
 
 
-class _Stored(msgspec.Struct):
+class _StoredResult(msgspec.Struct):
     groups: list[_Group]
     other_names: dict[str, list[str]] = {}
     tracking: dict[str, _Track] = {}
@@ -104,7 +104,7 @@ class _Index:
 
     @classmethod
     def of(cls, encoded: msgspec.Raw) -> "_Index":
-        stored, people = msgspec.json.decode(encoded, type=_Stored), dict[str, list[str]]()
+        stored, people = msgspec.json.decode(encoded, type=_StoredResult), dict[str, list[str]]()
         for person, names in stored.other_names.items():
             for name in names:
                 people.setdefault(name, []).append(person)

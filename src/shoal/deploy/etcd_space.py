@@ -25,13 +25,13 @@ class _Alarms(msgspec.Struct):
     alarms: list[_Alarm] = []
 
 
-class _Header(msgspec.Struct):
+class _ResponseHeader(msgspec.Struct):
     member_id: str
     revision: str
 
 
 class _Usage(msgspec.Struct, rename="camel"):
-    header: _Header
+    header: _ResponseHeader
     db_size: str
     errors: list[str] = []
 

@@ -10,7 +10,7 @@ from shoal.collectives.team import Team
 from shoal.detector.index.tokens import WORD_BITS, Index
 from shoal.detector.scale import CLEAR, scaled
 from shoal.detector.screen.entries import screen
-from shoal.tucker.decompose import Model, decompose
+from shoal.tucker.decompose import TuckerModel, decompose
 from shoal.tucker.hosvd import Block
 from shoal.tucker.tensor import Sparse
 
@@ -30,7 +30,7 @@ class Factors(NamedTuple):
     time_factor: Array
 
 
-def factors_of(index: Index) -> Model[Factors]:
+def factors_of(index: Index) -> TuckerModel[Factors]:
     """For an index that one seat holds whole."""
     team = Team.solo()
     tensor, _, stands_for = scaled(index, screen(index, team)[0], team)

@@ -29,7 +29,7 @@ class _Find(NamedTuple):
 
 
 @dataclass(eq=False)
-class _Crew:
+class _Stitched:
     finds: list[_Find] = field(default_factory=list)
     members: set[str] = field(default_factory=set)
     words: set[int] = field(default_factory=set)
@@ -43,8 +43,8 @@ def stitched(whole: list[Group], parts: list[list[Group]], start: int, end: int)
     """Strongest first, with timelines from `start` to `end`."""
     finds = [_Find(part, group) for part, groups in enumerate(parts) for group in groups]
     crews = _crews(finds + [_Find(None, group) for group in whole])
-    campaigns: list[_Crew] = []
-    holding: dict[object, list[_Crew]] = defaultdict(list)
+    campaigns: list[_Stitched] = []
+    holding: dict[object, list[_Stitched]] = defaultdict(list)
     for crew in sorted(crews, key=lambda crew: (-len(crew.parts), -len(crew.members))):
         near = dict.fromkeys(one for key in [*sorted(crew.members), *sorted(crew.words)] for one in holding[key])
         if (campaign := _campaign_of(crew, list(near))) is None:
@@ -60,17 +60,17 @@ def stitched(whole: list[Group], parts: list[list[Group]], start: int, end: int)
     return sorted(groups, key=lambda group: (-group.score, group.members))
 
 
-def _crews(finds: list[_Find]) -> list[_Crew]:
+def _crews(finds: list[_Find]) -> list[_Stitched]:
     """Finds with much the same people, whatever they said. Each is compared with a crew's first, so none drifts."""
-    crews: list[_Crew] = []
-    founded: dict[str, list[_Crew]] = defaultdict(list)
+    crews: list[_Stitched] = []
+    founded: dict[str, list[_Stitched]] = defaultdict(list)
     for find in finds:
         members = find.group.members
         common = Counter(crew for member in members for crew in founded[member])
         f1 = {crew: 2 * count / (len(members) + len(crew.finds[0].group.members)) for crew, count in common.items()}
-        crew = max(f1, key=f1.__getitem__, default=_Crew())
+        crew = max(f1, key=f1.__getitem__, default=_Stitched())
         if f1.get(crew, 0) < SAME_PEOPLE:
-            crews.append(crew := _Crew())
+            crews.append(crew := _Stitched())
             for member in members:
                 founded[member].append(crew)
         crew.finds.append(find)
@@ -86,7 +86,7 @@ def _crews(finds: list[_Find]) -> list[_Crew]:
     return crews
 
 
-def _campaign_of(crew: _Crew, near: list[_Crew]) -> _Crew | None:
+def _campaign_of(crew: _Stitched, near: list[_Stitched]) -> _Stitched | None:
     """The campaign that the crew belongs to, which may be a new one. None if it is a blend of known ones."""
     alike = [one for one in near if one.words & crew.words or not (one.words and crew.words)]
     known = SAME_PEOPLE * len(crew.members)
@@ -95,17 +95,17 @@ def _campaign_of(crew: _Crew, near: list[_Crew]) -> _Crew | None:
             return one
     if sum(any(member in one.members for one in alike) for member in crew.members) >= known:
         return None
-    return next((one for one in alike if _take_turns(crew, one)), _Crew())
+    return next((one for one in alike if _take_turns(crew, one)), _Stitched())
 
 
-def _take_turns(crew: _Crew, other: _Crew) -> bool:
+def _take_turns(crew: _Stitched, other: _Stitched) -> bool:
     """Whether they run one script, and were not told apart in most of the parts that hold the rarer."""
     shared, parts = len(crew.words & other.words), crew.parts
     same_script = shared > 0 and shared >= SAME_SCRIPT * min(len(crew.words), len(other.words))
     return same_script and 2 * len(parts & other.parts) <= len(parts)
 
 
-def _group(campaign: _Crew, start: int, end: int) -> Group:
+def _group(campaign: _Stitched, start: int, end: int) -> Group:
     """The parts and the whole count the same messages, so the figures are from whichever saw more."""
     sides = [[find.group for find in campaign.finds if (find.part is None) == is_whole] for is_whole in (False, True)]
     patterns = Counter(group.pattern for group in sides[0] or sides[1])  # wide bins make any pattern look steady

@@ -50,7 +50,7 @@ class Lane:
 
 
 @dataclass
-class Pool:
+class Pooled:
     """Each lane, when each relay was heard, and a sample of their times."""
 
     lanes: list[Lane] = field(default_factory=list)
@@ -67,9 +67,9 @@ def pooled(
     on_rejected: OnRejected,
     on_progress: OnProgress,
     layout: Layout = OWN_LAYOUT,
-) -> Pool:
+) -> Pooled:
     """Reads each file once. A relay is heard at the start of each `window_s` in which it sighted something."""
-    pool = Pool()
+    pool = Pooled()
     piles = [workers.folder / f"{lane}.records" for lane in range(lanes)]
     with ExitStack() as stack:
         files = [stack.enter_context(pile.open("wb")) for pile in piles]

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from math import inf
 from typing import NamedTuple
 
-from shoal.traffic.network import Parcel
+from shoal.traffic.network import Dispatch
 from shoal.traffic.report import FeedReport
 
 BATCH_BYTES = 1 << 20
@@ -18,7 +18,7 @@ QUEUED_BYTES, QUEUED_BYTES_PER_RELAY = 8 << 20, 1 << 20
 Save = Callable[[bytes, int], Awaitable[tuple[int, int]]]
 
 
-class _Queued(NamedTuple):
+class _Unsent(NamedTuple):
     since: float
     body: bytes
 
@@ -26,14 +26,14 @@ class _Queued(NamedTuple):
 class Couriers:
     def __init__(self, save: Save, report: FeedReport, tasks: asyncio.TaskGroup) -> None:
         self._save, self._report, self._tasks = save, report, tasks
-        self._queues: dict[int, deque[_Queued]] = defaultdict(deque)
+        self._queues: dict[int, deque[_Unsent]] = defaultdict(deque)
         self._busy: Counter[int] = Counter()
         self._flying_since: list[float] = []
         self._bytes = 0
         self._answered = asyncio.Event()
 
-    def put(self, parcel: Parcel) -> None:
-        self._queues[parcel.relay].extend(_Queued(time.monotonic(), body) for body in _cut(parcel.body))
+    def put(self, parcel: Dispatch) -> None:
+        self._queues[parcel.relay].extend(_Unsent(time.monotonic(), body) for body in _cut(parcel.body))
         self._bytes += len(parcel.body)
         self._report.backlog += parcel.lines
         if self._busy[parcel.relay] < IN_FLIGHT_PER_RELAY:
@@ -80,9 +80,9 @@ def _cut(body: bytes) -> Iterator[bytes]:
         first = last
 
 
-def _next_batch(queue: deque[_Queued]) -> _Queued:
+def _next_batch(queue: deque[_Unsent]) -> _Unsent:
     since, bodies, size = queue[0].since, [], 0
     while queue and size + len(queue[0].body) <= BATCH_BYTES:
         bodies.append(queue.popleft().body)
         size += len(bodies[-1])
-    return _Queued(since, b"".join(bodies))
+    return _Unsent(since, b"".join(bodies))

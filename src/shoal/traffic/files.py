@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.traffic.network import Network, Parcel
+from shoal.traffic.network import Dispatch, Network
 from shoal.traffic.outbox import Outbox
 from shoal.traffic.scenario import DEFAULT_START, Scenario
 from shoal.traffic.styles import PERIOD_S
@@ -62,13 +62,13 @@ def write_files(
     return facts
 
 
-def _append(paths: dict[int, Path], parcels: list[Parcel]) -> None:
+def _append(paths: dict[int, Path], parcels: list[Dispatch]) -> None:
     for parcel in parcels:
         with paths[parcel.relay].open("ab") as file:
             file.write(parcel.body)
 
 
-def _make_steps(network: Network, steps: list[range], relays: range, workers: int) -> Iterator[list[Parcel]]:
+def _make_steps(network: Network, steps: list[range], relays: range, workers: int) -> Iterator[list[Dispatch]]:
     """Each step's parcels in order, with only a few steps in memory."""
     workers = min(workers, len(steps) // STEPS_FOR_A_WORKER)
     if workers < 2:
@@ -76,7 +76,7 @@ def _make_steps(network: Network, steps: list[range], relays: range, workers: in
         return
     spawn = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(workers, spawn, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as processes:
-        running: deque[Future[list[Parcel]]] = deque()
+        running: deque[Future[list[Dispatch]]] = deque()
         for step in steps:
             running.append(processes.submit(_make_step_apart, network.scenario, step, relays, step is steps[0]))
             if len(running) > 2 * workers:
@@ -84,12 +84,12 @@ def _make_steps(network: Network, steps: list[range], relays: range, workers: in
         yield from (future.result() for future in running)
 
 
-def _make_step(network: Network, step: range, relays: range, opening: bool) -> list[Parcel]:
+def _make_step(network: Network, step: range, relays: range, opening: bool) -> list[Dispatch]:
     return network.parcels(step.start, step.stop, relays, min(network.seconds_for(STEP_MESSAGES), 10) * 1000, opening)
 
 
 _worker_network = cache(Network)
 
 
-def _make_step_apart(scenario: Scenario, step: range, relays: range, opening: bool) -> list[Parcel]:
+def _make_step_apart(scenario: Scenario, step: range, relays: range, opening: bool) -> list[Dispatch]:
     return _make_step(_worker_network(scenario), step, relays, opening)

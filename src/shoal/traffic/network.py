@@ -25,7 +25,7 @@ CATCH_UP = 2  # a healed relay sends this many seconds of its backlog each secon
 LAST_SECOND = (1 << 32) - 1
 
 
-class Parcel(NamedTuple):
+class Dispatch(NamedTuple):
     """JSON Lines that a relay sends together at `due_ms`."""
 
     due_ms: int
@@ -75,14 +75,14 @@ class Network:
         if relays.step != 1 or not 0 <= relays.start < relays.stop <= self.scenario.relays:
             raise ValueError(f"relays are numbered from 0 to {self.scenario.relays - 1}")
 
-    def parcels(self, start: int, end: int, relays: range, every_ms: int, opening: bool = False) -> list[Parcel]:
+    def parcels(self, start: int, end: int, relays: range, every_ms: int, opening: bool = False) -> list[Dispatch]:
         """Every sighting by `relays` of what is said from `start` to `end`. Some fall due long after `end`.
 
         Each relay sends every `every_ms`. A stream's `opening` call also announces the renames already in force.
         """
         check_range(start, end)
         self.check_relays(relays)
-        parcels: list[Parcel] = []
+        parcels: list[Dispatch] = []
         for spell in self.weather.spells(start, end):
             sight = spell.sight(self.people, relays)
             records = self._records(spell, np.logical_or.reduce(sight), opening and spell.start == start)
@@ -127,7 +127,7 @@ class Network:
         witnessed = np.array([line.encode() for line in lines], object)
         return Records(mix(times + users), times, users % self.people.cohorts, np.full(len(lines), None), witnessed)
 
-    def _deliver(self, records: Records, rows: Ints, spell: Spell, relay: int, every_ms: int) -> Iterator[Parcel]:
+    def _deliver(self, records: Records, rows: Ints, spell: Spell, relay: int, every_ms: int) -> Iterator[Dispatch]:
         """One relay's copies of some rows: delayed, out of order, a few twice, and all held back while it is cut."""
         split = spell.split
         lines = records.witnessed_lines if split and split.witnesses[relay] else records.lines
@@ -144,10 +144,10 @@ class Network:
         return _pack(lines[rows[order]].tolist(), sent_ms[order], relay, every_ms)
 
 
-def _pack(lines: list[bytes], sent_ms: Ints, relay: int, every_ms: int) -> Iterator[Parcel]:
+def _pack(lines: list[bytes], sent_ms: Ints, relay: int, every_ms: int) -> Iterator[Dispatch]:
     """Closes the lines, and cuts them at the relay's ticks. Relays tick out of step with one another."""
     due_ms = sent_ms + (relay * 149 - sent_ms) % every_ms
     cuts = [*np.flatnonzero(np.diff(due_ms, prepend=-1)).tolist(), len(lines)]
     closing = f',"relay":"{relay_name(relay)}"}}\n'.encode()
     for first, last in pairwise(cuts):
-        yield Parcel(int(due_ms[first]), relay, last - first, closing.join([*lines[first:last], b""]))
+        yield Dispatch(int(due_ms[first]), relay, last - first, closing.join([*lines[first:last], b""]))

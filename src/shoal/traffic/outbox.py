@@ -5,21 +5,21 @@ from collections.abc import Iterable
 from itertools import groupby
 from math import inf
 
-from shoal.traffic.network import Parcel
+from shoal.traffic.network import Dispatch
 
 
 class Outbox:
     def __init__(self) -> None:
-        self._waiting: list[Parcel] = []
+        self._waiting: list[Dispatch] = []
 
-    def add(self, parcels: Iterable[Parcel]) -> None:
+    def add(self, parcels: Iterable[Dispatch]) -> None:
         for parcel in parcels:
             heapq.heappush(self._waiting, parcel)
 
     def next_due_ms(self) -> float:
         return self._waiting[0].due_ms if self._waiting else inf
 
-    def take(self, before_ms: float = inf) -> list[Parcel]:
+    def take(self, before_ms: float = inf) -> list[Dispatch]:
         """Removes what is due before a time, in order, with one parcel for each relay's tick."""
         due = []
         while self._waiting and self._waiting[0].due_ms < before_ms:
@@ -27,5 +27,5 @@ class Outbox:
         return [_merge(list(parts)) for _, parts in groupby(due, key=lambda parcel: (parcel.due_ms, parcel.relay))]
 
 
-def _merge(parts: list[Parcel]) -> Parcel:
+def _merge(parts: list[Dispatch]) -> Dispatch:
     return parts[0]._replace(lines=sum(part.lines for part in parts), body=b"".join(part.body for part in parts))

@@ -20,7 +20,7 @@ BLOCK_COST = 30
 """A block takes as long to solve as this many more cells would."""
 
 
-class Model(NamedTuple, Generic[T]):
+class TuckerModel(NamedTuple, Generic[T]):
     """A Tucker3 whose core is block diagonal, and whose factors are its blocks' side by side.
 
     No two blocks share a variable. `fit` is the share of the tensor's energy that the model holds.
@@ -32,7 +32,7 @@ class Model(NamedTuple, Generic[T]):
 
 def decompose(
     tensor: Sparse, least_energy: float, team: Team, read: Callable[[Block], T], stands_for: Array | None = None
-) -> Model[T] | None:
+) -> TuckerModel[T] | None:
     """On the root, what `read` makes of each block. Every component with `least_energy` is kept, however many.
 
     For a sample of the subjects, `stands_for` says how many each entry stands for, or 0. Summaries climb the tree once,
@@ -54,7 +54,7 @@ def decompose(
     if whole is None:
         return None
     fit = sum(energy for _, energy, _ in solved) / np.square(whole.core.data).sum() if solved else 0.0
-    return Model([one for _, _, one in solved], min(float(fit), 1.0))
+    return TuckerModel([one for _, _, one in solved], min(float(fit), 1.0))
 
 
 def _shares(whole: Summary, block: Array, least_energy: float, count: int) -> list[Sequence[Array]]:

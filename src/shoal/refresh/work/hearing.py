@@ -38,14 +38,14 @@ class Relays(msgspec.Struct, array_like=True):
         ]
 
 
-class Hearing(NamedTuple):
+class RelayReport(NamedTuple):
     """Each relay is in one seat's `relays`, with all its slots. The `wrong_clocks` are the team's."""
 
     relays: Relays
     wrong_clocks: dict[str, list[int]]
 
 
-def hear(heard: Iterable[Heard], wrong_clocks: dict[str, list[int]], starts: Sequence[int], team: Team) -> Hearing:
+def hear(heard: Iterable[Heard], wrong_clocks: dict[str, list[int]], starts: Sequence[int], team: Team) -> RelayReport:
     """Each seat passes what its own lanes hold, and `starts` are the range's slots. A collective operation."""
     own = defaultdict[str, int](int)
     bits = {float(start): 1 << place for place, start in enumerate(starts)}
@@ -60,7 +60,7 @@ def hear(heard: Iterable[Heard], wrong_clocks: dict[str, list[int]], starts: Seq
     for relay, slots in zip(arrived[::2], arrived[1::2], strict=True):
         whole[relay] |= _bits(slots)
     relays = Relays({relay: slots.to_bytes(size, "little") for relay, slots in whole.items()})
-    return Hearing(Relays.merged([relays]), wrong_clocks)
+    return RelayReport(Relays.merged([relays]), wrong_clocks)
 
 
 def _bits(slots: bytes) -> int:
