@@ -1,6 +1,7 @@
 """Keeps one machine's node and etcd member running."""
 
 import contextlib
+import signal
 import subprocess
 import sys
 import time
@@ -11,12 +12,16 @@ from shoal.deploy.deployment import ETCD_FILE, NODE_FILE
 from shoal.deploy.etcd_config import etcd_program
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
+from shoal.runtime.heartbeat import DUMP_STACKS, Heartbeat
 from shoal.runtime.signals import Stopped, stop_on_signals
 from shoal.runtime.terminal import note
 
 FIRST_PAUSE_S = 1.0
 LONGEST_PAUSE_S = 30.0
 STOP_GRACE_S = 10.0
+LOOK_EVERY_S = 0.1
+HUNG_AFTER_S = 30.0  # a node that is short of CPU is late by a few seconds at the worst
+DUMP_S = 0.5
 
 
 @dataclass
@@ -29,13 +34,27 @@ class Service:
     process: subprocess.Popen[bytes] | None = None
     start_at: float = 0.0
     pause_s: float = FIRST_PAUSE_S
+    heartbeat: Heartbeat | None = None
 
     def start(self, children: Children) -> None:
         argv = [sys.executable, "-P", "-m", "shoal", self.command, "--config", str(self.config), *self.once]
-        self.process, self.start_at, self.once = children.start(argv, None), time.monotonic(), ()
+        self.heartbeat = Heartbeat() if self.command == "node" else None
+        pipes = [self.heartbeat.pipe] if self.heartbeat else []
+        self.process = children.start([*argv, *(f"--heartbeat={pipe}" for pipe in pipes)], None, pipes)
+        self.start_at, self.once = time.monotonic(), ()
+
+    def kill_if_hung(self) -> None:
+        if self.process and self.heartbeat and self.heartbeat.silent_looks() == round(HUNG_AFTER_S / LOOK_EVERY_S):
+            note(f"shoal {self.command} has not run its event loop for {HUNG_AFTER_S:.0f} s. Its stacks follow.")
+            self.process.send_signal(DUMP_STACKS)
+            self.process.send_signal(signal.SIGCONT)
+            time.sleep(DUMP_S)
+            self.process.kill()
 
     def stopped(self, status: int) -> None:
         """The pause doubles for as long as it keeps stopping soon after it starts."""
+        if self.heartbeat:
+            self.heartbeat.close()
         if time.monotonic() - self.start_at > LONGEST_PAUSE_S:
             self.pause_s = FIRST_PAUSE_S
         note(f"shoal {self.command} stopped with status {status}; starting it again in {self.pause_s:.0f} s")
@@ -71,4 +90,5 @@ def _keep_running(services: list[Service], children: Children) -> None:
                 service.stopped(service.process.returncode)
             elif not service.process and time.monotonic() >= service.start_at:
                 service.start(children)
-        time.sleep(0.1)
+            service.kill_if_hung()
+        time.sleep(LOOK_EVERY_S)

@@ -29,10 +29,10 @@ class Children:
             start_new_session=True,
         )
 
-    def start(self, argv: Sequence[str], log: Path | None) -> subprocess.Popen[bytes]:
+    def start(self, argv: Sequence[str], log: Path | None, pass_fds: Sequence[int] = ()) -> subprocess.Popen[bytes]:
         """With no `log`, the child shares this process's output."""
         with log.open("ab") if log else contextlib.nullcontext() as output:
-            child = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+            child = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=output, stderr=output, pass_fds=pass_fds)
         self._running.append(child)
         self._tell_reaper(f"+{child.pid}")
         return child

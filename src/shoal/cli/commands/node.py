@@ -8,16 +8,19 @@ import uvloop
 
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node import process
-from shoal.node.config import read_node_config
+from shoal.node.config import NodeConfig, read_node_config
 from shoal.node.tuning import tune_process
 from shoal.runtime.errors import CommandError
+from shoal.runtime.heartbeat import keep_beating
 from shoal.runtime.processes.forker import Forker
+from shoal.runtime.tasks import spawn
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.settings import Member
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--config", type=Path, required=True, help="the file that `shoal up` or `shoal init` wrote")
+    parser.add_argument("--heartbeat", type=int, help=argparse.SUPPRESS)  # the pipe that `shoal host` watches
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -29,9 +32,15 @@ def run(arguments: argparse.Namespace) -> int:
     tune_process()
     (forker := Forker()).copy_this_process()
     try:
-        uvloop.run(process.run(config, Member(config.name, url), forker))
+        uvloop.run(_serve(config, Member(config.name, url), forker, arguments.heartbeat))
     except LedgerWentBack as error:
         raise CommandError(f"stopped, because the ledger has gone backwards: {error}") from error
     except ReleaseTooOld as error:
         raise CommandError(f"stopped, because {error}") from error
     return 0
+
+
+async def _serve(config: NodeConfig, me: Member, forker: Forker, heartbeat: int | None) -> None:
+    if heartbeat is not None:
+        spawn(keep_beating(heartbeat))
+    await process.run(config, me, forker)
