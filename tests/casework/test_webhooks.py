@@ -16,6 +16,7 @@ def receiver():
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             body, status = json.loads(self.rfile.read(int(self.headers["Content-Length"]))), server.status
+            status = 413 if body["group"]["members"] in server.refused else status
             if status == 200:
                 server.calls.append(body)
             self.send_response(status)
@@ -23,6 +24,7 @@ def receiver():
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.calls, server.status, server.url = [], 200, f"http://127.0.0.1:{server.server_port}/hook?key=a%2Fb"
+        server.refused = []
         threading.Thread(target=server.serve_forever).start()
         try:
             yield server
@@ -74,6 +76,30 @@ def test_each_new_group_is_sent_once_through_reissues_an_outage_and_the_senders_
         assert heard(sound, period(3, groups=4)["version"]) == [bot_names(1), bot_names(2), bot_names(3)]
         assert len(shaky.calls) == 2
         assert "no webhook" in shoal("webhook", "remove", sound.url, *where).stdout
+
+
+def test_groups_that_are_refused_hold_up_no_other_and_show_in_status():
+    def publish(start, groups):
+        cluster.save([*chatter(200, start, start + 900), *bots(groups, start)])
+        cluster.close_through(start + 900)
+        cluster.latest(lambda result: result["to"] == start + 900)
+
+    def heard():
+        return sorted(call["group"]["members"] for call in server.calls)
+
+    with rig(1, clock=START) as cluster, receiver() as server:
+        server.refused = [bot_names(number) for number in range(4)]
+        (webhook,) = cluster.call("POST", "/v1/webhooks", {"url": server.url}).json()
+        publish(START, 5)
+        publish(START + 900, 6)
+        wait_for(lambda: heard() == [bot_names(4), bot_names(5)], "the other groups")
+        assert cluster.status()["summary"] == f"1 webhook is failing ({webhook['id']})."
+        assert b"shoal_webhooks_failing 1.0" in cluster.call("GET", "/metrics").body
+
+        server.refused = []
+        wait_for(lambda: cluster.status()["healthy"], "the refused groups to be taken")
+        assert heard() == [bot_names(number) for number in range(6)]
+        assert cluster.call("GET", "/v1/webhooks").json() == [webhook | {"through": 2}]
 
 
 @pytest.mark.parametrize("url", ["hook", "file:///hook", "http://", "http://127.0.0.1:x/", "http://127.0.0.1/a\nb"])

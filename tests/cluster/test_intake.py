@@ -114,8 +114,16 @@ def test_lines_refused_for_their_time_fail_send_and_status_names_their_relay(liv
     sent = json.loads(shoal("send", path, "--json", "--cluster", live.directory, status=1).stdout)
     assert (sent["saved"], sent["rejected"], sent["untimely"]) == (1, 1, 1)
     status = live.status()
-    assert (status["healthy"], status["nodes"][0]["untimely_relays"]) == (False, {"hasty": 1})
+    assert (status["healthy"], status["nodes"][0]["untimely_relays"]) == (True, {"hasty": 1})
     assert "relay hasty" in status["summary"]
+
+    path.write_text(json_lines(sighting(number, time.time() + 600, relay="hasty") for number in range(9)))
+    shoal("send", path, "--cluster", live.directory, status=1)
+    status = live.status()
+    assert [trouble["cause"] for trouble in status["troubles"]] == ["relays_untimely"]
+    assert status["summary"] == "10 lines are refused as too old or too far ahead (from relay hasty)."
+    assert b'shoal_relay_untimely_lines{relay="hasty"} 10' in live.call("GET", "/metrics").body
+    assert b'shoal_relay_silent_seconds{relay="hasty"}' in live.call("GET", "/metrics").body
 
 
 def test_a_name_over_its_quota_is_refused_on_every_node_and_nobody_else_is(tmp_path):

@@ -1,3 +1,7 @@
+import re
+import time
+from pathlib import Path
+
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -9,6 +13,7 @@ from shoal.records.receipt import Receipt, RejectedLine
 from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
 from tests.support.cluster import rig, shoal, wait_for
+from tests.support.etcd import require_etcd
 from tests.support.scripted import END, START, sighting
 
 CREWS = [("n0", "n1", "n2"), ("n1", "n2", "n3")]
@@ -103,3 +108,22 @@ def test_status_and_metrics_follow_what_happens():
             "shoal_records_rejected_total": 1,
         }
         wait_for(lambda: figures().items() >= expected.items(), "the metrics")
+
+
+def test_a_dead_etcd_member_shows_in_status_and_metrics_that_the_example_alerts_can_use():
+    require_etcd()
+    with rig(1, etcd=True) as cluster:
+        cluster.save([sighting("a", time.time(), relay="r1"), sighting("old", 1, relay="r1")])
+        wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
+        url = cluster.local.etcd["etcd1"].url
+        cluster.local.processes["etcd1"].terminate()
+        wait_for(lambda: cluster.status()["summary"] == f"1 etcd member is down ({url}).", "the member to be missed")
+        metrics = cluster.when_sealed("GET", "/metrics").body.decode()
+        assert f'shoal_ledger_member_up{{member="{url}"}} 0.0' in metrics
+
+        rules = (Path(__file__).parents[2] / "docs" / "alerts.yml").read_text()
+        samples = {sample.name for family in text_string_to_metric_families(metrics) for sample in family.samples}
+        assert set(re.findall(r"shoal_\w+", rules)) <= samples
+        cluster.local.processes["etcd1"].wait()
+        cluster.local.start("etcd1")
+        wait_for(lambda: cluster.status()["healthy"], "the member to be back")

@@ -23,6 +23,8 @@ PREFIX = "webhook/"
 LANE = 1  # its crew's first member sends; the audit log has lane 0
 MOST_WEBHOOKS = 20
 MOST_KNOWN = 10_000  # far more than a result has groups, and 150 kB of the ledger
+MOST_WAITING = 5_000  # later versions then wait their turn; 200 kB of the ledger
+MOST_FAILURES_A_PASS = 3
 ANSWER_S = 10.0
 LONGEST_PAUSE_S = 15.0
 
@@ -37,13 +39,27 @@ class Webhook(msgspec.Struct, frozen=True, kw_only=True):
     trouble: str | None = None
 
 
+class Alert(msgspec.Struct, frozen=True, array_like=True):
+    """A call that is owed, for a group as the newest version with it shows it."""
+
+    key: str
+    group: str
+    version: int
+    tries: int
+
+
 class Progress(msgspec.Struct, frozen=True):
-    """`since` ends the newest range from before the webhook. `known` groups need no call; the last seen is last."""
+    """`since` ends the newest range from before the webhook. `known` alerts need no call; the last seen is last.
+
+    The alerts of versions up to `seen` are all known or `waiting`, so one that is refused holds up no later one.
+    """
 
     webhook: Webhook
     since: int
     known: tuple[str, ...]
     format: Literal[1] = 1
+    seen: int = 0
+    waiting: tuple[Alert, ...] = ()
 
 
 class NewGroup(msgspec.Struct, kw_only=True):
@@ -60,6 +76,7 @@ class Webhooks:
     def __init__(self, ledger: Ledger, archive: Archive, report: Callable[[Result, None], Awaitable[Report]]) -> None:
         self._ledger, self._archive, self._report = ledger, archive, report
         self._sending = Once[str, None]()
+        self.failing: set[str] = set()  # the ids of those that this node sends to, and whose last call failed
 
     async def listed(self) -> list[Webhook]:
         entries = await self._ledger.scan(PREFIX, PREFIX + "~")
@@ -77,6 +94,7 @@ class Webhooks:
 
     async def remove(self, id: str) -> None:
         await self._ledger.delete(PREFIX + id, f"{PREFIX}{id} ")
+        self.failing.discard(id)
 
     async def keep_sending(self, name: str, calendar: Calendar) -> None:
         """The other nodes only wait. When the sender is marked away, the next in its crew takes over."""
@@ -88,47 +106,95 @@ class Webhooks:
         while True:
             counts = self._archive.changed.count, calendar.changed.count
             for webhook in await keep_trying(self.listed, "list the webhooks") if is_sender() else ():
-                catch_up = partial(self._catch_up, PREFIX + webhook.id, is_sender)
+                catch_up = partial(self._catch_up, webhook.id, is_sender)
                 self._sending.start(webhook.id, partial(keep_trying, catch_up, "call a webhook", LONGEST_PAUSE_S))
             await first_done(self._archive.changed.after(counts[0]), calendar.changed.after(counts[1]))
 
-    async def _catch_up(self, key: str, is_sender: Callable[[], bool]) -> None:
-        while is_sender() and (entry := await self._ledger.get(key)):
-            before, head = msgspec.json.decode(entry.value, type=Progress), self._archive.head
-            if (version := max(before.webhook.through + 1, head.oldest)) > head.version:
-                return
-            after = await self._announce(before, version)
+    async def _catch_up(self, id: str, is_sender: Callable[[], bool]) -> None:
+        while is_sender() and (entry := await self._ledger.get(PREFIX + id)):
+            before = msgspec.json.decode(entry.value, type=Progress)
+            after = await self._call(await self._queue_next_version(before))
             if after != before:
-                await self._ledger.swap(key, entry.revision, msgspec.json.encode(after))
+                await self._ledger.swap(PREFIX + id, entry.revision, msgspec.json.encode(after))
             if after.webhook.trouble:
-                raise Unavailable(f"{after.webhook.id}: {after.webhook.trouble}")
+                self.failing.add(id)
+            else:
+                self.failing.discard(id)
+            if after.seen == before.seen and after.waiting:
+                raise Unavailable(f"{id}: {after.webhook.trouble}")
+            if after.seen == before.seen:
+                return
+        self.failing.discard(id)
 
-    async def _announce(self, progress: Progress, version: int) -> Progress:
-        """Stops at the first call that fails. A group that the allowlist hides waits until it is shown."""
-        if (result := await self._result(version)) is None:
+    async def _queue_next_version(self, progress: Progress) -> Progress:
+        """New alerts go before those that have failed. A group that the allowlist hides waits until it is shown."""
+        head = self._archive.head
+        version = max(progress.seen + 1, progress.webhook.through + 1, head.oldest)
+        if version > head.version or len(progress.waiting) >= MOST_WAITING:
+            return progress
+        if (report := await self._report_of(version)) is None:
             raise Unavailable(f"version {version} has just expired")
-        webhook, known, trouble = progress.webhook, dict.fromkeys(progress.known), None
-        report = await self._report(result, None)
+        known, waiting = dict.fromkeys(progress.known), {alert.key: alert for alert in progress.waiting}
+        for group in report.groups:
+            track = report.tracking[group.id]
+            if (key := _alert_key(report, group)) is None:
+                continue
+            if key in known or (key == group.id and track.status != "new" and track.first_seen <= progress.since):
+                known.pop(key, None)
+                known[key] = None
+            else:
+                waiting[key] = Alert(key, group.id, version, waiting[key].tries if key in waiting else 0)
+        return replace(progress, seen=version, known=tuple(known), waiting=tuple(waiting.values()))
+
+    async def _call(self, progress: Progress) -> Progress:
+        """Tries the waiting alerts, those with the fewest tries first, until a few have failed."""
+        waiting, known = {alert.key: alert for alert in progress.waiting}, list(progress.known)
+        reports, troubles = dict[int, Report | None](), list[str]()
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=ANSWER_S)) as session:
-            for group in report.groups:
-                track = report.tracking[group.id]
-                if group.id not in known and (track.status == "new" or track.first_seen > progress.since):
-                    news = NewGroup(version=version, start=report.start, end=report.end, group=group)
-                    if trouble := await _post(session, webhook.url, news):
-                        break
-                known.pop(group.id, None)
-                known[group.id] = None
-        webhook = replace(webhook, through=webhook.through if trouble else version, trouble=trouble)
-        return replace(progress, webhook=webhook, known=tuple(known)[-MOST_KNOWN:])
+            for alert in sorted(progress.waiting, key=lambda alert: alert.tries):
+                if len(troubles) == MOST_FAILURES_A_PASS:
+                    break
+                if alert.version not in reports:
+                    reports = {alert.version: await self._report_of(alert.version)}
+                del waiting[alert.key]
+                if (news := _news(reports[alert.version], alert)) is None:
+                    continue
+                if trouble := await _post(session, progress.webhook.url, alert.key, news):
+                    troubles.append(trouble)
+                    waiting[alert.key] = replace(alert, tries=alert.tries + 1)
+                else:
+                    known.append(alert.key)
+        through = min((alert.version - 1 for alert in waiting.values()), default=progress.seen)
+        webhook = replace(
+            progress.webhook, through=max(through, progress.webhook.through), trouble=troubles[0] if troubles else None
+        )
+        return replace(progress, webhook=webhook, known=tuple(known[-MOST_KNOWN:]), waiting=tuple(waiting.values()))
+
+    async def _report_of(self, version: int) -> Report | None:
+        """None once the version has expired."""
+        result = await self._result(version)
+        return await self._report(result, None) if result else None
 
     async def _result(self, version: int) -> Result | None:
         published = await self._archive.read(version)
         return await asyncio.to_thread(msgspec.json.decode, published.result, type=Result) if published else None
 
 
-async def _post(session: aiohttp.ClientSession, url: str, news: NewGroup) -> str | None:
+def _alert_key(report: Report, group: Group) -> str | None:
+    """Names the alert that a group is owed, if any. Each is sent once."""
+    return group.id
+
+
+def _news(report: Report | None, alert: Alert) -> NewGroup | None:
+    """None if its version has expired, or the allowlist now hides the group."""
+    if report is None or not (shown := [group for group in report.groups if group.id == alert.group]):
+        return None
+    return NewGroup(version=alert.version, start=report.start, end=report.end, group=shown[0])
+
+
+async def _post(session: aiohttp.ClientSession, url: str, key: str, news: NewGroup) -> str | None:
     """Says what went wrong, if anything did."""
-    headers = {"Content-Type": "application/json", "Idempotency-Key": news.group.id}
+    headers = {"Content-Type": "application/json", "Idempotency-Key": key}
     try:
         async with session.post(url, data=msgspec.json.encode(news), headers=headers, allow_redirects=False) as answer:
             return None if 200 <= answer.status < 300 else f"the receiver answered {answer.status}"

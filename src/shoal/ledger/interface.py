@@ -33,4 +33,7 @@ class Ledger(Protocol):
     async def watch(self, key: str, seen: int) -> Entry:
         """Waits until the key's revision is above `seen`. It may skip values in between."""
 
+    async def members(self) -> dict[str, bool]:
+        """Whether each of the ledger's servers can answer now, by address. A ledger on one machine lists none."""
+
     async def close(self) -> None: ...

@@ -1,10 +1,11 @@
 """What is wrong with the cluster, in words."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from shoal.node.listeners import deaf
+from shoal.node.relays import SILENCE_S
 from shoal.node.status import FailedRange, NodeStatus, Trouble
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.runtime.terminal import harmless, moment
@@ -14,8 +15,10 @@ MOST_NAMED = 5
 LONG_BACKLOG = 500_000  # records; a convoy refuses more at about twice as many
 CLOSING_PATIENCE_S = 15
 """By then every stand-in has had its turn to close a slot."""
-SILENCE_S = 120
-"""A small network may be quiet for a minute."""
+SILENT_IS_TROUBLE_FOR_S = 3_600
+"""After that a relay may have been retired, so it is only named."""
+MANY_UNTIMELY = 10
+"""Lines from one relay. Fewer are strays, such as an old message that was edited, and the relay is only named."""
 
 
 class Signs(NamedTuple):
@@ -27,6 +30,8 @@ class Signs(NamedTuple):
     unclosed_since: int | None = None
     silent_since: int | None = None
     failed: Sequence[FailedRange] = ()
+    members_down: Sequence[str] = ()
+    stopped_relays: Sequence[str] = ()
 
 
 def unclosed_since(page: Page, now: float) -> int | None:
@@ -45,6 +50,10 @@ def silent_since(page: Page, now: float) -> int | None:
     return end if now > end + SILENCE_S else None
 
 
+def lately_stopped(silent_relays: Mapping[str, int], now: float) -> list[str]:
+    return [relay for relay, heard_at in silent_relays.items() if now < heard_at + SILENT_IS_TROUBLE_FOR_S]
+
+
 def troubles(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: Signs) -> list[Trouble]:
     """Causes come before their effects."""
     return [*_of_saving(nodes, crews, signs), *_of_results(nodes, signs)]
@@ -57,6 +66,10 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
         yield Trouble("disks_full", f"{_some(full)} {_is(len(full))} out of disk space")
     if signs.ledger_full:
         yield Trouble("ledger_full", "the ledger is full and refuses writes")
+    if members := list(signs.members_down):
+        yield Trouble(
+            "ledger_members_down", f"{_count(len(members), 'etcd member', 'etcd members')} down ({_some(members)})"
+        )
     unable = {*down, *full}
     if stuck := sum(len(unable.intersection(crew)) > 1 for crew in crews):
         yield Trouble("lanes_stuck", f"{_count(stuck, 'lane', 'lanes')} short of the two nodes that saving needs")
@@ -66,8 +79,10 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
         yield Trouble("windows_not_closing", f"the windows that ended at {moment(signs.unclosed_since)} are not closed")
     if signs.silent_since is not None:
         yield Trouble("relays_silent", f"no relay has been heard since {moment(signs.silent_since)}")
-    if lost := sum((Counter(node.untimely_relays) for node in nodes), Counter[str]()):
-        relays = _some([f"relay {harmless(relay)}" if relay else "no named relay" for relay, _ in lost.most_common()])
+    elif stopped := signs.stopped_relays:
+        yield Trouble("relays_silent", f"{_some(_relays(stopped))} {_is(len(stopped))} silent")
+    if max((lost := _untimely(nodes)).values(), default=0) >= MANY_UNTIMELY:
+        relays = _some(_relays(relay for relay, _ in lost.most_common()))
         refused = f"{_count(lost.total(), 'line', 'lines')} refused as too old or too far ahead"
         yield Trouble("relays_untimely", f"{refused} (from {relays})")
     if unheard := deaf(node.listeners for node in nodes):
@@ -89,19 +104,33 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("windows_missing", f"{_count(missing, 'window', 'windows')} missing from published results")
     if short := sum(node.copies_short for node in nodes):
         yield Trouble("copies_short", f"{_count(short, 'copy', 'copies')} waiting for repair")
+    if failing := sorted({id for node in nodes for id in node.failing_webhooks}):
+        yield Trouble("webhooks_failing", f"{_count(len(failing), 'webhook', 'webhooks')} failing ({_some(failing)})")
 
 
-def summary(nodes: list[NodeStatus], troubles: list[Trouble]) -> str:
+def summary(nodes: list[NodeStatus], troubles: list[Trouble], silent_relays: Iterable[str] = ()) -> str:
     if wrong := [trouble.text for trouble in troubles]:
         sentence = f"{', '.join(wrong[:-1])}, and {wrong[-1]}." if wrong[1:] else f"{wrong[0]}."
-        return sentence[0].upper() + sentence[1:] if sentence.startswith(("the ", "no ")) else sentence
-    doings = {"draining": [node.name for node in nodes if node.state == "draining"]}
+        return sentence[0].upper() + sentence[1:] if sentence.startswith(("the ", "no ", "relay ")) else sentence
+    doings = {
+        "silent": _relays(silent_relays),
+        "sending a few lines that are too old or too far ahead": _relays(_untimely(nodes)),
+        "draining": [node.name for node in nodes if node.state == "draining"],
+    }
     for node in nodes:
         if node.slow:
             doings.setdefault(f"set aside for {node.slow}", []).append(node.name)
     aside = "".join(f" ({_some(names)} {_is(len(names))} {doing})" for doing, names in doings.items() if names)
     up = f"All {len(nodes)} nodes are up" if nodes[1:] else "The node is up"
     return f"{up}{aside}, and nothing is missing."
+
+
+def _untimely(nodes: list[NodeStatus]) -> Counter[str]:
+    return sum((Counter(node.untimely_relays) for node in nodes), Counter[str]())
+
+
+def _relays(names: Iterable[str]) -> list[str]:
+    return [f"relay {harmless(name)}" if name else "an unnamed relay" for name in names]
 
 
 def _is(count: int) -> str:

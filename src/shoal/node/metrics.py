@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from prometheus_client import Metric, generate_latest
@@ -32,13 +32,14 @@ async def scrape(parts: Parts) -> bytes:
     with contextlib.suppress(TimeoutError, *PASSING):
         async with asyncio.timeout(LEDGER_PATIENCE_S):
             missing = await missing_windows(parts)
-    return generate_latest(_Figures(parts, missing))
+    return generate_latest(_Figures(parts, missing, await parts.keeper.ledger.members()))
 
 
 @dataclass(frozen=True)
 class _Figures:
     parts: Parts
     missing: int | None
+    ledger_members: Mapping[str, bool]
 
     def collect(self) -> Iterator[Metric]:
         keeper, node, head = self.parts.keeper, own_status(self.parts), self.parts.refresher.archive.head
@@ -58,11 +59,14 @@ class _Figures:
             ("slow", "1 while this node is set aside as slow", int(bool(node.slow))),
             ("copies_short", "Objects that this node should hold and does not", node.copies_short),
             ("listeners_deaf", "Listeners that have told this node that they cannot hear", len(deaf([node.listeners]))),
+            ("webhooks_failing", "Webhooks whose last call from this node failed", len(node.failing_webhooks)),
+            ("ranges_failed", "Retained ranges whose newest version is a failure", len(head.failed)),
             ("nodes_away", "Nodes that new windows avoid", len(keeper.calendar.page.away)),
             ("peak_memory_bytes", "The most memory that this process has used", node.memory_bytes),
         ):
             if value is not None:
                 yield GaugeMetricFamily(f"shoal_{name}", meaning, value)
+        yield from self._labelled(node.untimely_relays)
         yield from self.parts.gauges.acknowledgements.collect()
         for name, meaning, value in (
             ("records_saved", "Lines that this node acknowledged", node.saved),
@@ -75,3 +79,17 @@ class _Figures:
         for kind, count in sorted(node.bytes_received.items()):
             received.add_metric([kind], count)
         yield received
+
+    def _labelled(self, untimely: Mapping[str, int]) -> Iterator[Metric]:
+        heard, now = self.parts.relays.heard, self.parts.keeper.liveness.now()
+        silent_s = {relay: now - last.at for relay, last in heard.items()}
+        families: list[tuple[str, str, str, Mapping[str, float]]] = [
+            ("ledger_member_up", "1 while the etcd member answers this node", "member", self.ledger_members),
+            ("relay_silent_seconds", "Since this node last heard the relay", "relay", silent_s),
+            ("relay_untimely_lines", "Lines lately refused as too old or too far ahead", "relay", untimely),
+        ]
+        for name, meaning, label, values in families:
+            family = GaugeMetricFamily(f"shoal_{name}", meaning, labels=[label])
+            for key, value in sorted(values.items()):
+                family.add_metric([key], value)
+            yield family

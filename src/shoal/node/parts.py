@@ -10,6 +10,7 @@ from shoal.casework.webhooks import Webhooks
 from shoal.node.checkups import Checkups
 from shoal.node.gauges import Gauges
 from shoal.node.listeners import Listeners
+from shoal.node.relays import RelayWatch
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.turns import Turns
 from shoal.refresh.service import Refresher
@@ -27,6 +28,7 @@ class Parts:
     access: Access
     webhooks: Webhooks
     checkups: Checkups
+    relays: RelayWatch
     parsing: Turns = field(default_factory=Turns)
     listeners: Listeners = field(default_factory=Listeners)
 

@@ -34,6 +34,7 @@ from shoal.node.http.auditing import audit_answer
 from shoal.node.http.web import errors_as_json, runner_of
 from shoal.node.locks import sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
+from shoal.node.relays import RelayWatch
 from shoal.node.rpc.detours import go_betweens
 from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
@@ -108,7 +109,8 @@ async def _live(
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
     webhooks = Webhooks(ledger, refresher.archive, casework.report)
     checkups = Checkups(me.name, calendar, links, keeper.liveness)
-    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, Access(keeper, gate, audit), webhooks, checkups)
+    access, relays = Access(keeper, gate, audit), RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.now)
+    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, access, webhooks, checkups, relays)
     dispatcher.open(
         links.handlers
         | checkups.handlers
@@ -121,6 +123,7 @@ async def _live(
     log.info("%s is ready at %s.", me.name, me.url)
     own_duties = (
         links.watch(),
+        relays.keep_saving(),
         metrics.time_refreshes(parts),
         webhooks.keep_sending(me.name, calendar),
         *checkups.duties(),

@@ -12,6 +12,7 @@ Cause = Literal[
     "nodes_down",
     "disks_full",
     "ledger_full",
+    "ledger_members_down",
     "lanes_stuck",
     "saving_behind",
     "windows_not_closing",
@@ -23,6 +24,7 @@ Cause = Literal[
     "periods_failed",
     "windows_missing",
     "copies_short",
+    "webhooks_failing",
 ]
 
 
@@ -56,6 +58,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     rejections: dict[str, int] = {}
     untimely_relays: dict[str, int] = {}
     listeners: dict[str, Hearing] = {}
+    failing_webhooks: list[str] = []
     bytes_received: dict[str, int] = {}
     messages_received: dict[str, int] = {}
     cpu_s: float = 0
@@ -78,7 +81,10 @@ class FailedRange(msgspec.Struct):
 
 
 class Status(msgspec.Struct, kw_only=True):
-    """`missing_windows` counts those that the newest version of any retained range could not read."""
+    """`missing_windows` counts those that the newest version of any retained range could not read.
+
+    `ledger_members` says whether each etcd member answers. `silent_relays` says when each was last heard, for a day.
+    """
 
     healthy: bool
     summary: str
@@ -90,6 +96,8 @@ class Status(msgspec.Struct, kw_only=True):
     missing_windows: int
     failed: list[FailedRange] = []
     outages: list[Outage] = []
+    ledger_members: dict[str, bool] = {}
+    silent_relays: dict[str, int] = {}
     slots: list[Slot]
     settings: Settings
     nodes: list[NodeStatus]

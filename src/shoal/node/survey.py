@@ -9,8 +9,9 @@ import msgspec
 
 from shoal import __version__
 from shoal.ledger.interface import Ledger
-from shoal.node.health import Signs, silent_since, summary, troubles, unclosed_since
+from shoal.node.health import Signs, lately_stopped, silent_since, summary, troubles, unclosed_since
 from shoal.node.parts import Parts
+from shoal.node.relays import LastHeard, last_heard, silent
 from shoal.node.status import FailedRange, NodeStatus, Slot, Status
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.lead import schedule
@@ -25,6 +26,7 @@ MOST_SLOTS = 24
 class _Answer(msgspec.Struct, array_like=True):
     node: NodeStatus
     sealed: list[Window]
+    relays: dict[str, LastHeard]  # the first answer has them all, so that a relay is not listed for every node
 
 
 class AskStatus(Call[list[_Answer]]):
@@ -53,6 +55,7 @@ def own_status(parts: Parts) -> NodeStatus:
         rejections=dict(gauges.rejections),
         untimely_relays=gauges.untimely_relays(),
         listeners=parts.listeners.recent(),
+        failing_webhooks=sorted(parts.webhooks.failing),
         bytes_received=dict(parts.dispatcher.received),
         messages_received=dict(parts.dispatcher.messages_received),
         cpu_s=time.process_time(),
@@ -66,7 +69,8 @@ def handlers(parts: Parts) -> Handlers:
         away = keeper.calendar.page.away
         others = await ask_the_rest(keeper.network, call.route, lambda route: AskStatus(route, *slots), away)
         sealed = [window for window in keeper.calendar.crewed_by(keeper.name, *slots) if window in keeper.seals.known]
-        return [_Answer(own_status(parts), sealed), *others]
+        relays = last_heard([parts.relays.heard, *(each.relays for each in others)])
+        return [_Answer(own_status(parts), sealed, relays), *(_Answer(each.node, each.sealed, {}) for each in others)]
 
     return {AskStatus: answer}
 
@@ -91,8 +95,11 @@ async def _is_full(ledger: Ledger) -> bool:
 
 async def cluster_status(parts: Parts) -> Status:
     keeper = parts.keeper
-    page, head, ledger_full = await asyncio.gather(
-        keeper.calendar.refresh(), parts.refresher.archive.fresh_head(), _is_full(keeper.ledger)
+    page, head, ledger_full, ledger_members = await asyncio.gather(
+        keeper.calendar.refresh(),
+        parts.refresher.archive.fresh_head(),
+        _is_full(keeper.ledger),
+        keeper.ledger.members(),
     )
     settings, now = page.settings, keeper.liveness.now()
     closed_through = (page.closed + 1) * settings.window_s
@@ -110,7 +117,10 @@ async def cluster_status(parts: Parts) -> Status:
 
     missing = await missing_windows(parts)
     failed = [FailedRange(failure.end, failure.reason) for failure in head.failed]
+    silent_relays = silent(answers[0].relays, now)
     signs = Signs(
+        members_down=[url for url, is_up in ledger_members.items() if not is_up],
+        stopped_relays=lately_stopped(silent_relays, now),
         failed=failed,
         missing_windows=missing,
         overdue_s=parts.refresher.lead.overdue_s,
@@ -121,7 +131,7 @@ async def cluster_status(parts: Parts) -> Status:
     wrong = troubles(nodes, keeper.calendar.placement().crews, signs)
     return Status(
         healthy=not wrong,
-        summary=summary(nodes, wrong),
+        summary=summary(nodes, wrong, silent_relays),
         troubles=wrong,
         now=now,
         closed_through=closed_through,
@@ -130,6 +140,8 @@ async def cluster_status(parts: Parts) -> Status:
         missing_windows=missing,
         failed=failed,
         outages=list(page.outages),
+        ledger_members=ledger_members,
+        silent_relays=silent_relays,
         slots=list(map(described, slots)),
         settings=settings,
         nodes=nodes,

@@ -24,6 +24,7 @@ RETRY_S = 0.1
 FRESH_S = 0.25
 FAR_S = 0.02  # a round trip to another region
 LOOK_AROUND_EVERY_S = 20.0
+SURVEY_LASTS_S = 5.0
 PINGS = 3  # the first may have to connect
 KEEP_ALIVE_S = 600.0
 SILENT_S = 60.0  # a firewall may drop an idle connection without a word
@@ -77,7 +78,8 @@ class Gateway:
         self._confirming = asyncio.Lock()
         self._sent: set[asyncio.Task[Answer]] = set()
         self._room = {member: asyncio.Semaphore(MOST_CALLS_A_MEMBER) for member in self._members}
-        self._answered_at = -math.inf
+        self._answered_at = self._surveyed_at = -math.inf
+        self._surveying, self._serving = asyncio.Lock(), dict[str, bool]()
         self._looked_at, self._looking = time.monotonic(), set[asyncio.Task[None]]()
         self._session = _session(ssl_context)
         self._streams = _session(ssl_context)  # a stream would take the warm connection from the next call
@@ -131,6 +133,21 @@ class Gateway:
         async with self._confirming:
             if self.quiet_s > within_s:
                 await self.read(PROOF)
+
+    async def serving(self) -> dict[str, bool]:
+        """Whether each member answers a read that needs a quorum. A recent answer is used again."""
+
+        async def answers(member: str) -> bool:
+            with suppress(TimeoutError, LedgerUnavailable):
+                return bool(await asyncio.wait_for(self._call(member, "kv/range", PROOF), TIMEOUT_S))
+            return False
+
+        async with self._surveying:
+            if time.monotonic() > self._surveyed_at + SURVEY_LASTS_S:
+                members = sorted(self._members)
+                self._serving = dict(zip(members, await asyncio.gather(*map(answers, members)), strict=True))
+                self._surveyed_at = time.monotonic()
+            return self._serving
 
     async def stream(self, path: str, request: Json) -> AsyncGenerator[bytes, None]:
         """The lines of a streamed answer, until it ends, breaks or falls silent. aiohttp's reader refuses long ones."""

@@ -86,6 +86,9 @@ class EtcdLedger:
             self._followers[key] = Follower(key, self._gateway, self._guard)
         return await self._followers[key].above(seen)
 
+    async def members(self) -> dict[str, bool]:
+        return await self._gateway.serving()
+
     async def close(self) -> None:
         for follower in self._followers.values():
             follower.task.cancel()

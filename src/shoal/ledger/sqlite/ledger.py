@@ -58,6 +58,9 @@ class SqliteLedger:
             if entry and entry.revision > seen:
                 return entry
 
+    async def members(self) -> dict[str, bool]:
+        return {}
+
     async def close(self) -> None:
         self._closed = True
         if self._line:

@@ -113,6 +113,8 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
 
 async def _save(parts: Parts, parsed: Parsed) -> Receipt:
     parts.keeper.live_relays.note(parsed)
+    if parts.keeper.calendar.settings.clock is None:
+        parts.relays.note(parsed)
     receipt = await parts.keeper.intake.take(parsed)
     parts.casework.sightings.note(parsed, receipt.rejected)
     if receipt.untimely:
