@@ -1,10 +1,15 @@
 """What a host's folder opens, while the host serves and after it has left."""
 
 import asyncio
+import json
 import shutil
+import ssl
 
 import pytest
+from aiohttp import web
 
+from shoal.access.gate import CONFIRM_EVERY_S
+from shoal.client.cluster import Cluster, Unavailable
 from tests.support.site import PATIENCE_S, START, Folder, Site, all_up, eventually, shoal
 
 
@@ -60,7 +65,7 @@ async def test_replacing_a_node_and_renewing_a_member_revoke_the_old_certificate
     await site.stop(3)
     await site.nodes("add", site.address(5), "--replace", "n2", "--no-wait")
     site.start(5)
-    assert "shoal nodes renew" in (await site.nodes("add", site.address(5), "--replace", "n2"))[1]
+    assert "shoal nodes renew" in (await site.nodes("add", site.address(5), "--replace", "n2", "--keep-etcd"))[1]
     await eventually(node.members, set())
     assert (await node.links("n2", nodes), await member.links("n2", nodes)) == (set(), set())
     assert await member.members() == {1, 2}
@@ -71,3 +76,59 @@ async def test_replacing_a_node_and_renewing_a_member_revoke_the_old_certificate
     site.start(3)
     await eventually(Folder(site, 3, "etcd-").members, {1, 2, 3})
     assert await member.members() == set()
+
+
+async def test_a_drained_host_loses_its_etcd_member_and_the_ledger_goes_on(site):
+    async def members_up():
+        return list(json.loads(await site.request("admin", "GET", "/v1/status"))["ledger_members"].values())
+
+    async def listed():
+        stays = Folder(site, 4)
+        async with stays.session() as session, session.post(stays.etcd(2, "v3/cluster/member/list"), json={}) as answer:
+            return sorted(member["name"] for member in (await answer.json())["members"])
+
+    node, member = Folder(site, 1), Folder(site, 1, "etcd-")
+    await eventually(members_up, [True, True, True])
+    assert "would stop without" in (await site.nodes("drain", "n0", "n1"))[1]
+    assert "a member short" in (await site.nodes("drain", "n0"))[1]
+    await eventually(listed, ["etcd1", "etcd2"])
+    await eventually(member.members, set())
+    assert await node.members() == set()
+
+    await asyncio.gather(*map(site.stop, (2, 3)))
+    for number in (2, 3):
+        site.start(number)
+    await eventually(members_up, [False, True, True])
+    site.hosts[1].terminate()
+    site.hosts[1].wait()
+    shutil.rmtree(site.root / "machine1")
+    site.start(1)
+    await eventually(members_up, [True, True, True])
+    assert await member.members() == set()
+
+
+async def test_clients_send_nothing_to_a_host_whose_certificate_is_revoked(site):
+    async def old_host(request):
+        tokens.append(request.headers.get("Authorization"))
+        return web.json_response({"serials": []})
+
+    tokens, stale = [], shutil.copytree(site.operator / "clients" / "analyst", site.root / "stale")
+    await site.stop(4)
+    assert (await site.nodes("renew", site.address(4)))[0] == 0
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(site.root / "machine4" / "cert.pem", site.root / "machine4" / "key.pem")
+    await (runner := web.ServerRunner(web.Server(old_host))).setup()
+    await web.TCPSite(runner, "127.0.0.4", site.port, ssl_context=context).start()
+    await asyncio.sleep(2 * CONFIRM_EVERY_S)
+    try:
+        async with Cluster.open(stale) as cluster:
+            assert b"serials" not in await cluster.request("GET", "/v1/allowlist", prefer=3)
+
+        updated = json.loads((site.operator / "clients" / "analyst" / "cluster.json").read_text())
+        (stale / "cluster.json").write_text(json.dumps(updated | {"nodes": updated["nodes"][3:]}))
+        async with Cluster.open(stale) as cluster:
+            with pytest.raises(Unavailable, match="certificate has been revoked"):
+                await cluster.request("GET", "/v1/allowlist", patience_s=0)
+    finally:
+        await runner.cleanup()
+    assert not any(tokens)

@@ -107,7 +107,7 @@ async def test_released_hosts_keep_their_tokens_until_those_are_revoked(tmp_path
             shoal("token", "revoke", name, *where)
         clock = json.loads(await site.request("admin", "GET", "/v1/status"))["now"]
         ticking = asyncio.create_task(site.tick(clock))
-        assert (await site.nodes("drain", "n0"))[0] == 0
+        assert (await site.nodes("drain", "n0", "--keep-etcd"))[0] == 0
         ticking.cancel()
         assert await with_member.links("n0", nodes) == set()
         await sites.eventually(with_member.members, {1, 2, 3})  # after the revocation of n4 they restart in turn

@@ -6,6 +6,7 @@ import math
 import time
 from collections.abc import Callable, Iterator
 
+from shoal.access.revoked import KeptSet
 from shoal.access.table import STAMP, AccessTable, Token, change_table, read_table, sha256_of
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Unavailable
@@ -19,11 +20,12 @@ CUT_OFF = "this node cannot reach the ledger, so it cannot tell whose access has
 
 
 class Gate:
-    def __init__(self, ledger: Ledger) -> None:
+    def __init__(self, ledger: Ledger, barred_from_ledger: KeptSet | None = None) -> None:
+        self._barred_from_ledger = barred_from_ledger
         self._ledger, self._revision, self._confirmed_at = ledger, 0, -math.inf
         self._tokens: dict[str, Token] = {}
         self._revoked_names: dict[str, str] = {}
-        self._revoked_certificates = frozenset[str]()
+        self.revoked_certificates = frozenset[str]()
         self._confirming, self._looking_up = Once[None, None](), Once[None, None]()
         self._looked_up_at = -math.inf
         self._inside: dict[object, tuple[Callable[[], bool], Callable[[], object]]] = {}
@@ -56,7 +58,7 @@ class Gate:
         return self._revoked_names.get(sha256_of(secret))
 
     def has_revoked(self, serial: str) -> bool:
-        return serial in self._revoked_certificates
+        return serial in self.revoked_certificates
 
     async def change(self, change: Callable[[AccessTable], AccessTable]) -> AccessTable:
         table = await change_table(self._ledger, change)
@@ -93,5 +95,7 @@ class Gate:
             table, self._revision = await read_table(self._ledger)
             self._tokens = {token.sha256: token for token in table.tokens}
             self._revoked_names = {token.sha256: token.name for token in table.revoked_tokens}
-            self._revoked_certificates = frozenset(table.revoked_certificates)
+            self.revoked_certificates = frozenset(table.revoked_certificates)
+            if self._barred_from_ledger:
+                self._barred_from_ledger.set(table.barred_from_ledger)
         self._confirmed_at = asked_at

@@ -56,13 +56,17 @@ def first_tokens(secrets: Mapping[Role, str], exposed: bool = False) -> list[Tok
 
 
 class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
-    """Certificates are named by their serial numbers, in hexadecimal. `members` has that of each etcd member."""
+    """Certificates are named by their serial numbers, in hexadecimal. `members` has that of each etcd member.
+
+    `retired_members` have had theirs revoked, and have not come back with another.
+    """
 
     format: Literal[1] = 1
     tokens: tuple[Token, ...]
     revoked_tokens: tuple[Token, ...] = ()
     revoked_certificates: tuple[str, ...] = ()
     members: dict[str, str] = {}
+    retired_members: tuple[str, ...] = ()
 
     @property
     def barred_from_ledger(self) -> set[str]:
@@ -96,10 +100,14 @@ class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
     def barring_everywhere(self, serials: Iterable[str]) -> "AccessTable":
         barred = set(serials)
         members = {name: serial for name, serial in self.members.items() if serial not in barred}
-        return replace(self.barring_from_nodes(barred), members=members)
+        retired = tuple(sorted({*self.retired_members, *self.members} - members.keys()))
+        return replace(self.barring_from_nodes(barred), members=members, retired_members=retired)
 
     def with_member(self, name: str, serial: str) -> "AccessTable":
-        return self if serial in self.revoked_certificates else replace(self, members=self.members | {name: serial})
+        if serial in self.revoked_certificates:
+            return self
+        retired = tuple(other for other in self.retired_members if other != name)
+        return replace(self, members=self.members | {name: serial}, retired_members=retired)
 
 
 async def read_table(ledger: Ledger) -> tuple[AccessTable, int]:

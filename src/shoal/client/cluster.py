@@ -18,7 +18,9 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
+from shoal.access.revoked import refusing
 from shoal.client.manifest import read_manifest
+from shoal.client.revocations import Revocations
 from shoal.records.receipt import Receipt
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, note
@@ -68,7 +70,10 @@ class _Node:
 class Cluster:
     """Every call of the interface is safe to repeat, so one that fails is made again on another node."""
 
-    def __init__(self, session: aiohttp.ClientSession, urls: Sequence[str], token: str) -> None:
+    def __init__(
+        self, session: aiohttp.ClientSession, urls: Sequence[str], token: str, revocations: Revocations | None = None
+    ) -> None:
+        self._revocations = revocations
         self.urls = list(urls)
         self._session = session
         self._headers = {"Authorization": f"Bearer {token}"}
@@ -84,18 +89,23 @@ class Cluster:
         if not token or not token.isprintable():
             raise CommandError(f"no usable token: set SHOAL_TOKEN, or put one in {directory}/cluster.json")
         ca = None if manifest.ca is None else Path(directory) / manifest.ca
-        async with cls.connect([node.url for node in manifest.nodes], token, ca) as cluster:
+        async with cls.connect([node.url for node in manifest.nodes], token, ca, manifest.revoked) as cluster:
             yield cluster
 
     @classmethod
     @contextlib.asynccontextmanager
-    async def connect(cls, urls: Sequence[str], token: str, ca: Path | None = None) -> AsyncIterator["Cluster"]:
-        connector = aiohttp.TCPConnector(limit=0, ssl=True if ca is None else ssl.create_default_context(cafile=ca))
+    async def connect(
+        cls, urls: Sequence[str], token: str, ca: Path | None = None, revoked: Sequence[str] = ()
+    ) -> AsyncIterator["Cluster"]:
+        revocations = Revocations(urls, revoked)
+        context = ca and refusing(ssl.create_default_context(cafile=ca), revocations)
+        connector = aiohttp.TCPConnector(limit=0, ssl=context or True)
         async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
-            cluster = cls(session, urls, token)
+            cluster = cls(session, urls, token, revocations if ca else None)
             try:
                 yield cluster
             finally:
+                revocations.close()
                 for node in cluster._nodes:
                     if node.probe:
                         node.probe.cancel()
@@ -140,6 +150,8 @@ class Cluster:
                 tried.clear()
                 await asyncio.sleep(RETRY_S)
             tried.add(node.url)
+            if self._revocations:
+                await self._revocations.keep_fresh(self._session)
             try:
                 return await self._while_alive(node, self._ask(node, method, path, params, data))
             except Refused as refusal:

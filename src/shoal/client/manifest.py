@@ -22,13 +22,17 @@ class ListedNode(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """`token` is the one that commands use. `ca` is a PEM file's path, from the manifest's folder."""
+    """`token` is the one that commands use. `ca` is a PEM file's path, from the manifest's folder.
+
+    `revoked` has the serial numbers of hosts' certificates that no longer count.
+    """
 
     token: str = ""
     tokens: dict[str, str] = {}
     ca: str | None = None
     nodes: list[ListedNode]
     etcd: list[ListedNode] = []
+    revoked: list[str] = []
 
 
 def read_manifest(directory: Path) -> Manifest:

@@ -24,9 +24,17 @@ def write_clients(directory: Path, secrets: Mapping[Role, str], nodes: Sequence[
 
 
 def list_nodes(directory: Path, nodes: Sequence[ListedNode]) -> None:
+    _change_all(directory, nodes=[*nodes])
+
+
+def list_revoked(directory: Path, serials: Sequence[str]) -> None:
+    _change_all(directory, revoked=[*serials])
+
+
+def _change_all(directory: Path, **fields: object) -> None:
     """In the operator's folder and those under `clients`. Their tokens stay."""
     for path in (directory / FILE_NAME, *directory.glob(f"{CLIENTS}/*/{FILE_NAME}")):
-        write_private(path, replace(read_manifest(path.parent), nodes=[*nodes]))
+        write_private(path, replace(read_manifest(path.parent), **fields))
 
 
 def require_replaceable(cluster: Path, folder: Path) -> None:
@@ -54,4 +62,5 @@ def _write_folder(cluster: Path, folder: Path, secret: str) -> None:
     if manifest.ca:
         shutil.copyfile(cluster / manifest.ca, folder / FILES.ca)
     nodes = [ListedNode(node.name, node.url) for node in manifest.nodes]
-    write_private(folder / FILE_NAME, Manifest(token=secret, ca=manifest.ca and FILES.ca, nodes=nodes))
+    ca = manifest.ca and FILES.ca
+    write_private(folder / FILE_NAME, Manifest(token=secret, ca=ca, nodes=nodes, revoked=manifest.revoked))

@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
+from shoal.access.revoked import refusing
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
 from shoal.ledger.etcd.gateway import HEADERS
 from shoal.ledger.etcd.restart import Report, Waiting
@@ -56,10 +57,13 @@ async def reporting(config: EtcdConfig, report: Callable[[], Waiting]) -> AsyncI
 
 
 class Peers:
+    """`barred` has the serial numbers of revoked certificates. A member that shows one is taken to be silent."""
+
     def __init__(self, config: EtcdConfig) -> None:
-        self._config = config
+        self._config, self.barred = config, set[str]()
+        self.context = refusing(client_context(config.tls), self.barred)
         self.session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=client_context(config.tls), force_close=True),
+            connector=aiohttp.TCPConnector(ssl=self.context, force_close=True),
             headers=HEADERS,
             timeout=aiohttp.ClientTimeout(total=ANSWER_S),
         )
@@ -79,9 +83,9 @@ class Peers:
     async def members(self, through: EtcdMember) -> list[Listed]:
         return (await self.call(through, "cluster/member/list", {}, Listing)).members
 
-    async def remove_me(self, through: EtcdMember) -> None:
+    async def remove(self, member: EtcdMember, through: EtcdMember) -> None:
         for listed in await self.members(through):
-            if self._config.me.peer_url in listed.peer_urls:
+            if member.peer_url in listed.peer_urls:
                 await self.call(through, "cluster/member/remove", {"ID": listed.id}, Listing)
 
     async def add_me(self, through: EtcdMember) -> dict[str, str]:

@@ -12,12 +12,13 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from shoal.access.revoked import KeptSet
 from shoal.access.table import change_table
 from shoal.deploy.certificates import LIFETIME
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
-from shoal.deploy.etcd_peers import Peers
+from shoal.deploy.etcd_peers import TROUBLE, Peers
 from shoal.ledger.etcd.ledger import EtcdLedger
-from shoal.node.tls import client_context, serial_of
+from shoal.node.tls import serial_of
 from shoal.runtime.tasks import PASSING
 
 LOOK_EVERY_S = 1.0
@@ -27,30 +28,36 @@ TURN_S = 10.0  # longer than etcd takes to stop and start
 class Revocations:
     """etcd reads its list at each handshake, but never looks again at a connection that is open.
 
-    So when the list has grown, the members take turns to start again.
+    So when the list has grown, the members take turns to start again. Nor does etcd check the members that it calls,
+    so one whose certificate is revoked is taken out of the cluster. `retired` names those, until they are replaced.
     """
 
     def __init__(self, config: EtcdConfig, peers: Peers) -> None:
-        self._config, self._peers, self._context = config, peers, client_context(config.tls)
+        self._config, self._peers, self._barred = config, peers, peers.barred
+        self.retired = KeptSet(Path(config.dir, "retired-members"))
         self._serial, self._restart_at = serial_of(config.tls.cert), math.inf
-        self._barred = _read(config.revocation_list)
-        self._write(self._barred)
+        self._write(_read(config.revocation_list))
 
     async def follow(self) -> None:
-        while True:
+        """Ends once this member's own certificate is revoked."""
+        while self._serial not in self._barred:
             await self.learn(self._config.members)
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def learn(self, sources: Sequence[EtcdMember]) -> None:
         """Also notes this member's certificate in the ledger, so that draining its host's node leaves it valid."""
-        ledger = EtcdLedger([member.client_url for member in sources], self._context)
+        ledger = EtcdLedger([member.client_url for member in sources], self._peers.context)
         try:
-            with contextlib.suppress(*PASSING, OSError):
+            with contextlib.suppress(*PASSING, *TROUBLE):
                 table = await change_table(ledger, lambda table: table.with_member(self._config.name, self._serial))
                 if not (barred := table.barred_from_ledger) <= self._barred:
                     self._write(self._barred | barred)
                     turn = self._config.members.index(self._config.me) + 1
                     self._restart_at = min(self._restart_at, time.monotonic() + turn * TURN_S)
+                for member in self._config.others:
+                    if member.name in table.retired_members and member.name not in self.retired:
+                        await self._peers.remove(member, self._config.me)
+                self.retired.set(table.retired_members)
         finally:
             await ledger.close()
 
@@ -58,11 +65,12 @@ class Revocations:
         self._restart_at = math.inf
 
     async def needs_restart(self) -> bool:
-        """Never while another member is down, since the ledger would stop."""
+        """Never while another member is down, since the ledger would stop. A retired one is not waited for."""
         if time.monotonic() < self._restart_at:
             return False
         self._restart_at = time.monotonic() + len(self._config.members) * TURN_S
-        return all(await asyncio.gather(*map(self._peers.has_quorum, self._config.others)))
+        others = (member for member in self._config.others if member.name not in self.retired)
+        return all(await asyncio.gather(*map(self._peers.has_quorum, others)))
 
     def _write(self, serials: Set[str]) -> None:
         """The member signs it, as etcd takes only the serial numbers from its own file."""
@@ -77,7 +85,7 @@ class Revocations:
         signed, draft = listing.next_update(now + LIFETIME).sign(key, hashes.SHA256()), path.with_suffix(".draft")
         draft.write_bytes(signed.public_bytes(serialization.Encoding.DER))
         draft.replace(path)
-        self._barred = set(serials)
+        self._barred.update(serials)
 
 
 def _read(path: Path) -> set[str]:

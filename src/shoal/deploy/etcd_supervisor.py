@@ -66,6 +66,7 @@ class Supervisor:
 
     async def supervise(self) -> None:
         await first_done(self._keep_running(), self._revocations.follow())
+        self._say("stopping: this member's certificate has been revoked")
 
     async def _keep_running(self) -> None:
         failures = 0
@@ -105,6 +106,8 @@ class Supervisor:
     async def _prepare(self) -> list[str] | None:
         """Readies the disk and gives etcd's command line, or None if it may not start yet."""
         reports = await self._peers.reports() | {self._config.name: self._state}
+        retired = self._revocations.retired
+        reports = {name: report for name, report in reports.items() if report != "silent" or name not in retired}
         if not self._state.saw_all_blank and (through := await self._member_with_quorum(reports)):
             return await self._join(through)
         if all_blank(reports):
@@ -122,7 +125,7 @@ class Supervisor:
 
     async def _member_with_quorum(self, reports: dict[str, Report]) -> EtcdMember | None:
         """Two may be a quorum even of five, since a member that rejoins leaves first. One never is."""
-        running = [member for member in self._config.others if reports[member.name] == "running"]
+        running = [member for member in self._config.others if reports.get(member.name) == "running"]
         if len(running) < 2:
             return None
         answers = await asyncio.gather(*map(self._peers.has_quorum, running))
@@ -132,7 +135,7 @@ class Supervisor:
         self._say("starting: the others have a quorum, so this member joins them afresh, with an empty disk")
         await self._revocations.learn([through])
         try:
-            await self._peers.remove_me(through)
+            await self._peers.remove(self._config.me, through)
             self._wipe()
             return etcd_argv(self._config, "existing", await self._peers.add_me(through), self._space.quota)
         except TROUBLE as error:

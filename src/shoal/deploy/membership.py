@@ -15,7 +15,7 @@ from shoal.deploy.certificates import FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment, editing
 from shoal.deploy.hosts import Host, require_distinct
 from shoal.deploy.local.layout import LocalFolder
-from shoal.deploy.revoking import remove_node, retire_folders
+from shoal.deploy.revoking import can_spare, host_of, members_leaving, remove_node, retire_folders
 from shoal.node.tls import Shown, serial_of
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note, some
@@ -31,7 +31,7 @@ class _Nodes(msgspec.Struct):
     nodes: list[Member]
 
 
-async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait: bool) -> None:
+async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait: bool, keep_etcd: bool) -> None:
     """A node joins only once it answers: until then it would leave its crews a member short."""
     require_distinct(hosts)
     Deployment.read(directory)
@@ -39,7 +39,7 @@ async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait
         roster = await _roster(cluster)
         if replaced is not None:
             _require_listed(replaced, roster)
-        await retire_folders(directory, cluster, roster.values())
+        await retire_folders(directory, cluster, roster.values(), keep_etcd)
         revoked = set((await cluster.get("/v1/revocations", Revocation)).serials)
         waiting = await _join_those_up(directory, cluster, _prepare(directory, hosts, replaced, roster, revoked))
         for node, folder in waiting.items():
@@ -53,7 +53,8 @@ async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait
             await asyncio.sleep(POLL_S)
             waiting = await _join_those_up(directory, cluster, waiting)
         if replaced is not None and not waiting:
-            await retire_folders(directory, cluster, [node for node in roster.values() if node.name != replaced])
+            staying = [node for node in roster.values() if node.name != replaced]
+            await retire_folders(directory, cluster, staying, keep_etcd)
 
 
 def _prepare(
@@ -111,12 +112,14 @@ async def _join_those_up(directory: Path, cluster: Cluster, folders: dict[Member
     return {node: folder for node, folder in folders.items() if node not in up}
 
 
-async def drain(directory: Path, names: Sequence[str], wait: bool) -> None:
+async def drain(directory: Path, names: Sequence[str], wait: bool, keep_etcd: bool) -> None:
     is_deployed = (directory / DEPLOYMENT_FILE).exists()
     async with Cluster.open(directory) as cluster:
         roster = await _roster(cluster)
         for name in set(names) - {node.name for node in (Deployment.read(directory).nodes if is_deployed else [])}:
             _require_listed(name, roster)
+        if is_deployed and not keep_etcd:
+            await _require_spare_members(directory, cluster, names, roster)
         for name in [name for name in names if name in roster]:
             await cluster.request("DELETE", f"/v1/nodes/{quote(name, safe='')}")
             note(f"Draining {name}. Do not stop it before it has left; stopping this command changes nothing.")
@@ -128,17 +131,29 @@ async def drain(directory: Path, names: Sequence[str], wait: bool) -> None:
         if is_deployed:
             with editing(directory) as (deployment, _):
                 deployment.nodes = [node for node in deployment.nodes if node.name not in names]
-            await retire_folders(directory, cluster, roster.values())
+            await retire_folders(directory, cluster, roster.values(), keep_etcd)
     for name in names:
         if not is_deployed:  # `shoal up` would start it again when it resumes, and wait for it in vain
             LocalFolder(directory).config_file(name).unlink(missing_ok=True)
-        note(f"{name} has left the cluster. Its host can be stopped, unless it also runs an etcd member.")
+        note(f"{name} has left the cluster.")
 
 
-async def tidy(directory: Path) -> None:
+async def _require_spare_members(
+    directory: Path, cluster: Cluster, names: Sequence[str], roster: dict[str, Member]
+) -> None:
+    folders = [directory / HOSTS / host_of(roster[name]).folder for name in names if name in roster]
+    leaving = members_leaving(folders, [node for node in roster.values() if node.name not in names])
+    if leaving and not await can_spare(cluster, leaving.values()):
+        raise CommandError(
+            f"the ledger would stop without the etcd member in {', '.join(folder.name for folder in leaving)}; "
+            "bring back the members that are down first, or give --keep-etcd to drain only the node"
+        )
+
+
+async def tidy(directory: Path, keep_etcd: bool) -> None:
     Deployment.read(directory)
     async with Cluster.open(directory) as cluster:
-        await retire_folders(directory, cluster, (await _roster(cluster)).values())
+        await retire_folders(directory, cluster, (await _roster(cluster)).values(), keep_etcd)
 
 
 async def _roster(cluster: Cluster) -> dict[str, Member]:

@@ -12,6 +12,7 @@ from aiohttp import web
 from shoal.access.audit import Audit
 from shoal.access.gate import Gate
 from shoal.access.leavers import note_use
+from shoal.access.revoked import KeptSet, refusing
 from shoal.access.service import Access
 from shoal.access.table import first_tokens, found_table
 from shoal.casework.service import Casework
@@ -61,10 +62,9 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> None:
         stack.enter_context(sole_use(folder / "lock", OSError(f"another node is already running in {folder}")))
         store = Store(folder)
         stack.callback(store.close)
-        ledger_tls = config.ledger_tls or config.tls
-        ledger = open_ledger(
-            config.ledger, client_context(ledger_tls) if ledger_tls else None, folder / "ledger-revision"
-        )
+        ledger_tls, barred = config.ledger_tls or config.tls, KeptSet(folder / "revoked-certificates")
+        context = refusing(client_context(ledger_tls), barred) if ledger_tls else None
+        ledger = open_ledger(config.ledger, context, folder / "ledger-revision")
         stack.push_async_callback(ledger.close)
         readiness = Readiness()
         runner = runner_of(_application(config, readiness))
@@ -73,7 +73,9 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> None:
         tls = server_context(config.tls) if config.tls else None
         await web.TCPSite(runner, config.host, config.port, ssl_context=tls, backlog=2048).start()
         async with Audit(ledger).writing() as audit:
-            await first_done(stop.wait(), _live(config, me, ledger, store, audit, forker, readiness))
+            await first_done(
+                stop.wait(), _live(config, me, ledger, Gate(ledger, barred), store, audit, forker, readiness)
+            )
 
 
 def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
@@ -87,7 +89,14 @@ def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
 
 
 async def _live(
-    config: NodeConfig, me: Member, ledger: Ledger, store: Store, audit: Audit, forker: Forker, readiness: Readiness
+    config: NodeConfig,
+    me: Member,
+    ledger: Ledger,
+    gate: Gate,
+    store: Store,
+    audit: Audit,
+    forker: Forker,
+    readiness: Readiness,
 ) -> None:
     calendar = Calendar(ledger)
     await keep_trying(lambda: calendar.join(config.settings, config.founders, time.time()), "read the ledger")
@@ -95,7 +104,7 @@ async def _live(
         readiness.waiting_for = f"the roster to list {me.name} at {me.url}"
         await asyncio.sleep(0.5)
         await keep_trying(calendar.refresh, "read the ledger")
-    gate = await keep_trying(lambda: _open_gate(config, me, ledger, calendar), "read the tokens")
+    await keep_trying(lambda: _open_gate(gate, config, me, ledger, calendar), "read the tokens")
 
     dispatcher, tls = Dispatcher(), client_context(config.tls) if config.tls else None
     links = Links(
@@ -132,11 +141,10 @@ async def _live(
     await first_done(keeper.until_retired(), together(duties))
 
 
-async def _open_gate(config: NodeConfig, me: Member, ledger: Ledger, calendar: Calendar) -> Gate:
+async def _open_gate(gate: Gate, config: NodeConfig, me: Member, ledger: Ledger, calendar: Calendar) -> None:
     await found_table(ledger, first_tokens(config.tokens, exposed=True) if config.tokens else config.first_tokens)
-    await (gate := Gate(ledger)).require(0)
+    await gate.require(0)
     if config.tls:
         if gate.has_revoked(serial := serial_of(config.tls.cert)):
             raise OSError(f"{config.tls.cert} has been revoked; copy this host's folder from the operator's again")
         await note_use(ledger, calendar.roster, me, serial)
-    return gate

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from cryptography import x509
 from yarl import URL
 
+from shoal.access.revoked import serial_in
 from shoal.node.config import Tls
 
 
@@ -22,7 +23,7 @@ class Shown(NamedTuple):
         """From `getpeercert`."""
         names = certificate.get("subjectAltName", ())
         hosts = (str(ipaddress.ip_address(name.strip())) if kind == "IP Address" else name for kind, name in names)
-        return cls(f"{int(certificate['serialNumber'], 16):x}", frozenset(hosts))
+        return cls(serial_in(certificate), frozenset(hosts))
 
     def is_for(self, url: str) -> bool:
         return URL(url).raw_host in self.hosts

@@ -23,6 +23,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     tidy = actions.add_parser("tidy", help="revoke the certificates of hosts that left under release 0.1.0")
     for action in (add, drain):
         action.add_argument("--no-wait", action="store_true", help="start the change; run it again to finish")
+    for action in (add, drain, tidy):
+        action.add_argument("--keep-etcd", action="store_true", help="a host that leaves keeps its etcd member")
     for action in (add, drain, renew, tidy):
         options.add_cluster(action)
 
@@ -33,11 +35,12 @@ def run(arguments: argparse.Namespace) -> int:
             hosts = [*map(parse_host, arguments.host), *(read_hosts(arguments.hosts) if arguments.hosts else [])]
             if not hosts or (arguments.replace and len(hosts) > 1):
                 raise CommandError("name the hosts to add, or with --replace exactly one")
-            asyncio.run(membership.add(arguments.cluster, hosts, arguments.replace, not arguments.no_wait))
+            wait = not arguments.no_wait
+            asyncio.run(membership.add(arguments.cluster, hosts, arguments.replace, wait, arguments.keep_etcd))
         case "drain":
-            asyncio.run(membership.drain(arguments.cluster, arguments.name, not arguments.no_wait))
+            asyncio.run(membership.drain(arguments.cluster, arguments.name, not arguments.no_wait, arguments.keep_etcd))
         case "renew":
             asyncio.run(revoking.renew(arguments.cluster, parse_host(arguments.host)))
         case "tidy":
-            asyncio.run(membership.tidy(arguments.cluster))
+            asyncio.run(membership.tidy(arguments.cluster, arguments.keep_etcd))
     return 0

@@ -8,11 +8,14 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from shoal.access import revoked
 from shoal.access.calls import MOST_EVENTS, USUAL_EVENTS, ListedToken, NewToken, Revocation
+from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
 from shoal.access.table import NAME, AccessTable, BadChange, Token, read_table
 from shoal.node.http.records import Epoch
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
+from shoal.runtime.network import Unavailable
 
 routes = web.RouteTableDef()
 
@@ -56,6 +59,14 @@ async def revoke_token(request: web.Request) -> web.Response:
 async def list_revocations(request: web.Request) -> web.Response:
     table, _ = await read_table(parts_of(request).keeper.ledger)
     return json(Revocation(list(table.revoked_certificates)))
+
+
+@routes.get(revoked.PATH)
+async def tell_revocations(request: web.Request) -> web.Response:
+    """It takes no token, since a client asks before it trusts any node with one. It never reads the ledger."""
+    if not (gate := parts_of(request).access.gate).holds(TOKEN_LEASE_S):
+        raise Unavailable(CUT_OFF)
+    return json(Revocation(sorted(gate.revoked_certificates)))
 
 
 @routes.post("/v1/revocations")

@@ -131,6 +131,8 @@ OPERATIONS = [
               ADMIN, list[Webhook]),
     Operation("readHealth", "GET /healthz", "Say whether this node is ready",
               ANYONE, Health, errors=(503,)),
+    Operation("readRevoked", "GET /revoked", "List the certificates that a client must refuse",
+              ANYONE, Revocation, errors=(503,)),
     Operation("readDescription", "GET /openapi.json", "Read this description",
               ANYONE, "application/json"),
     Operation("readConsole", "GET /", "Load the console",

@@ -1,0 +1,77 @@
+"""Which hosts' certificates a client refuses: those in its `cluster.json`, and those that the nodes tell it of."""
+
+import asyncio
+import contextlib
+import math
+import random
+import time
+from collections import Counter
+from collections.abc import Sequence
+
+import aiohttp
+import msgspec
+
+from shoal.access.calls import Revocation
+from shoal.access.revoked import PATH
+
+NODES_ASKED = 5
+ENOUGH_ANSWERS = 3
+PATIENCE_S = 2.0
+ASK_EVERY_S = 30.0
+
+
+class Revocations:
+    """A revoked host may itself be asked, and lie. So a certificate is refused if half of the answers list it."""
+
+    def __init__(self, urls: Sequence[str], listed: Sequence[str]) -> None:
+        self._urls, self._known, self._doubted = urls, set(listed), set[str]()
+        self._learnt_at = -math.inf
+        self._learning: asyncio.Task[None] | None = None
+
+    def __contains__(self, serial: object) -> bool:
+        return serial in self._known or serial in self._doubted
+
+    async def keep_fresh(self, session: aiohttp.ClientSession) -> None:
+        """Call it before sending a token. A client in steady use renews its list without waiting for it."""
+        age_s = time.monotonic() - self._learnt_at
+        if age_s > ASK_EVERY_S:
+            if self._learning is None or self._learning.done():
+                self._learning = asyncio.create_task(self._learn(session))
+            if age_s > 2 * ASK_EVERY_S:
+                await asyncio.shield(self._learning)
+
+    def close(self) -> None:
+        if self._learning:
+            self._learning.cancel()
+
+    async def _learn(self, session: aiohttp.ClientSession) -> None:
+        answers: list[set[str]] = []
+        asked = [
+            asyncio.create_task(_ask(session, url))
+            for url in random.sample(self._urls, min(NODES_ASKED, len(self._urls)))
+        ]
+        try:
+            for answer in asyncio.as_completed(asked):
+                if (serials := await answer) is not None:
+                    answers.append(serials)
+                if len(answers) == ENOUGH_ANSWERS:
+                    break
+        finally:
+            for task in asked:
+                task.cancel()
+        votes = Counter(serial for answer in answers for serial in answer)
+        self._known |= {serial for serial, count in votes.items() if count > 1}
+        self._doubted = {serial for serial, count in votes.items() if 2 * count >= len(answers)}
+        if answers:
+            self._learnt_at = time.monotonic()
+
+
+async def _ask(session: aiohttp.ClientSession, url: str) -> set[str] | None:
+    """It sends no token. A node of release 0.2.0 has no such list."""
+    with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+        async with asyncio.timeout(PATIENCE_S), session.get(url.rstrip("/") + PATH) as response:
+            if response.status == 404:
+                return set()
+            response.raise_for_status()
+            return set(msgspec.json.decode(await response.read(), type=Revocation).serials)
+    return None
