@@ -7,7 +7,7 @@ import argparse
 import contextlib
 import json
 import random
-from collections import Counter, defaultdict
+from collections import defaultdict
 from itertools import groupby
 
 import msgspec
@@ -17,8 +17,9 @@ from shoal.native import blobs, speakers
 from shoal.native.copies import RecordSet, distinct
 from shoal.native.lines import count_line_feeds
 from shoal.records.parse import ROW, parse
-from shoal.records.record import Alias, Heard, Message, Stamp, decode, encode, stable_hash
+from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
 from shoal.records.table import Table
+from shoal.windows.rows import rows_of
 from tests.native import reference
 from tests.native.counting import check_counting
 from tests.native.scanning import check_table, some_chat
@@ -119,8 +120,10 @@ def check_blobs(rng, records):
     assert distinct(blob) == b"".join(dict.fromkeys(records))
     seen = RecordSet()
     seen.add(b"".join(known))
-    assert (len(seen), seen.nbytes) == (len(set(known)), sum(map(len, set(known))))
-    assert seen.lacking(blob) == b"".join(record for record in dict.fromkeys(records) if record not in known)
+    assert len(seen) == len(set(known))
+    others = b"".join(record for record in dict.fromkeys(records) if record not in known)
+    assert (seen.lacking(blob), seen.meet(blob), seen.meet(blob), seen.lacking(blob)) == (others, others, b"", others)
+    assert (seen.add(blob), seen.lacking(blob), len(seen)) == (b"", b"", len({*known, *records}))
 
     broken = damaged(rng, blob)
     for call in (blobs.split, blobs.times, blobs.listed, blobs.ordered, distinct, seen.lacking, seen.add):
@@ -153,21 +156,14 @@ def check_speakers(rng, records):
         speakers.nicks(damaged(rng, blob))
 
 
-def check_quota(rng, records):
-    def account(record):
-        return stable_hash(each.user) + isinstance(each, Alias) if hasattr(each := decode(record), "user") else None
-
-    records, most, spent, expected = [*records, encode(Heard("r", 1.0))], rng.choice((1, 200, 5000)), {}, Counter()
-    for _ in range(3):
-        wave = rng.choices(records, k=rng.randrange(9))
-        over = {account(record) for record in wave if expected[account(record)] >= most}
-        kept = [record for record in wave if account(record) not in over]
-        assert speakers.admit(b"".join(wave), spent, most, 7) == (b"".join(kept), over)
-        for record in filter(account, kept):
-            expected[account(record)] += len(record) + 7
-        assert spent == expected
+def check_rows(rng, records):
+    records = [*records, encode(Heard("r", 1.0))]
+    blob = b"".join(records)
+    found = [(blob[row["start"] :][: row["size"]], row["ts"], row["name_hash"]) for row in rows_of(blob)]
+    decoded = zip(records, map(decode, records), strict=True)
+    assert found == [(raw, each.ts, stable_hash(each.user) if hasattr(each, "user") else 0) for raw, each in decoded]
     with contextlib.suppress(ValueError):
-        speakers.admit(damaged(rng, b"".join(records)), spent, most, 7)
+        speakers.rows(damaged(rng, blob))
 
 
 def main():
@@ -181,7 +177,7 @@ def main():
         check_dealing(parsed, rng.choice((1, 12, 400)))
         check_blobs(rng, parsed.records)
         check_speakers(rng, parsed.records)
-        check_quota(rng, parsed.records)
+        check_rows(rng, parsed.records)
         check_tables(rng, parsed.records)
         if rng.random() < 0.1:
             check_counting(rng.randrange(2**32))

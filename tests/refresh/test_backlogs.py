@@ -19,8 +19,10 @@ from shoal.windows.seal.seals import MOST_LATE_RUNS, Seal, as_runs
 from shoal.windows.settings import Settings, Window
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
+from tests.simulation.faults import in_force
 from tests.simulation.history import counted_in
 from tests.simulation.stage import WINDOW_S, perform
+from tests.simulation.weather import Storm
 from tests.simulation.world import EPOCH, World
 
 
@@ -103,6 +105,29 @@ def test_a_slot_that_was_opened_before_an_outage_is_down_too():
         assert {each.state for each in answer.coverage.windows if each.start < answer.end} == {"down"}
 
     World(0, Settings(lanes=2, window_s=10, every_s=20, horizon_s=20, grace_s=0), 3).run(script)
+
+
+@pytest.mark.parametrize("stops", ["nodes", "ledger"])
+def test_an_outage_that_ends_before_its_slot_is_due_is_listed(stops):
+    async def script(world):
+        clients, machines = Clients(world), list(world.machines.values())
+        await asyncio.sleep(65 - world.loop.now)
+        assert await clients.send(machines[0].node, [clients.line(clients.now())])
+        world.promises.faulty.update(machine.name for machine in machines)
+        with in_force(world.weather.ledger, Storm(loss=1.0)):
+            for machine in machines * (stops == "nodes"):
+                world.stop(machine)
+            await asyncio.sleep(30)
+        for machine in machines:
+            world.start(machine)
+        await asyncio.sleep(200)
+        await converge(world)
+        (outage,) = world.promises.history.page.outages
+        assert 60 <= outage.start - EPOCH <= 65 and 95 <= outage.end - EPOCH <= 99
+        results = [each for each in world.promises.history.newest.values() if each.start <= outage.start < each.end]
+        assert [each.coverage.outages for each in results] == [[outage]]
+
+    World(0, Settings(lanes=2, window_s=120, every_s=120, horizon_s=120), 3).run(script)
 
 
 def test_an_outage_shows_and_its_backlog_is_counted():

@@ -9,6 +9,7 @@ from shoal.refresh.work import tables
 from shoal.windows.calendar import Page
 from shoal.windows.seal.contents import Contents, pack
 from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.sources import Source, StoredObject, sources_of
 from shoal.windows.settings import Settings, Window
 
 
@@ -17,7 +18,7 @@ async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
         return SimpleNamespace(slot=seal.slot, nbytes=seal.records * (5000 if seal.slot == 9 else 300))
 
     def seal(slot):
-        return Seal(lane=0, slot=slot, owner="n0", holders=("n0",), records=400, digest="0")
+        return Source(0, slot, slot, slot, 400, (StoredObject(str(slot), ("n0",)),))
 
     monkeypatch.setattr(tables, "MOST_QUERY_RECORDS", 1000)
     load = (memory := tables.QueryMemory()).bounding(loaded)
@@ -61,6 +62,7 @@ async def test_the_next_refreshs_tables_and_stubs_are_made_once_for_own_lanes(cl
     await asyncio.sleep(0.01)
     wanted = [seals[lane, slot] for slot in reversed([*without, *with_words]) for lane in (0, 2)]
     assert fetched == [seal.digest for seal in wanted]
+    wanted = [sources_of([seal], range(18), settings)[0] for seal in wanted]
     assert [bool(made.if_ready(seal)) for seal in wanted] == [seal.slot in with_words for seal in wanted]
     names = [[name for each in (await made.stubs(seal)).stubs() for name in each.names] for seal in wanted * 2]
     assert names == [["ann"]] * 2 * len(fetched)

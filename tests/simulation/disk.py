@@ -1,9 +1,13 @@
 """A disk that syncs some time after each write, and can fill up, rot or lose power."""
 
+import io
 from collections import Counter, deque
 
 from shoal.runtime.network import Unavailable
+from shoal.windows.store.interface import START, Batches, Bookmark
 from tests.simulation.loop import settle
+
+PAGE_BATCHES = 6
 
 
 class Platter:
@@ -32,7 +36,7 @@ class Disk:
     def __init__(self, world, node):
         self._world, self._node, self._machine, self._platter = world, node, node.machine, node.machine.platter
         self._copies = {digest: copy for digest, (copy, _) in self._platter.objects.items()}
-        self._queue, self._appended = deque(), Counter()
+        self._queue, self._appended = deque(), Counter({key: len(some) for key, some in self._platter.batches.items()})
 
     def append(self, window, batch):
         def write():
@@ -43,11 +47,21 @@ class Disk:
         self._need_room()
         return self._request(write)
 
-    async def read(self, window):
+    def size(self, window):
+        return sum(len(batch or b"") for batch in self._platter.batches.get(window, []))
+
+    def scratch(self):
+        return io.BytesIO()
+
+    async def read(self, window, after=START):
         def read():
-            batches = self._platter.batches.get(window, [])
-            sound = [batch for batch in batches if batch is not None]
-            return sound, len(batches) == len(sound) >= self._appended[window]
+            batches, stop = self._platter.batches.get(window, []), after.row + PAGE_BATCHES
+            sound = [batch for batch in batches[after.row : stop] if batch is not None]
+            found = after.batches + len(sound)
+            is_damaged = after.is_damaged or None in batches[after.row : stop]
+            if stop < len(batches):
+                return Batches(sound, False, Bookmark(stop, found, is_damaged))
+            return Batches(sound, not is_damaged and found >= self._appended[window], None)
 
         return await self._request(read)
 

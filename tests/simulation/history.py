@@ -1,5 +1,7 @@
 """What has truly happened, as no node can know it: every ledger write, every sync and every acknowledgement."""
 
+import bisect
+import itertools
 from collections import defaultdict
 
 import msgspec
@@ -23,6 +25,7 @@ class History:
         self.acknowledged = defaultdict(set)  # the records of each window
         self.receipted = set()  # the records that a client was told are saved
         self.open_queries = 0
+        self.up_at = []  # each second at which the machines and the weather let the cluster run
         self._contents = {}
 
     def contents(self, window):
@@ -33,6 +36,12 @@ class History:
                 record for part in parts for record in (*part.messages, *map(encode, part.aliases))
             }
         return self._contents[window]
+
+    def was_up_between(self, start, end):
+        """For how many seconds in a row."""
+        times = self.up_at[bisect.bisect_left(self.up_at, start) : bisect.bisect_left(self.up_at, end)]
+        runs = itertools.groupby(round(at - place) for place, at in enumerate(each - times[0] for each in times))
+        return max((len(list(run)) for _, run in runs), default=0)
 
     def result_in(self, digest):
         published = msgspec.json.decode(zstandard.decompress(self.blobs[digest]), type=Published)
@@ -61,6 +70,10 @@ class History:
     def is_retained(self, copy):
         if copy.kind == "result":
             return copy.serial >= self.head.oldest
+        if copy.kind == "late":
+            return any(
+                part.digest == copy.digest and part.last >= self.page.floor for part in self.seals[copy[1:3]].parts
+            )
         return copy.serial >= (self.page.alias_floor if copy.kind == "aliases" else self.page.floor)
 
 

@@ -75,8 +75,8 @@ class Node(Process):
                 self.world.crashed(RuntimeError("a duty was cancelled") if life.cancelled() else life.exception())
             self.world.stop(self.machine)
 
-    async def _load(self, seal):
-        return unpack(await self.keeper.objects.fetch(seal.digest, seal.holders, seal.lane)).messages
+    async def _load(self, source):
+        return unpack(await source.fetch(self.keeper.objects)).messages
 
     async def _count(self, job):
         """`other_names` carries what was counted, for the checker."""

@@ -26,6 +26,8 @@ FORGOT_EARLY = "the floor passed a retained range or its look-back"
 UNCOUNTED = "an acknowledged message is in no range's newest version"
 FAILED = "a range was published as failed, though fewer than two nodes had"
 WENT_BACK = "something went back"
+INVENTED = "the cluster is said to have been down while it ran"
+NOTICED_WITHIN_S = 8  # an outage is listed from the last heartbeat before it, to the first one after
 UNSEALED = "an unsealed window was answered for"
 
 
@@ -64,6 +66,12 @@ class Promises:
                     self._acknowledged(window, [each for each in split(records) if not each.startswith(of_relays)])
 
     def _acknowledged(self, window, records):
+        """A copy of a record that an earlier window has sealed is acknowledged as that window's."""
+        for earlier in [each for each in self.history.seals if each.lane == window.lane and each.slot < window.slot]:
+            sealed = [each for each in records if each in self.history.contents(earlier)]
+            if sealed := [each for each in sealed if len(self.history.synced[window, each]) < 2]:
+                self.history.acknowledged[earlier].update(sealed)
+                records = [each for each in records if each not in sealed]
         self.history.acknowledged[window].update(records)
         self._check_seal_is_whole(window)
         lanes = self.history.page.settings.lanes_in(window.slot)
@@ -147,6 +155,8 @@ class Promises:
         if page.floor > before.floor and not self.may_fail:
             uncounted = history.uncounted(page.floor)
             self._check(not uncounted or self._has_waited(), UNCOUNTED, uncounted, "and has expired")
+        for outage in set(page.outages[-1:]) - set(before.outages):
+            self._check(history.was_up_between(outage.start, outage.end) <= NOTICED_WITHIN_S, INVENTED, outage)
         history.page = page
         history.opened |= opened
 
@@ -221,6 +231,16 @@ class Promises:
         self._check(not omitted, MISCOUNTED, "a query omits", sorted(omitted))
         self.history.open_queries += bool(result.coverage.open_windows)
 
+    def _check_was_down(self, window, name):
+        """By the machines and the weather, and not by the calendar. An opened slot is down only if all of it was."""
+        history, start, end = self.history, window.start, window.start + self._settings.window_s
+        if self._settings.slot(start) in history.opened:
+            was_up = history.was_up_between(start, end) > NOTICED_WITHIN_S
+        else:
+            start, end = start - NOTICED_WITHIN_S, end + NOTICED_WITHIN_S
+            was_up = history.was_up_between(start, end) >= end - start
+        self._check(not was_up and not window.records, INVENTED, name, window)
+
     def _windows(self, result, state):
         slot = self._settings.slot
         return {Window(each.lane, slot(each.start)) for each in result.coverage.windows if each.state == state}
@@ -245,10 +265,8 @@ class Promises:
         missing = gaps.union(result.coverage.unread_windows(settings))
         self._check(may_miss or not missing, MISSING, name, sorted(missing), "with", sorted(self.faulty), "faulty")
         for window, each in zip(listed, result.coverage.windows, strict=True):
-            if each.state == "down" and window.slot in history.opened:
-                end = each.start + settings.window_s
-                all_through = any(outage.start <= each.start and end <= outage.end for outage in history.page.outages)
-                self._check(all_through and not each.records, MISCOUNTED, name, window, "was up")
+            if each.state == "down":
+                self._check_was_down(each, name)
             if each.state in ("sealed", "down") and window.slot in history.opened:
                 seal = history.seals.get(window)
                 self._check(seal and (seal.digest, seal.records) == (each.digest, each.records), UNSEALED, name, window)

@@ -6,10 +6,12 @@ from unittest.mock import patch
 import pytest
 
 from shoal.runtime.network import Unavailable
+from shoal.windows.settings import Settings
 from tests.simulation import promises
+from tests.simulation.clients import Clients
 from tests.simulation.stage import WINDOW, WINDOW_S, perform
 from tests.simulation.variants import VARIANTS
-from tests.simulation.world import EPOCH, Violation
+from tests.simulation.world import EPOCH, Violation, World
 
 
 async def a_batch_reaches_a_mate_just_after_the_catch_up(stage):
@@ -114,3 +116,15 @@ def test_only_the_variant_loses_the_race(variant, race, broken):
     perform(race)
     with VARIANTS[variant](), pytest.raises(Violation, match=broken):
         perform(race)
+
+
+@pytest.mark.parametrize("variant", ["idleness-is-an-outage", "empty-is-down"])
+def test_an_invented_outage_is_caught_though_the_calendar_agrees_with_it(variant):
+    async def a_quiet_cluster_is_asked(world):
+        await asyncio.sleep(200)
+        assert await Clients(world).query(world.ready()[0], EPOCH + 40, EPOCH + 100, allow_missing=False)
+
+    settings = Settings(lanes=1, window_s=20, every_s=60, horizon_s=60)
+    World(0, settings, 3).run(a_quiet_cluster_is_asked)
+    with VARIANTS[variant](), pytest.raises(Violation, match=promises.INVENTED):
+        World(0, settings, 3).run(a_quiet_cluster_is_asked)

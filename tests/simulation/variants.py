@@ -6,6 +6,7 @@ from unittest.mock import patch
 from shoal.native.blobs import split, unlisted
 from shoal.records.record import encode
 from shoal.refresh.lead import retention, review
+from shoal.windows import outages
 from shoal.windows.calendar import Page
 from shoal.windows.save.crew import CrewMember
 from shoal.windows.seal.contents import unpack
@@ -71,5 +72,7 @@ VARIANTS = {
         patch.object, retention, "floor", lambda head, page, _: page.settings.floor_at(head.done)
     ),
     "publish-the-draft": partial(patch.object, Sealer, "confirm", _trust_the_draft),
+    "idleness-is-an-outage": partial(patch.object, outages, "BEAT_EVERY_S", 60.0),
+    "empty-is-down": partial(patch.object, Page, "was_down_in", lambda *_: True),
     "query-only-the-closed": partial(patch.object, Page, "open_to_late_records", lambda _: ()),
 }

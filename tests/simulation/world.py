@@ -43,6 +43,7 @@ class World:
         """Runs `script(world)` on a started cluster, and raises the first Violation."""
 
         async def main():
+            self._note_uptime()
             for machine in self.machines.values():
                 self.start(machine)
             while len(self.ready()) < len(self.founders):
@@ -65,6 +66,23 @@ class World:
         if violation:
             raise violation
         return task.result()
+
+    def _note_uptime(self):
+        """The cluster is surely up while at most one machine has any fault, and two have none."""
+        weather, machines = self.weather, list(self.machines.values())
+        storms = (*weather.requests, *weather.replies, *weather.ledger)
+        troubled = {storm.machine for storm in storms} | {
+            each for each in machines if each.skew_s or not (each.node and each.node.handlers) or each.node.paused
+        }
+        roster = self.promises.history.roster
+        sound = [each for each in (self.listed() if roster else ()) if each not in troubled]
+        cut = [pair for pairs in weather.cuts for pair in pairs]
+        if cut:
+            sound = [each for each in sound if not all(each in pair for pair in cut)] if len(weather.cuts) == 1 else []
+        is_up = None not in troubled and len(sound) >= max(2, len(roster.members) - 1 if roster else 0)
+        if is_up and not any(source in sound and target in sound for source, target in cut):
+            self.promises.history.up_at.append(self.wall())
+        self.loop.after(1.0, self._note_uptime)
 
     def _demolish(self):
         processes, self.story = [*self._lives, self.loop.outside], list(self.story)

@@ -73,11 +73,9 @@ def test_a_calendar_of_format_1_opens_and_takes_a_backlog_as_old_as_it_retains()
     assert replace(page, floor=19).oldest_taken(90_010) == 4500
 
 
-def test_slots_that_close_far_too_late_on_the_wall_clock_mark_an_outage():
-    page = replace(NEW, clock=None)
-    assert page.closing_at(21).outages == NEW.closing_at(500).outages == ()
-    assert page.closing_at(500).outages == (Outage(0, 500),)
-    assert page.opening([0]).closing_at(500).outages_in(0, 30) == [Outage(10, 30)]
+def test_an_outage_is_listed_once_and_the_oldest_merge():
+    page = NEW.with_outage(Outage(5, 500)).with_outage(Outage(5, 501)).with_outage(Outage(5, 499))
+    assert (page.outages, page.outages_in(0, 30)) == ((Outage(5, 501),), [Outage(5, 30)])
     for step in range(1, 2 * MOST_OUTAGES):
-        page = page.closing_at(100 * step).closing_at(100 * step + 10).closing_at(100 * step + 20)
-    assert (len(page.outages), page.outages[0].start) == (MOST_OUTAGES, 0)
+        page = page.with_outage(Outage(1000 * step, 1000 * step + 20))
+    assert (len(page.outages), page.outages[0].start) == (MOST_OUTAGES, 5)

@@ -39,6 +39,15 @@ async def restart(tmp_path):
     stores[0].close()
 
 
+async def read(store, window):
+    """Every page's batches, and whether the window is whole."""
+    batches, is_whole, more = await store.read(window)
+    while more:
+        page, is_whole, more = await store.read(window, more)
+        batches += page
+    return batches, is_whole
+
+
 def run_sql(statement):
     def change(path):
         with (database := sqlite3.connect(path)):
@@ -51,7 +60,7 @@ def run_sql(statement):
 async def test_a_read_sees_a_batch_that_is_only_queued(restart):
     store = restart()
     syncing = store.append(WINDOW, b"one")
-    assert await store.read(WINDOW) == ([b"one"], True)
+    assert await read(store, WINDOW) == ([b"one"], True)
     await syncing
 
 
@@ -63,7 +72,7 @@ async def test_a_restart_keeps_what_was_synced_and_forgets_what_was_dropped(rest
     await store.put(COPY._replace(digest="0def"), b"dropped")
     await store.remove("0def")
     store = restart()
-    assert (store.windows(), await store.read(WINDOW)) == ([WINDOW], ([b"one", b"two"], True))
+    assert (store.windows(), await read(store, WINDOW)) == ([WINDOW], ([b"one", b"two"], True))
     assert (store.copies(), await store.get(COPY.digest), await store.get("0def")) == ({"0abc": COPY}, b"kept", None)
 
 
@@ -81,7 +90,7 @@ async def test_what_was_confirmed_survives_a_kill(tmp_path, restart):
         asyncio.run(main())
     """
     assert subprocess.run([sys.executable, "-c", textwrap.dedent(program), tmp_path]).returncode == -9
-    assert await restart().read(WINDOW) == ([b"%d" % number for number in range(200)], True)
+    assert await read(restart(), WINDOW) == ([b"%d" % number for number in range(200)], True)
 
 
 @pytest.mark.parametrize("damage", ["batch = x'00'", "batch = NULL", "batch = 7", "checksum = 'text'"])
@@ -89,12 +98,12 @@ async def test_a_damaged_batch_is_left_out_and_the_window_is_not_whole(restart, 
     store = restart()
     await asyncio.gather(store.append(WINDOW, b"one"), store.append(WINDOW, b"two"))
     store = restart(run_sql(f"UPDATE batches SET {damage} WHERE rowid = 1"))
-    assert await store.read(WINDOW) == ([b"two"], False)
+    assert await read(store, WINDOW) == ([b"two"], False)
 
 
 async def test_a_batch_filed_under_the_wrong_window_is_not_believed(restart):
     await restart().append(WINDOW, b"one")
-    assert await restart(run_sql("UPDATE batches SET lane = 4")).read(OTHER) == ([], False)
+    assert await read(restart(run_sql("UPDATE batches SET lane = 4")), OTHER) == ([], False)
 
 
 @pytest.mark.parametrize("keep", [0, 100, 16384])
@@ -102,7 +111,7 @@ async def test_a_file_damaged_past_reading_is_set_aside(tmp_path, restart, keep)
     await restart().append(WINDOW, b"one" * 50_000)
     store = restart(lambda path: path.write_bytes(path.read_bytes()[:keep].ljust(path.stat().st_size, b"\xa5")))
     await store.append(WINDOW, b"two")
-    assert (await store.read(WINDOW))[0] == [b"two"]
+    assert (await read(store, WINDOW))[0] == [b"two"]
     assert (tmp_path / FILE_NAME).with_suffix(".damaged").exists()
 
 
@@ -114,9 +123,9 @@ async def test_a_file_damaged_while_in_use_never_passes_for_whole(tmp_path, rest
         with path.open("r+b") as file:
             file.write(b"\xa5" * path.stat().st_size)
     with pytest.raises(Unavailable):
-        await store.read(WINDOW)
+        await read(store, WINDOW)
     await store.append(WINDOW, b"later")
-    assert await store.read(WINDOW) == ([b"later"], False)
+    assert await read(store, WINDOW) == ([b"later"], False)
 
 
 async def test_a_nearly_full_disk_refuses_batches_but_still_takes_seals(tmp_path, restart, monkeypatch):
@@ -131,7 +140,7 @@ async def test_a_nearly_full_disk_refuses_batches_but_still_takes_seals(tmp_path
         assert store.is_full()
     assert not store.is_full()
     await store.append(WINDOW, b"three")
-    assert await store.read(WINDOW) == ([b"one", b"three"], True)
+    assert await read(store, WINDOW) == ([b"one", b"three"], True)
 
 
 async def test_writes_that_fail_part_way_lose_nothing_that_was_confirmed(tmp_path, restart):
@@ -153,7 +162,7 @@ async def test_writes_that_fail_part_way_lose_nothing_that_was_confirmed(tmp_pat
                     confirmed.append(number)
                 except Unavailable:
                     pass
-            assert (await store.read(Window(3, 100)))[1]
+            assert (await store.read(Window(3, 100))).is_whole
             print(*confirmed)
 
         asyncio.run(main())
@@ -161,7 +170,7 @@ async def test_writes_that_fail_part_way_lose_nothing_that_was_confirmed(tmp_pat
     output = subprocess.check_output([sys.executable, "-c", textwrap.dedent(program), tmp_path])
     confirmed = list(map(int, output.split()))
     assert {0, 39} <= set(confirmed) < set(range(40))
-    batches, whole = await restart().read(WINDOW)
+    batches, whole = await read(restart(), WINDOW)
     assert whole
     assert set(confirmed) <= {batch[0] for batch in batches}
 
@@ -227,11 +236,11 @@ async def test_a_full_disk_gets_back_the_room_of_discarded_windows(tmp_path, res
     with pytest.raises(Unavailable, match="full"):
         for _ in range(200):
             await store.append(WINDOW, bytes(100_000))
-    assert shutil.disk_usage(tmp_path).free > sum(map(len, (await store.read(WINDOW))[0])), "no room to seal it"
+    assert shutil.disk_usage(tmp_path).free > sum(map(len, (await read(store, WINDOW))[0])), "no room to seal it"
     await store.discard(WINDOW)
     with contextlib.suppress(Unavailable):  # a refusal starts the shrinking
         await store.append(OTHER, bytes(4 << 20))
-    assert await store.read(OTHER) == ([b"kept"], True)
+    assert await read(store, OTHER) == ([b"kept"], True)
     await store.append(OTHER, bytes(4 << 20))
 
 
@@ -240,7 +249,7 @@ async def test_a_window_that_sqlite_cannot_number_costs_only_its_own_batch(resta
     await store.append(WINDOW, b"kept")
     with pytest.raises(Unavailable):
         await store.append(Window(3, 2**63), b"odd")
-    assert await store.read(WINDOW) == ([b"kept"], True)
+    assert await read(store, WINDOW) == ([b"kept"], True)
 
 
 @pytest.mark.parametrize("restarted", [False, True])
@@ -257,4 +266,4 @@ async def test_discarded_text_leaves_every_file(restart, tmp_path, monkeypatch, 
     async with asyncio.timeout(30):
         while any(b"secret" in path.read_bytes() for path in tmp_path.glob("appends*")):
             await asyncio.sleep(0.05)
-    assert await store.read(OTHER) == ([b"public" * size for size in range(1, 20_000, 500)], True)
+    assert await read(store, OTHER) == ([b"public" * size for size in range(1, 20_000, 500)], True)

@@ -27,6 +27,7 @@ from shoal.windows.keeper import Keeper
 from shoal.windows.seal.contents import messages_among, unpack
 from shoal.windows.seal.open_windows import OpenSlots
 from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.sources import Source, sources_of
 from shoal.windows.settings import Window
 
 HOLDER_PATIENCE_S = 0.5
@@ -121,8 +122,8 @@ class Excerpts:
         own = settings.slots(scope.since, look_ahead(scope.end, scope.read_through, settings))
         seals, names = await self._seals(call), set(call.names)
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
-        holding = [seal for seal in seals if seal.records and (seal.slot in own or seal.holds_late(own))]
-        runs = await together(self._messages(seal, names, call.rooms) for seal in holding if call.with_messages)
+        sources = sources_of(seals, own, settings) if call.with_messages else []
+        runs = await together(self._messages(source, names, call.rooms) for source in sources)
         peeked = scope if call.with_messages else replace(scope, since=scope.end)
         open_slots = settings.slots_with(call.lane, scope.open.slots)
         for late in await together(self._reader.late(Window(call.lane, slot), peeked) for slot in open_slots):
@@ -143,7 +144,7 @@ class Excerpts:
         await keeper.seals.catch_up(call.lane, slots)
         return [await keeper.sealer.settled(Window(call.lane, slot)) for slot in slots]
 
-    async def _messages(self, seal: Seal, names: Set[str], rooms: tuple[str, ...] | None) -> list[bytes]:
+    async def _messages(self, source: Source, names: Set[str], rooms: tuple[str, ...] | None) -> list[bytes]:
         """A table that a refresh has left in memory is ten times as quick to search as the sealed object."""
 
         def from_table(table: Table) -> list[bytes]:
@@ -156,9 +157,9 @@ class Excerpts:
             return theirs if rooms is None else [record for record in theirs if decode_message(record).room in rooms]
 
         async with self._room:
-            if ready := self._tables.if_ready(seal):
+            if ready := self._tables.if_ready(source):
                 return await asyncio.to_thread(lambda: [r for shard in ready.tables() for r in from_table(shard.table)])
-            blob = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+            blob = await source.fetch(self._keeper.objects)
             return await asyncio.to_thread(from_object, blob)
 
 

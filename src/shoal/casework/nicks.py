@@ -21,9 +21,11 @@ from shoal.runtime.network import Call, Handlers, Unavailable
 from shoal.runtime.tasks import Once, or_none, together
 from shoal.windows.keeper import Keeper
 from shoal.windows.placement import quorum
-from shoal.windows.seal.contents import unpack
+from shoal.windows.seal.contents import records_in, unpack
 from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.sources import Source, sources_in
 from shoal.windows.settings import Window
+from shoal.windows.store.interface import START
 
 PATIENCE_S = 5.0
 INDEX_EVERY_S = 7.0
@@ -120,29 +122,40 @@ class Nicks:
         return _Searched(lane, None, list(set(names)))
 
     async def _search_open(self, nick: str, window: Window) -> _Searched:
+        names, after = list[str](), START
         async with self._one_at_a_time:
-            testimony = await self._keeper.member.testify(window)
-            names = await asyncio.to_thread(_showing, nick, map(blobs.unlisted, testimony.batches))
+            while True:
+                testimony = await self._keeper.member.testify(window, after, None)
+                names += await asyncio.to_thread(_showing, nick, map(blobs.unlisted, testimony.batches))
+                if testimony.more is None:
+                    break
+                after = testimony.more
         if window.slot <= self._calendar.page.closed:  # its batches may have been dropped
             names = await self._search_sealed(nick, await self._keeper.sealer.settled(window))
         elif not testimony.vouches:
             raise Unavailable("this node cannot vouch for the window")
-        return _Searched(*window, names)
+        return _Searched(*window, list(set(names)))
 
     async def _search_sealed(self, nick: str, seal: Seal) -> list[str]:
-        if not seal.records:
-            return []
-        stored = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
-        return await asyncio.to_thread(lambda: _showing(nick, [unpack(stored).blob]))
+        names = list[str]()
+        for source in self._retained(seal):
+            blob = await asyncio.to_thread(records_in, await source.fetch(self._keeper.objects))
+            names += await asyncio.to_thread(_showing, nick, [blob])
+        return names
+
+    def _retained(self, seal: Seal) -> list[Source]:
+        return sources_in(seal, range(self._calendar.page.floor, seal.slot + 1), self._calendar.settings)
 
     async def _index(self, seal: Seal) -> NDArray[np.uint64]:
         known = self._indexes.get(seal.window)
         return await self._indexing.run(seal.window, partial(self._make_index, seal)) if known is None else known
 
     async def _make_index(self, seal: Seal) -> NDArray[np.uint64]:
-        stored = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
-        async with self._one_at_a_time:
-            index = await asyncio.to_thread(_hashes, stored)
+        index = np.empty(0, np.uint64)
+        for source in self._retained(seal):
+            stored = await source.fetch(self._keeper.objects)
+            async with self._one_at_a_time:
+                index = np.union1d(index, await asyncio.to_thread(_hashes, stored))
         if self._indexed_bytes < MOST_INDEXED_BYTES:
             self._indexes[seal.window] = index
             self._indexed_bytes += index.nbytes

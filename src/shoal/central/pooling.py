@@ -12,7 +12,7 @@ from shoal.client.cluster import Cluster
 from shoal.client.results import published
 from shoal.node.status import Timetable
 from shoal.refresh.result import Result
-from shoal.refresh.work.reading import listed_in_full
+from shoal.refresh.work.reading import listed_in_full, look_ahead
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, moment, progress
 from shoal.windows.seal.contents import digest_of
@@ -61,7 +61,10 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
 
     unread, before = set(result.coverage.unread), range(settings.slot(result.since), slots.start)
     seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
+    until = look_ahead(result.end, result.read_through, settings)
+    late = [(seal, part) for seal in seals for part in seal.parts if part.start < until and result.since < part.end]
     return [
+        *(SavedObject(s.lane, s.start, part.digest, s.holders) for s, part in late),
         *(SavedObject(w.lane, w.start, w.digest, w.holders) for w in windows if w.digest and w.records),
         *(SavedObject(s.lane, s.start, s.digest, s.holders) for s in seals if settings.slot(s.start) in before),
         *(SavedObject(s.lane, s.start, s.aliases, s.holders) for s in seals if s.aliases),

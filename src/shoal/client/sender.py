@@ -81,7 +81,7 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: flo
 
 
 def _in_flight(nodes: int) -> int:
-    """A convoy that is not full waits longer in a larger cluster. In a small one, more would only delay others."""
+    """A batch that is not full waits longer in a larger cluster. In a small one, more would only delay others."""
     return min(nodes * max(2, nodes - 1), MOST_IN_FLIGHT)
 
 

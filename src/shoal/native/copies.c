@@ -1,4 +1,4 @@
-/* Drops the copies among records. Records are compared whole, so no hash's collision can lose one. */
+/* Drops the copies among records: in a blob by comparing them whole, and over time by their fingerprints. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
@@ -7,18 +7,17 @@
 
 #define FEWEST_PLACES 64
 #define GROUP 32
-#define CACHE_LINE 64
 
 /* Differs in each process, so that nobody can write messages that crowd into one place. No order depends on it. */
-static uint64_t secret[2];
+static uint64_t secret[4];
 
-static inline uint32_t hash_of(Span record) {
+static inline uint64_t hash_of(Span record, const uint64_t *key) {
     uint8_t padded[16] = {0};
     const uint8_t *last = record.size < 16 ? memcpy(padded, record.at, record.size) : record.at + record.size - 16;
-    uint64_t hash = secret[1] + record.size;
+    uint64_t hash = key[1] + record.size;
     for (size_t at = 0; at + 16 < record.size; at += 16)
-        hash = xxh_folded_product(load64(record.at + at) ^ secret[0], load64(record.at + at + 8) ^ hash);
-    return xxh_avalanche(xxh_folded_product(load64(last) ^ secret[0], load64(last + 8) ^ hash));
+        hash = xxh_folded_product(load64(record.at + at) ^ key[0], load64(record.at + at + 8) ^ hash);
+    return xxh_avalanche(xxh_folded_product(load64(last) ^ key[0], load64(last + 8) ^ hash));
 }
 
 typedef struct {
@@ -69,67 +68,95 @@ static inline bool add_one(Set *set, Span record, uint32_t hash) {
     return true;
 }
 
-/* Adds the blob's records, but for those in `known`. A large set's places and records are fetched a group ahead. */
-static bool add_all(Set *set, PyObject *blob, const Set *known) {
-    char *bytes;
-    Py_ssize_t size;
-    if (PyBytes_AsStringAndSize(blob, &bytes, &size) < 0) return false;
-    if (set->blob.size + size >= UINT32_MAX) return PyErr_Format(PyExc_OverflowError, "a set holds less than 4 GiB");
-    const Set *large = known ? known : set;
-    for (const uint8_t *at = (uint8_t *)bytes, *end = at + size, *next; at < end;) {
-        Span records[GROUP];
-        uint32_t hashes[GROUP];
-        size_t count = 0;
-        for (double ts; count < GROUP && at < end; count++, at = next) {
-            if (!(next = read_record(at, end, &ts))) return PyErr_Format(PyExc_ValueError, NOT_A_BLOB);
-            hashes[count] = hash_of(records[count] = (Span){at, next - at});
-            if (large->size) __builtin_prefetch(&large->places[hashes[count] & (large->size - 1)]);
-        }
-        for (size_t i = 0; large->size && i < count; i++) {
-            Place place = large->places[hashes[i] & (large->size - 1)];
-            for (size_t ahead = 0; place.filled && place.hash == hashes[i] && ahead < 3 * CACHE_LINE;
-                 ahead += CACHE_LINE)
-                __builtin_prefetch(large->blob.at + Py_MIN(place.filled + ahead, large->blob.size));
-        }
-        for (size_t i = 0; i < count; i++) {
-            if (known && known->count && find(known, records[i], hashes[i])->filled) continue;
-            if (!add_one(set, records[i], hashes[i])) return false;
-        }
+/* 127 keyed bits of a record, and whether it is saved. `high` is 0 only in an empty place. */
+typedef struct {
+    uint64_t high, low;
+} Print;
+
+enum { SAVED = 1 };
+
+/* An index of fingerprints that is at most three quarters full. */
+typedef struct {
+    PyObject_HEAD
+    Print *prints;
+    size_t count, size;
+} RecordSet;
+
+static inline Print *place_of(Print *prints, size_t size, Print print) {
+    for (size_t at = print.high;; at++) {
+        Print *place = &prints[at & (size - 1)];
+        if (!place->high || (place->high == print.high && (place->low ^ print.low) <= SAVED)) return place;
     }
+}
+
+static bool make_room(RecordSet *set) {
+    if (4 * (set->count + GROUP) <= 3 * set->size) return true;
+    size_t size = Py_MAX(2 * set->size, FEWEST_PLACES);
+    Print *prints = PyMem_Calloc(size, sizeof(Print));
+    if (!prints) return PyErr_NoMemory();
+    for (Print *old = set->prints; set->size--; old++)
+        if (old->high) *place_of(prints, size, *old) = *old;
+    PyMem_Free(set->prints);
+    set->prints = prints, set->size = size;
     return true;
 }
 
-static void release(Set *set) {
-    PyMem_Free(set->blob.at);
-    PyMem_Free(set->places);
+typedef enum { DISTINCT, LACKING, MEET, ADD } Pass;
+
+/* Goes over a blob, and returns the distinct records that the pass picks. Places are fetched a group ahead. */
+static inline PyObject *picked(RecordSet *set, PyObject *blob, Pass pass) {
+    char *bytes;
+    Py_ssize_t size;
+    if (PyBytes_AsStringAndSize(blob, &bytes, &size) < 0) return NULL;
+    if (size >= UINT32_MAX) return PyErr_Format(PyExc_OverflowError, "a blob holds less than 4 GiB");
+    Set out = {0};
+    bool is_sound = true;
+    for (const uint8_t *at = (uint8_t *)bytes, *end = at + size, *next; is_sound && at < end;) {
+        Span records[GROUP];
+        Print prints[GROUP];
+        size_t count = 0;
+        if (set && !make_room(set)) break;
+        for (double ts; count < GROUP && at < end; count++, at = next) {
+            if (!(next = read_record(at, end, &ts))) {
+                is_sound = PyErr_Format(PyExc_ValueError, NOT_A_BLOB);
+                break;
+            }
+            records[count] = (Span){at, next - at};
+            prints[count].high = hash_of(records[count], secret) ?: 1;
+            if (!set) continue;
+            prints[count].low = hash_of(records[count], secret + 2) & ~(uint64_t)SAVED;
+            __builtin_prefetch(&set->prints[prints[count].high & (set->size - 1)]);
+        }
+        for (size_t i = 0; is_sound && i < count; i++) {
+            Print *place = set ? place_of(set->prints, set->size, prints[i]) : NULL;
+            if (pass == DISTINCT || (pass == LACKING && !(place->low & SAVED))) {
+                is_sound = add_one(&out, records[i], prints[i].high >> 32);
+            } else if (pass != LACKING && !place->high) {
+                *place = prints[i], set->count++;
+                is_sound = append(&out.blob, records[i].at, records[i].size);
+            }
+            if (pass == ADD) place->low |= SAVED;
+        }
+    }
+    PyObject *answer = PyErr_Occurred() ? NULL : bytes_of(&out.blob);
+    PyMem_Free(out.blob.at);
+    PyMem_Free(out.places);
+    return answer;
 }
 
-static PyObject *distinct_but(PyObject *blob, const Set *known) {
-    Set fresh = {0};
-    PyObject *records = add_all(&fresh, blob, known) ? bytes_of(&fresh.blob) : NULL;
-    release(&fresh);
-    return records;
+static PyObject *distinct(PyObject *module, PyObject *blob) { return picked(NULL, blob, DISTINCT); }
+static PyObject *lacking(PyObject *self, PyObject *blob) { return picked((RecordSet *)self, blob, LACKING); }
+static PyObject *meet(PyObject *self, PyObject *blob) { return picked((RecordSet *)self, blob, MEET); }
+static PyObject *add(PyObject *self, PyObject *blob) { return picked((RecordSet *)self, blob, ADD); }
+
+static PyObject *nbytes(PyObject *self, void *unused) {
+    return PyLong_FromSize_t(((RecordSet *)self)->size * sizeof(Print));
 }
 
-static PyObject *distinct(PyObject *module, PyObject *blob) { return distinct_but(blob, NULL); }
-
-typedef struct {
-    PyObject_HEAD
-    Set set;
-} RecordSet;
-
-static PyObject *add(PyObject *self, PyObject *blob) {
-    return add_all(&((RecordSet *)self)->set, blob, NULL) ? Py_NewRef(Py_None) : NULL;
-}
-
-static PyObject *lacking(PyObject *self, PyObject *blob) { return distinct_but(blob, &((RecordSet *)self)->set); }
-
-static PyObject *nbytes(PyObject *self, void *unused) { return PyLong_FromSize_t(((RecordSet *)self)->set.blob.size); }
-
-static Py_ssize_t length(PyObject *self) { return ((RecordSet *)self)->set.count; }
+static Py_ssize_t length(PyObject *self) { return ((RecordSet *)self)->count; }
 
 static void deallocate(PyObject *self) {
-    release(&((RecordSet *)self)->set);
+    PyMem_Free(((RecordSet *)self)->prints);
     Py_TYPE(self)->tp_free(self);
 }
 
@@ -139,13 +166,16 @@ static PyTypeObject record_set = {
     .tp_basicsize = sizeof(RecordSet),
     .tp_new = PyType_GenericNew,
     .tp_dealloc = deallocate,
-    .tp_methods = (PyMethodDef[]){{"add", add, METH_O, NULL}, {"lacking", lacking, METH_O, NULL}, {NULL}},
+    .tp_methods = (PyMethodDef[]){{"add", add, METH_O, NULL},
+                                  {"meet", meet, METH_O, NULL},
+                                  {"lacking", lacking, METH_O, NULL},
+                                  {NULL}},
     .tp_getset = (PyGetSetDef[]){{"nbytes", nbytes}, {NULL}},
     .tp_as_sequence = &(PySequenceMethods){.sq_length = length},
 };
 
 static int start(PyObject *module) {
-    for (int i = 0; i < 2; i++) { /* Python's hashes of texts are keyed for the same reason */
+    for (int i = 0; i < 4; i++) { /* Python's hashes of texts are keyed for the same reason */
         PyObject *text = PyUnicode_FromFormat("secret %d", i);
         if (!text) return -1;
         secret[i] = PyObject_Hash(text);

@@ -4,8 +4,5 @@ def runs(messages: bytes, /) -> bytes:
 def nicks(blob: bytes, /) -> set[tuple[str, str]]:
     """Each name with each nick that its messages show. Other records are passed over."""
 
-def admit(blob: bytes, spent: dict[int, int], most: int, row_bytes: int, /) -> tuple[bytes, frozenset[int]]:
-    """The blob less the records of the accounts that had spent `most`, and those accounts.
-
-    A message's account is its name's hash, and an alias's one more. Each that is kept spends its size and `row_bytes`.
-    """
+def rows(blob: bytes, /) -> bytes:
+    """A Row for each record, with only its `ts`, `start` and `size`, and a message's or an alias's `name_hash`."""

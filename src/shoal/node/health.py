@@ -12,7 +12,7 @@ from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page
 
 MOST_NAMED = 5
-LONG_BACKLOG = 500_000  # records; a convoy refuses more at about twice as many
+LONG_BACKLOG = 500_000  # records; a queue of batches refuses more at about twice as many
 CLOSING_PATIENCE_S = 15
 """By then every stand-in has had its turn to close a slot."""
 SILENT_IS_TROUBLE_FOR_S = 3_600

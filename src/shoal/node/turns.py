@@ -9,7 +9,7 @@ class Turns:
         self._queue = asyncio.Lock()
 
     async def take(self, share: float) -> None:
-        """Small bodies that arrive together go on together, in one convoy. What does not fit goes one a turn."""
+        """Small bodies that arrive together go on together, in one batch. What does not fit goes one a turn."""
         if self._spent + share > 1:
             async with self._queue:
                 await asyncio.sleep(0)

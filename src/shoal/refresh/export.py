@@ -20,8 +20,8 @@ from shoal.refresh.work.reading import Reader, Reading, Scope, look_ahead
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import Contents, unpack
-from shoal.windows.seal.seals import Seal
 from shoal.windows.seal.shares import shares_of
+from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Settings
 from shoal.windows.store.objects import Objects
 
@@ -29,12 +29,12 @@ LANES_AT_ONCE = 4  # compressed, these take less memory than the one that is bei
 FETCHES_AT_ONCE = 32
 
 
-async def survey(calendar: Calendar, objects: Objects, reader: Reader, scope: Scope) -> list[Reading[Seal, Seal]]:
-    """Every lane's aliases, and the seals of the windows with its messages or their copies, all readable."""
+async def survey(calendar: Calendar, objects: Objects, reader: Reader, scope: Scope) -> list[Reading[Source, Source]]:
+    """Every lane's aliases, and the sources of its messages or their copies, all readable."""
 
-    async def readable(seal: Seal) -> Seal:
-        await objects.locate(seal.digest, seal.holders, seal.lane)
-        return seal
+    async def readable(source: Source) -> Source:
+        await source.locate(objects)
+        return source
 
     last = calendar.settings.slot(scope.read_through - 1)
     await calendar.require(lambda page: page.closed >= last, "the range is not closed")
@@ -43,7 +43,12 @@ async def survey(calendar: Calendar, objects: Objects, reader: Reader, scope: Sc
 
 
 async def lines(
-    settings: Settings, objects: Objects, scope: Scope, lanes: Sequence[Reading[Seal, Seal]], start: float, end: float
+    settings: Settings,
+    objects: Objects,
+    scope: Scope,
+    lanes: Sequence[Reading[Source, Source]],
+    start: float,
+    end: float,
 ) -> AsyncIterator[bytes]:
     """The scope's messages with `start <= ts < end`, as JSON Lines.
 
@@ -55,12 +60,12 @@ async def lines(
     question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
     waiting: list[Message] = []
 
-    seals = [seal for lane in lanes for seal in lane.nearby + lane.parts]
-    cut = settings.lanes_in(min((seal.slot for seal in seals), default=settings.slot(scope.start)))
-    seals_of, late_of = defaultdict[int, list[Seal]](list), defaultdict[int, list[Contents]](list)
-    for seal in seals:
-        for number in settings.lanes_in(seal.slot).overlapping(seal.lane, cut):
-            seals_of[number].append(seal)
+    sources = [source for lane in lanes for source in lane.nearby + lane.parts]
+    cut = settings.lanes_in(min((source.slot for source in sources), default=settings.slot(scope.start)))
+    by_lane, late_of = defaultdict[int, list[Source]](list), defaultdict[int, list[Contents]](list)
+    for source in sources:
+        for number in settings.lanes_in(source.slot).overlapping(source.lane, cut):
+            by_lane[number].append(source)
     for late in (late for lane in lanes for late in lane.late):
         for number, share in shares_of(late, cut.of).items():
             late_of[number].append(share)
@@ -73,7 +78,7 @@ async def lines(
         stamps = (stamp for each in windows_of(lane, blobs) for stamp in each.stamps)
         return clocks.outvoted(stamps, scope.since, until)
 
-    in_turn = partial(_lane_by_lane, objects, {lane: seals_of[lane] for lane in cut.all})
+    in_turn = partial(_lane_by_lane, objects, {lane: by_lane[lane] for lane in cut.all})
     wrong_clocks = clocks.joined([await asyncio.to_thread(outvoted, *each) async for each in in_turn()])
 
     def count(messages: list[Message], known: list[Alias]) -> list[Message]:
@@ -98,17 +103,17 @@ async def lines(
     yield await asyncio.to_thread(lambda: written(count(waiting, aliases)))
 
 
-async def _lane_by_lane(objects: Objects, seals_of: dict[int, list[Seal]]) -> AsyncIterator[tuple[int, list[bytes]]]:
+async def _lane_by_lane(objects: Objects, by_lane: dict[int, list[Source]]) -> AsyncIterator[tuple[int, list[bytes]]]:
     """Each lane's sealed objects. One by one, they would each cost a round trip, which may be to another region."""
-    room, lanes = asyncio.Semaphore(FETCHES_AT_ONCE), list(seals_of)
+    room, lanes = asyncio.Semaphore(FETCHES_AT_ONCE), list(by_lane)
 
-    async def fetch(seal: Seal) -> bytes:
+    async def fetch(source: Source) -> bytes:
         async with room:
-            return await objects.fetch(seal.digest, seal.holders, seal.lane)
+            return await source.fetch(objects)
 
     for first in range(0, len(lanes), LANES_AT_ONCE):
         some = lanes[first : first + LANES_AT_ONCE]
-        for each in zip(some, await together(together(map(fetch, seals_of[lane])) for lane in some), strict=True):
+        for each in zip(some, await together(together(map(fetch, by_lane[lane])) for lane in some), strict=True):
             yield each
 
 

@@ -36,7 +36,6 @@ NODES_FOR_ONE_SLOW = 10
 
 WATCH_LAG_S = 0.3  # across regions, or to 1,000 nodes; any less, and they would all read the ledger at each close
 CLOSE_POLL_S = 3.0
-DOWN_AFTER_S = 10.0  # a slot that closes this much too late had nobody to close it
 
 
 class Span(msgspec.Struct, array_like=True, frozen=True, order=True):
@@ -162,19 +161,17 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         closed = self.settings.slot(now - self.settings.grace_s) - 1
         if self.clock is not None:
             return replace(self, closed=max(self.closed, closed), clock=max(self.clock, now))
-        return replace(self, closed=max(self.closed, closed), outages=self._outages_at(now))
+        return replace(self, closed=max(self.closed, closed))
 
-    def _outages_at(self, now: float) -> tuple[Outage, ...]:
-        """An outage began in the first open slot. If that slot has no record, all of it counts as down."""
-        settings, first_open = self.settings, self.closed + 1
-        if now < (first_open + 1) * settings.window_s + settings.grace_s + DOWN_AFTER_S:
-            return self.outages
-        outages, start = list(self.outages), (first_open + bool(self.span(first_open))) * settings.window_s
-        if outages and outages[-1].end >= start:
-            start = outages.pop().start
+    def with_outage(self, outage: Outage) -> "Page":
+        """Several nodes may note the same outage, so one that begins within the last is that one."""
+        outages = list(self.outages)
+        if outages and outage.start < outages[-1].end:
+            last = outages.pop()
+            outage = Outage(last.start, max(last.end, outage.end))
         if len(outages) == MOST_OUTAGES:
             outages[:2] = [Outage(outages[0].start, outages[1].end)]
-        return (*outages, Outage(start, int(now)))
+        return replace(self, outages=(*outages, outage))
 
     def with_lanes(self, lanes: int) -> "Page":
         """More lanes begin after every slot that has been opened or closed, so no window's users ever change."""

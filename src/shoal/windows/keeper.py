@@ -11,11 +11,14 @@ from shoal.runtime.network import Handlers, Network, Unavailable
 from shoal.windows.calendar import Calendar
 from shoal.windows.leaving import Leaving
 from shoal.windows.liveness import Liveness
+from shoal.windows.outages import Heartbeat
+from shoal.windows.save.backlog import BacklogQueue
 from shoal.windows.save.crew import CrewMember
 from shoal.windows.save.intake import Intake
 from shoal.windows.save.live import LiveRelays
 from shoal.windows.save.owner import Owner
 from shoal.windows.save.routing import Router
+from shoal.windows.save.tallies import Tallies
 from shoal.windows.seal.open_windows import OpenWindows
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seals
@@ -46,14 +49,14 @@ class Keeper:
         self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
         self.liveness = Liveness(me.name, calendar, network, wall)
+        self._heartbeat = Heartbeat(me.name, calendar, ledger, self.liveness.checked_now)
         self.live_relays = LiveRelays(self.liveness.now)
-        self.owner = Owner(calendar, network, self._own_gap_s)
-        self.router = Router(
-            me.name, calendar, network, self._gap_s, self._own_gap_s, self._passing_gap_s, wall, self.liveness.travel_s
-        )
+        self.owner = Owner(calendar, network, Tallies(calendar, self.seals, self.objects), self._own_gap_s)
+        self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
         self.intake = Intake(calendar, self.router, self.liveness.now)
-        self.sealer = Sealer(me.name, calendar, network, self.seals, self.objects)
-        self.open_windows = OpenWindows(calendar, network, self.member, self.seals)
+        self.backlog_queue = BacklogQueue(lambda: self.is_refreshing or self.intake.is_full_of_backlog)
+        self.sealer = Sealer(me.name, calendar, network, disk, self.seals, self.objects)
+        self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)
         self.second_opinion = SecondOpinion(
             calendar, network, self.liveness, self.sealer, self.objects, self.open_windows
         )
@@ -76,15 +79,12 @@ class Keeper:
         }
 
     def _gap_s(self) -> float:
-        """A convoy costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
+        """A batch costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
         grid = self.calendar.placement().grid
         return min(GAP_UNIT_S * (len(grid.row(0)) + len(grid.column(0)) - 2) ** 2, LONGEST_GAP_S)
 
     def _own_gap_s(self) -> float:
-        """For the convoys that need not keep step with other nodes', as the hubs' must."""
-        return self._passing_gap_s()
-
-    def _passing_gap_s(self) -> float:
+        """For the batches that need not keep step with other nodes', as the hubs' must."""
         return LONGEST_GAP_S if self.live_relays.are_many else self._gap_s()
 
     @property
@@ -94,7 +94,7 @@ class Keeper:
 
     @property
     def backlog(self) -> int:
-        return self.router.backlog + self.owner.convoys.backlog
+        return self.router.backlog + self.owner.batcher.backlog
 
     async def _while_listed(self, handler: Callable[[Any], Any], call: object) -> object:
         """A replaced node must not answer for its successor. It learns of the move with any later slot's fate."""
@@ -111,7 +111,8 @@ class Keeper:
             self.calendar.follow(),
             liveness.watch_mates(),
             liveness.mark_absences(),
-            liveness.close_slots(),
+            liveness.close_slots(self._heartbeat),
+            self._heartbeat.run(),
             liveness.open_ahead(),
             self.router.look_ahead(),
             self.sealer.run(),

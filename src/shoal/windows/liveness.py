@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.tasks import PASSING, Once, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
+from shoal.windows.outages import Heartbeat
 
 PROBE_EVERY_S = 1.0
 AWAY_AFTER_S = 5.0
@@ -21,6 +22,7 @@ START_UP_S = 30.0
 CLOSING_TURN_S = 0.15
 MOST_CLOSING_TURNS = 10
 WARM_UP_S = 0.25  # etcd is sent a write at once only if it has answered this lately
+OVERDUE_S = 2.0
 OPEN_AHEAD_S = 6.0
 FLOWING_WITHIN_S = 1.0
 
@@ -51,6 +53,10 @@ class Liveness:
             return clock
         steady = self._loop.time()
         return statistics.median_low([self._wall(), *(steady + offset for offset in self._offsets.values())])
+
+    def checked_now(self) -> float | None:
+        """None while no mate has answered."""
+        return self.now() if self.has_company else None
 
     @property
     def uptime_s(self) -> float:
@@ -128,7 +134,7 @@ class Liveness:
         away = tuple(sorted({*page.away, *silent} - {self._name}))
         return replace(page, away=away, slow=tuple(name for name in page.slow if name not in away))
 
-    async def close_slots(self) -> None:
+    async def close_slots(self, heartbeat: Heartbeat) -> None:
         """Nodes take turns to close a slot, each a little later than the last, so that they seldom race."""
         settings = self._calendar.settings
         if settings.clock is not None:
@@ -146,8 +152,14 @@ class Liveness:
             elif not self.has_company:
                 await asyncio.sleep(PROBE_EVERY_S / 5)
             else:
-                close = partial(self._calendar.update, lambda page: page.closing_at(self.now()), is_first=not delay_s)
-                await keep_trying(close, f"close slot {slot}")
+                await keep_trying(partial(self._close, slot, heartbeat, is_first=not delay_s), f"close slot {slot}")
+
+    async def _close(self, slot: int, heartbeat: Heartbeat, *, is_first: bool) -> None:
+        """An outage is noted before its slots close, so that their results show it."""
+        settings = self._calendar.settings
+        if not heartbeat.has_beaten or self.now() > (slot + 1) * settings.window_s + settings.grace_s + OVERDUE_S:
+            await heartbeat.beat()
+        await self._calendar.update(lambda page: page.closing_at(self.now()), is_first=is_first)
 
     async def open_ahead(self) -> None:
         """While records flow, a slot is opened before it starts. Or every node would ask for it while senders wait."""

@@ -5,6 +5,7 @@ import codecs
 import contextlib
 import re
 import time
+import zlib
 from collections.abc import Callable, Iterator
 from typing import Annotated
 
@@ -15,14 +16,15 @@ from msgspec.structs import asdict
 
 from shoal.native.lines import count_line_feeds
 from shoal.node.gauges import Gauges
-from shoal.node.http.web import Refusal, allow, json, read_body, read_json
+from shoal.node.http.web import Refusal, allow, json, next_piece, read_body, read_json
 from shoal.node.parts import Parts, parts_of
 from shoal.records.parse import Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
 from shoal.records.receipt import Receipt
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import spawn
-from shoal.windows.save.quota import over_quota
+from shoal.windows.save.backlog import is_backlog
+from shoal.windows.save.intake import UNTIMELY
 
 MOST_BODY_BYTES = 16 << 20
 MOST_BYTES_IN_FLIGHT = 64 << 20
@@ -31,8 +33,13 @@ SLICE_LINES = 20_000
 MOST_REJECTED = 1 << 19  # as many as fit in a batch from `shoal send`
 MOST_ARRAY_COMMAS = 1 << 21  # more than a body of records has; each may part two elements, which take 60 bytes
 GIVE_UP_AFTER_S = 60.0
+SMALL_BYTES = 16 << 10  # such a body never waits
+SAMPLE_BYTES = 2 << 10
+UNZIPS_TO = 4  # times its size, about
+STALLED_AFTER_S = 5.0
 
 _ARRAY_START = re.compile(rb"(\xef\xbb\xbf)?\s*\[")
+_BETWEEN_ELEMENTS = re.compile(rb"}\s*,\s*{")
 _decode_array = msgspec.json.Decoder(list[msgspec.Raw]).decode
 
 Epoch = Annotated[float, msgspec.Meta(ge=0, le=2e11)]  # past the end of the last period that a record can be in
@@ -43,8 +50,9 @@ routes = web.RouteTableDef()
 @allow("relay", "admin")
 async def save_records(request: web.Request) -> web.Response:
     parts, started = parts_of(request), time.perf_counter()
-    with _room(parts.gauges) as hold:
-        body = await read_body(request, MOST_BODY_BYTES, hold)
+    async with contextlib.AsyncExitStack() as stack:
+        hold = stack.enter_context(_room(parts.gauges))
+        body = await _read_in_turn(request, hold, stack)
         if body.startswith(GZIP_MARK):
             raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
         receipt = await _save_body(parts, _as_lines(body))
@@ -54,6 +62,35 @@ async def save_records(request: web.Request) -> web.Response:
         first = receipt.rejected[0]
         return json({"error": f"nothing was saved; line {first.line}: {first.reason}", **asdict(receipt)}, 422)
     return json(receipt)
+
+
+async def _read_in_turn(request: web.Request, hold: Callable[[int], None], stack: contextlib.AsyncExitStack) -> bytes:
+    """A backlog waits with the rest of its body unread, so TCP slows its sender. Its turn lasts as long as `stack`."""
+    keeper, size = parts_of(request).keeper, request.content_length or SLICE_BYTES
+    if not SMALL_BYTES < size <= MOST_BODY_BYTES:
+        return await read_body(request, MOST_BODY_BYTES, hold)
+    front = await next_piece(request)
+    is_zipped, newest = front.startswith(GZIP_MARK), _newest_time(front)
+    if newest is None or not is_backlog(newest, keeper.liveness.now(), keeper.calendar.page):
+        return await read_body(request, MOST_BODY_BYTES, hold, front)
+    end_turn = await stack.enter_async_context(keeper.backlog_queue.turn(size * (UNZIPS_TO if is_zipped else 1)))
+    stalled = asyncio.get_running_loop().call_later(STALLED_AFTER_S, end_turn)  # so that it keeps nobody else out
+    try:
+        return await read_body(request, MOST_BODY_BYTES, hold, front)
+    finally:
+        stalled.cancel()
+
+
+def _newest_time(front: bytes) -> float | None:
+    """Among the first few records of a body that begins so."""
+    if front.startswith(GZIP_MARK):
+        with contextlib.suppress(zlib.error):
+            front = zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(front, SAMPLE_BYTES)
+    sample = front[:SAMPLE_BYTES]
+    if start := _ARRAY_START.match(sample):
+        sample = _BETWEEN_ELEMENTS.sub(b"}\n{", sample[start.end() :].replace(b"\n", b" "))
+    ts = parse(sample.rpartition(b"\n")[0]).ts
+    return float(ts.max()) if len(ts) else None
 
 
 def _as_lines(body: bytes) -> bytes:
@@ -118,8 +155,8 @@ async def _save(parts: Parts, parsed: Parsed) -> Receipt:
     receipt = await parts.keeper.intake.take(parsed)
     parts.casework.sightings.note(parsed, receipt.rejected)
     if receipt.untimely:
-        too_much = over_quota(parts.keeper.calendar.settings)
-        refused = np.isin(parsed.rows["line"], [each.line for each in receipt.rejected if each.reason != too_much])
+        untimely = [each.line for each in receipt.rejected if each.reason.startswith(UNTIMELY)]
+        refused = np.isin(parsed.rows["line"], untimely)
         parts.gauges.note_untimely(parsed.only(refused).relays)
     return receipt
 

@@ -95,7 +95,7 @@ async def list_seals(request: web.Request) -> web.Response:
     keeper, asked = parts_of(request).keeper, read_parameters(request, Range)
     settings = (await keeper.calendar.refresh()).settings
     seals = await keeper.seals.scan_all(settings.lanes, settings.slots(*asked.seconds))
-    return json([SealedWindow.of(seal, settings) for seal in seals if seal.records])
+    return json([SealedWindow.of(seal, settings) for seal in seals if seal.copies])
 
 
 @routes.get("/v1/objects/{digest:[0-9a-f]+}")

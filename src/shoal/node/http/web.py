@@ -111,14 +111,20 @@ def json(value: object, status: int = 200, headers: Mapping[str, str] | None = N
     )
 
 
-async def read_body(request: web.Request, most_bytes: int, hold: Callable[[int], None] = lambda _: None) -> bytes:
-    """Plain or gzipped. `hold` is told of every further byte that the body takes up, and may refuse it by raising."""
+async def read_body(
+    request: web.Request, most_bytes: int, hold: Callable[[int], None] = lambda _: None, front: bytes = b""
+) -> bytes:
+    """Plain or gzipped. `hold` is told of every further byte that the body takes up, and may refuse it by raising.
+
+    `front` is what has been read of it already.
+    """
     encoding = request.headers.get("Content-Encoding", "identity").lower()
     if encoding not in ("identity", "gzip"):
         raise Refusal(415, "send the body as it is, or with Content-Encoding: gzip", {"Accept-Encoding": "gzip"})
     _limit(request.content_length or 0, most_bytes)
-    body = bytearray()
-    while piece := await _next_piece(request):
+    hold(len(front))
+    body = bytearray(front)
+    while piece := await next_piece(request):
         _limit(len(body) + len(piece), most_bytes)
         hold(len(piece))
         body += piece
@@ -130,7 +136,7 @@ def _limit(size: int, most_bytes: int) -> None:
         raise Refusal(413, f"the body is over {most_bytes >> 20} MiB; send it in smaller parts")
 
 
-async def _next_piece(request: web.Request) -> bytes:
+async def next_piece(request: web.Request) -> bytes:
     try:
         async with asyncio.timeout(STALL_S):
             return await request.content.readany()

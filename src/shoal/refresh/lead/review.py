@@ -131,8 +131,7 @@ class Review:
     async def _is_readable(self, window: Window) -> bool:
         if (seal := await self._keeper.seals.get(window)) is None:
             return False
-        floor, locate = self._keeper.calendar.page.floor, self._keeper.objects.locate
-        kept = [copy for copy in seal.copies if copy.kind == "aliases" or seal.slot >= floor]
+        kept, locate = seal.retained(self._keeper.calendar.page), self._keeper.objects.locate
         return all([await or_none(locate(copy.digest, seal.holders, seal.lane)) for copy in kept])
 
 

@@ -9,6 +9,7 @@ from typing import Generic, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from shoal.native import blobs
 from shoal.records.record import Alias
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
 from shoal.runtime.network import Unavailable
@@ -16,9 +17,10 @@ from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Page
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.contents import Contents, unpack
-from shoal.windows.seal.open_windows import OpenSlots, Peek, late_among
+from shoal.windows.seal.open_windows import OpenSlots, Peek
 from shoal.windows.seal.seals import Seal
 from shoal.windows.seal.second_opinion import CanPeek, CanRead
+from shoal.windows.seal.sources import Source, merged, sources_in
 from shoal.windows.settings import MOST_SKIPPED, Settings, Window
 
 T = TypeVar("T")
@@ -68,9 +70,9 @@ def look_back_retained(start: int, page: Page) -> int:
 
 @dataclass
 class Reading(Generic[T, E]):
-    """`parts` has what `load` made of each window that may hold messages of the range.
+    """`parts` has what `load` made of each source that may hold messages of the range.
 
-    `nearby` has what `load_nearby` made of each other window that may hold copies from before or after it. `late` has
+    `nearby` has what `load_nearby` made of each other source that may hold copies from before or after it. `late` has
     the records of either kind that wait in open windows. `drafts` are the seals that are still to be confirmed.
     """
 
@@ -113,8 +115,8 @@ class Reader:
         self,
         lane: int,
         scope: Scope,
-        load: Callable[[Seal], Awaitable[T]],
-        load_nearby: Callable[[Seal], Awaitable[E]],
+        load: Callable[[Source], Awaitable[T]],
+        load_nearby: Callable[[Source], Awaitable[E]],
         from_drafts: bool = False,
     ) -> Reading[T, E]:
         """With `from_drafts` the last window is read while its seal is being written, and the caller must `confirm`."""
@@ -138,6 +140,13 @@ class Reader:
         later = with_lane(opened_in(listed.stop, closed.stop))
         await self._keeper.seals.catch_up(lane, [*earlier, *with_lane(opened_in(closed.start, closed.stop - 1))])
         reading, room = Reading[T, E](), asyncio.Semaphore(MOST_AT_ONCE)
+        late_sources = list[Source]()
+
+        async def take(source: Source) -> None:
+            if source.overlaps(own):
+                reading.parts.append(await load(source))
+            else:
+                reading.nearby.append(await load_nearby(source))
 
         async def read(slot: int) -> Seal:
             sealer, is_draft = self._keeper.sealer, from_drafts and slot == closed[-1]
@@ -146,10 +155,14 @@ class Reader:
             async with room:
                 seal = await (sealer.drafted if is_draft else sealer.settled)(Window(lane, slot))
                 aliases = await self.aliases(seal) if slot < own.stop or seal.has_late_for(own) else []
-                if seal.records and (slot in own or (slot in closed and seal.has_late_for(own))):
-                    reading.parts.append(await load(seal))
-                elif seal.records and (slot in around or seal.holds_late(around)):
-                    reading.nearby.append(await load_nearby(seal))
+                sources = sources_in(seal, around, settings)
+                its_late = [source for source in sources if source.is_late]
+                for source in its_late:
+                    await source.locate(self._keeper.objects)
+                for source in sources:
+                    if not source.is_late:
+                        await take(source)
+                late_sources.extend(its_late)
                 reading.aliases += aliases
                 reading.drafts += [seal] * is_draft
                 return seal
@@ -169,7 +182,7 @@ class Reader:
             elif any(late):
                 reading.late.append(late)
                 reading.aliases += late.aliases
-                records = len(late.messages) + len(late.aliases)
+                records = blobs.count([late.blob]) + len(late.aliases)
                 reading.windows.append(replace(self._covered(window, None), state="open", records=records))
 
         async def read_earlier(slot: int) -> None:
@@ -190,6 +203,7 @@ class Reader:
                 *map(read_open, with_lane(scope.open.slots)),
             ]
         )
+        await together(map(take, merged(late_sources, calendar.settings)))
         return reading
 
     async def confirm(self, readings: Iterable[Reading[T, E]]) -> None:
@@ -201,10 +215,7 @@ class Reader:
         keeper, peek = self._keeper, self._peek(window, scope)
         if (late := await keeper.open_windows.read(peek)) is not None:
             return late
-        seal, blobs = await keeper.sealer.settled(window), list[bytes]()
-        if seal.has_late_for(keeper.calendar.settings.slots(peek.since, peek.end)):
-            blobs = [await keeper.objects.fetch(copy.digest, seal.holders, seal.lane) for copy in seal.copies]
-        return await asyncio.to_thread(late_among, blobs, peek)
+        return await keeper.open_windows.read_sealed(peek, await keeper.sealer.settled(window))
 
     def _peek(self, window: Window, scope: Scope) -> Peek:
         until = look_ahead(scope.end, scope.read_through, self._keeper.calendar.settings)

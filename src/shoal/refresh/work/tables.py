@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Hashable, Iterable
 from functools import partial
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -17,12 +17,13 @@ from shoal.runtime.tasks import Once, spawn
 from shoal.windows.keeper import Keeper
 from shoal.windows.save.quota import ROW_BYTES
 from shoal.windows.seal.contents import Contents
-from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.sources import Source, sources_of
 from shoal.windows.settings import Window
 
 QUERY_SLACK = 4  # times what the analysis needs, since a node has other work
 QUERY_BYTES_A_RECORD = QUERY_SLACK * ROW_BYTES
 MOST_QUERY_RECORDS = memory_limit() // QUERY_BYTES_A_RECORD
+MOST_KEPT_BYTES = memory_limit() // 2
 
 
 class _InMemory(Protocol):
@@ -37,28 +38,23 @@ class TooLarge(Exception):
     """A query's range holds more than a node has memory for."""
 
 
-class _Key(NamedTuple):
-    """A window is not enough, since what is loaded may be a draft that loses to a rival's seal."""
-
-    slot: int
-    digest: str
-
-    @classmethod
-    def of(cls, seal: Seal) -> "_Key":
-        return cls(seal.slot, seal.digest)
+class _Kept(NamedTuple):
+    source: Source
+    prepared: Prepared
+    nbytes: int
 
 
 class QueryMemory:
     """What one seat has read for one query, whose range is the asker's choice. Long messages count as several."""
 
     def __init__(self) -> None:
-        self._records: dict[Window | int, int] = {}
+        self._records: dict[Hashable, int] = {}
 
-    def bounding(self, load: Callable[[Seal], Awaitable[T]]) -> Callable[[Seal], Awaitable[T]]:
-        async def bounded(seal: Seal) -> T:
-            self._hold(seal.window, seal.records, 0)
-            loaded = await load(seal)
-            self._hold(seal.window, seal.records, loaded.nbytes)
+    def bounding(self, load: Callable[[Source], Awaitable[T]]) -> Callable[[Source], Awaitable[T]]:
+        async def bounded(source: Source) -> T:
+            self._hold(source.key, source.records, 0)
+            loaded = await load(source)
+            self._hold(source.key, source.records, loaded.nbytes)
             return loaded
 
         return bounded
@@ -68,19 +64,22 @@ class QueryMemory:
         for number, late in enumerate(windows):
             self._hold(number, blobs.count([late.blob]) + len(late.aliases), len(late.blob))
 
-    def _hold(self, window: Window | int, records: int, nbytes: int) -> None:
-        self._records[window] = max(records, QUERY_SLACK * nbytes // QUERY_BYTES_A_RECORD)
+    def _hold(self, key: Hashable, records: int, nbytes: int) -> None:
+        self._records[key] = max(records, QUERY_SLACK * nbytes // QUERY_BYTES_A_RECORD)
         if sum(self._records.values()) > MOST_QUERY_RECORDS:
             raise TooLarge(f"has memory for {MOST_QUERY_RECORDS:,} messages of one query; ask for a shorter range")
 
 
 class Tables:
-    """Keeps the last two horizons: a refresh's range, and what it looks back at. Children make them and map them."""
+    """Keeps the last two horizons: a refresh's range, and what it looks back at. Children make them and map them.
+
+    Late records are kept by their own time, as one table that is made again when another window adds to them.
+    """
 
     def __init__(self, keeper: Keeper, pool: Pool) -> None:
         self._keeper, self._pool = keeper, pool
-        self._ready: dict[_Key, Prepared] = {}
-        self._making = Once[tuple[_Key, int, bool], Prepared]()
+        self._ready: dict[Hashable, _Kept] = {}
+        self._making = Once[tuple[Hashable, int, bool], Prepared]()
         self._room = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(self._own_cores()))
         self._cores_asked = 1
 
@@ -88,33 +87,50 @@ class Tables:
         """For one window on each core. A refresh's windows do not queue behind a query's."""
         return self._room[niceness]
 
-    def if_ready(self, seal: Seal) -> Prepared | None:
-        prepared = self._ready.get(_Key.of(seal))
+    def if_ready(self, source: Source) -> Prepared | None:
+        prepared = self._kept(source)
         return prepared if prepared and prepared.has_words else None
 
-    async def load(self, seal: Seal, cores: int = 1, niceness: int = 0) -> Prepared:
-        return await self._prepared(seal, cores, niceness, with_words=True)
+    async def load(self, source: Source, cores: int = 1, niceness: int = 0) -> Prepared:
+        return await self._prepared(source, cores, niceness, with_words=True)
 
-    async def stubs(self, seal: Seal, cores: int = 1, niceness: int = 0) -> Prepared:
+    async def stubs(self, source: Source, cores: int = 1, niceness: int = 0) -> Prepared:
         """A table will do. Without one, only the front of each record is decoded."""
-        return await self._prepared(seal, cores, niceness, with_words=False)
+        return await self._prepared(source, cores, niceness, with_words=False)
 
-    async def _prepared(self, seal: Seal, cores: int, niceness: int, with_words: bool) -> Prepared:
-        key, self._cores_asked = _Key.of(seal), max(self._cores_asked, cores)
-        if (ready := self._ready.get(key)) and len(ready.shards) >= cores and ready.has_words >= with_words:
+    async def _prepared(self, source: Source, cores: int, niceness: int, with_words: bool) -> Prepared:
+        self._cores_asked = max(self._cores_asked, cores)
+        if (ready := self._kept(source)) and len(ready.shards) >= cores and ready.has_words >= with_words:
             return ready
         shards = max(self._own_cores(), self._cores_asked)
         return await self._making.run(
-            (key, shards, with_words), partial(self._make, seal, shards, niceness, with_words)
+            (source.key, shards, with_words), partial(self._make, source, shards, niceness, with_words)
         )
 
-    async def _make(self, seal: Seal, shards: int, niceness: int, with_words: bool) -> Prepared:
+    async def _make(self, source: Source, shards: int, niceness: int, with_words: bool) -> Prepared:
         async with self.room(niceness):
-            stored = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+            stored = await source.fetch(self._keeper.objects)
             prepared = await prepare(self._pool, stored, shards, with_words, niceness)
-        if seal.slot >= self._oldest_kept() and (with_words or not self.if_ready(seal)):
-            self._ready[_Key.of(seal)] = prepared
+        if with_words or not self.if_ready(source):
+            self._keep(source, prepared)
         return prepared
+
+    def _place(self, source: Source) -> Hashable:
+        lanes = self._keeper.calendar.settings.lanes_in(source.slot)
+        return source.lane, lanes, source.first if source.is_late else source.slot, source.is_late
+
+    def _kept(self, source: Source) -> Prepared | None:
+        """What is in its place may be of a draft that lost to a rival's seal, or of fewer windows."""
+        kept = self._ready.get(self._place(source))
+        return kept.prepared if kept and kept.source.key == source.key else None
+
+    def _keep(self, source: Source, prepared: Prepared) -> None:
+        place = self._place(source)
+        is_outdated = place in self._ready and self._ready[place].source.slot > source.slot
+        if source.within is None and source.last >= self._oldest_kept() and not is_outdated:
+            self._ready.pop(place, None)
+            if sum(kept.nbytes for kept in self._ready.values()) + (nbytes := prepared.nbytes) <= MOST_KEPT_BYTES:
+                self._ready[place] = _Kept(source, prepared, nbytes)
 
     def _own_cores(self) -> int:
         return own_cores(self._keeper.name, self._keeper.calendar.urls)
@@ -126,7 +142,7 @@ class Tables:
     async def keep_ready(self) -> None:
         while True:
             seen, oldest = self._keeper.sealer.sealed.count, self._oldest_kept()
-            self._ready = {key: prepared for key, prepared in self._ready.items() if key.slot >= oldest}
+            self._ready = {place: kept for place, kept in self._ready.items() if kept.source.last >= oldest}
             self._prepare_next()
             await self._keeper.sealer.sealed.after(seen)
 
@@ -137,8 +153,8 @@ class Tables:
         wait_s = -closed_through % settings.every_s
         start = closed_through + wait_s - settings.horizon_s
         first, lanes = settings.slot(look_back_retained(start, page) if wait_s else start), lanes_to_keep_ready(keeper)
-        for slot in reversed(list(page.opened_in(first, page.closed + 1))):
-            make = self.load if slot >= settings.slot(start) else self.stubs
-            for seal in (keeper.seals.known.get(Window(lane, slot)) for lane in lanes):
-                if seal and seal.records and _Key.of(seal) not in self._ready:
-                    spawn(make(seal))
+        windows = (Window(lane, slot) for slot in page.opened_in(first, page.closed + 1) for lane in lanes)
+        seals = filter(None, map(keeper.seals.known.get, windows))
+        for source in sorted(sources_of(seals, range(first, page.closed + 1), settings), key=lambda each: -each.last):
+            if source.within is None and not self._kept(source):
+                spawn((self.load if source.last >= settings.slot(start) else self.stubs)(source))

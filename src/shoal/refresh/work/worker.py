@@ -30,7 +30,7 @@ from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Correspondent, Pool
 from shoal.runtime.tasks import PASSING, first_value, or_none, spawn, together
 from shoal.windows.keeper import Keeper
-from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Window
 
 log = logging.getLogger(__name__)
@@ -137,12 +137,14 @@ class Worker:
         job, settings, memory = plan.job, self._keeper.calendar.settings, QueryMemory()
         seating, niceness = Seating(plan, settings), NICENESS[job.kind]
 
-        async def load_or_deal(load: Callable[[Seal, int, int], Awaitable[Prepared]], seal: Seal) -> Prepared | Dealt:
-            """A window is dealt if some of its users are other seats'."""
-            if seal.lane not in plan.split and settings.lanes_in(seal.slot) == seating.lanes:
-                return await load(seal, plan.cores, niceness)
+        async def load_or_deal(
+            load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source
+        ) -> Prepared | Dealt:
+            """A source is dealt if some of its users are other seats'."""
+            if source.lane not in plan.split and settings.lanes_in(source.slot) == seating.lanes:
+                return await load(source, plan.cores, niceness)
             async with self._tables.room(niceness):
-                stored = await self._keeper.objects.fetch(seal.digest, seal.holders, seal.lane)
+                stored = await source.fetch(self._keeper.objects)
                 return await deal(self._pool, stored, seating, seat * plan.cores, niceness)
 
         load, load_nearby = partial(load_or_deal, self._tables.load), partial(load_or_deal, self._tables.stubs)

@@ -1,6 +1,7 @@
 """A crew member's side of a window: it appends until the slot closes, then says what it has."""
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -11,7 +12,7 @@ from shoal.runtime.tasks import keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.settings import Window
-from shoal.windows.store.interface import Disk
+from shoal.windows.store.interface import START, Bookmark, Disk
 
 
 class Append(Call[int | None]):
@@ -24,10 +25,14 @@ class Append(Call[int | None]):
 
 
 class Testimony(msgspec.Struct, array_like=True):
-    """A member that vouches has every record whose acknowledgement counted on it."""
+    """A page of what a member has. `more` says where to ask on from, and is None on the last page.
+
+    A member that vouches there has given every record whose acknowledgement counted on it.
+    """
 
     batches: list[bytes]
     vouches: bool
+    more: Bookmark | None = None
 
 
 class Fence(Call[Testimony]):
@@ -36,14 +41,21 @@ class Fence(Call[Testimony]):
     traffic = "sealing"
     window: Window
     known: frozenset[str] = frozenset()
+    after: Bookmark = START
 
 
-class Recall(Call[list[bytes]]):
-    """The window's batches so far. After this the member confirms nothing in an earlier epoch."""
+class Recall(Call[Testimony]):
+    """The window's batches so far, but for the `known`. After this the member confirms nothing in an earlier epoch."""
 
     traffic = "sealing"
     window: Window
     epoch: int
+    known: frozenset[str] = frozenset()
+    after: Bookmark = START
+
+
+def _unknown(known: frozenset[str], batches: list[bytes]) -> list[bytes]:
+    return [batch for batch in batches if digest_of(batch) not in known]
 
 
 class CrewMember:
@@ -56,7 +68,7 @@ class CrewMember:
     def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk) -> None:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self._page_at_start = calendar.page
-        self._caught_up: dict[Window, set[int]] = {}  # the hashes of the batches that it then had
+        self._caught_up: set[Window] = set()
         self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall}
 
     async def append(self, call: Append) -> int | None:
@@ -72,23 +84,27 @@ class CrewMember:
 
     async def fence(self, call: Fence) -> Testimony:
         await self._calendar.require(lambda page: call.window.slot <= page.closed, "the slot is not closed")
-        testimony = await self.testify(call.window)
+        testimony = await self.testify(call.window, call.after, partial(_unknown, call.known) if call.known else None)
         if call.window.slot < self._calendar.page.alias_floor:
             raise Unavailable("the window is not retained")  # its batches may have been dropped unsealed
-        if call.known:
-            testimony.batches = [batch for batch in testimony.batches if digest_of(batch) not in call.known]
         return testimony
 
-    async def testify(self, window: Window) -> Testimony:
-        recalled = self._caught_up.get(window)
-        batches, whole = await self._disk.read(window)
-        if recalled is not None:
-            return Testimony(batches, whole and recalled <= set(map(hash, batches)))
-        return Testimony(batches, whole and self.was_present_for(window.slot))
+    async def testify(
+        self, window: Window, after: Bookmark, wanted: Callable[[list[bytes]], list[bytes]] | None
+    ) -> Testimony:
+        """Reads on until a page has something `wanted`, which runs in a thread."""
+        while True:
+            was_there = window in self._caught_up or self.was_present_for(window.slot)
+            batches, is_whole, more = await self._disk.read(window, after)
+            if wanted and batches:
+                batches = await asyncio.to_thread(wanted, batches)
+            if batches or more is None:
+                return Testimony(batches, is_whole and was_there, more)
+            after = more
 
-    async def recall(self, call: Recall) -> list[bytes]:
+    async def recall(self, call: Recall) -> Testimony:
         await self._calendar.require(lambda page: page.epoch >= call.epoch, "the epoch has not begun")
-        return (await self._disk.read(call.window))[0]
+        return await self.testify(call.window, call.after, partial(_unknown, call.known))
 
     def was_present_for(self, slot: int) -> bool:
         return self._page_at_start.span(slot) is None
@@ -119,8 +135,19 @@ class CrewMember:
     async def _copy_from_mates(self, window: Window, epoch: int) -> None:
         """A mate may drop its batches once the window is sealed, but then no testimony matters any more."""
         crew = self._calendar.placement(window.slot).crews[window.lane]
-        held = await together(self._network.call(name, Recall(window, epoch)) for name in crew)
-        own = set(held[crew.index(self._name)])
-        lacking = dict.fromkeys(batch for batches in held for batch in batches if batch not in own)
-        await together(self._disk.append(window, batch) for batch in lacking)
-        self._caught_up[window] = set(map(hash, (*own, *lacking)))
+        known = set[str]()
+
+        async def copy_from(name: str) -> None:
+            after: Bookmark | None = START
+            while after is not None:
+                call = Recall(window, epoch, frozenset(() if name == self._name else known), after)
+                testimony = await self._network.call(name, call)
+                lacking = {key: batch for batch in testimony.batches if (key := digest_of(batch)) not in known}
+                known.update(lacking)
+                if name != self._name:
+                    await together(self._disk.append(window, batch) for batch in lacking.values())
+                after = testimony.more
+
+        await copy_from(self._name)
+        await together(copy_from(name) for name in crew if name != self._name)
+        self._caught_up.add(window)

@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Callable
 
 import numpy as np
-from numpy.typing import NDArray
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
@@ -16,21 +15,28 @@ from shoal.records.record import Heard, encode
 from shoal.records.stamps import Sampler
 from shoal.runtime.network import Unavailable
 from shoal.windows.calendar import Calendar
-from shoal.windows.save.convoys import Parcels
+from shoal.windows.save.batching import Limit, Parcels
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
-from shoal.windows.save.quota import accounts_of, over_quota
+from shoal.windows.save.quota import accounts_of, reason_for
 from shoal.windows.save.routing import Router
 from shoal.windows.settings import MOST_SKIPPED, Window
 
 RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
+UNTIMELY = "ts is"  # how the reason begins, for a line that is too old or too far ahead
 
 
 class Intake:
     def __init__(self, calendar: Calendar, router: Router, now: Callable[[], float]) -> None:
         self._calendar, self._router, self._now = calendar, router, now
         self._heard, self._sampler = HeardRelays(), Sampler(calendar.settings.window_s)
+        self._full_slot = -1
+
+    @property
+    def is_full_of_backlog(self) -> bool:
+        """Whether an open window has said that more backlog must wait for the next."""
+        return self._full_slot > self._calendar.page.closed
 
     async def take(self, parsed: Parsed) -> Receipt:
         """Returns only when every record is saved or rejected; otherwise raises, and all may be sent again."""
@@ -40,16 +46,15 @@ class Intake:
             parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), list(untimely)))
         while True:
             with contextlib.suppress(LanesGrew):
-                late, is_over = await self._deal_and_save(parsed)
+                late, over = await self._deal_and_save(parsed)
                 break
-        if over := parsed.rows["line"][is_over].tolist():
-            reason = over_quota(self._calendar.settings)
-            refused += [RejectedLine(line, reason) for line in over]
+        reasons = {limit: reason_for(limit, self._calendar.settings) for limit in set(over.values())}
+        refused += [RejectedLine(parsed.rows["line"].item(row), reasons[limit]) for row, limit in over.items()]
         rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
         return Receipt(len(parsed.rows) - len(over), late, rejected, len(untimely), len(over))
 
-    async def _deal_and_save(self, parsed: Parsed) -> tuple[int, NDArray[np.bool_]]:
-        """Returns how many records were late, and which rows were over their quota."""
+    async def _deal_and_save(self, parsed: Parsed) -> tuple[int, dict[int, Limit]]:
+        """Returns how many records were late, and the limit that each refused row met."""
         settings = self._calendar.settings
         pieces = Pieces(parsed.name_hash, settings, self._calendar.page.closed + 1)
         lanes, slots = pieces.of_rows, parsed.spans(settings.window_s)
@@ -68,38 +73,37 @@ class Intake:
         parcels = {Window._make(at): b"".join((blob, *notes[at])) if at in notes else blob for at, blob in hands}
         late, refused = await self._save(parcels, pieces)
         self._heard.note_saved(key for key in heard if key[:2] not in late)
-        is_over = np.zeros(len(parsed.rows), np.bool_)
-        for (lane, slot), accounts in refused.items():
-            is_over |= (
-                (lanes == lane) & (slots == slot) & np.isin(accounts_of(parsed), np.fromiter(accounts, np.uint64))
-            )
+        over = dict[int, Limit]()
         if refused:
-            hands, _ = parsed.only(~is_over).deal(lanes[~is_over], slots[~is_over])
-        return blobs.count(blob for at, blob in hands if at in late) if late else 0, is_over
+            accounts = accounts_of(parsed.name_hash, ~parsed.is_message, slots).tolist()
+            over = {row: refused[account] for row, account in enumerate(accounts) if account in refused}
+            kept = np.delete(np.arange(len(parsed.rows)), list(over))
+            hands, _ = parsed.only(kept).deal(lanes[kept], slots[kept])
+        if "later" in over.values():
+            raise Unavailable("this window has taken all the backlog that it can; send the records again shortly")
+        return blobs.count(blob for at, blob in hands if at in late) if late else 0, over
 
     def _untimely(self, parsed: Parsed) -> dict[int, str]:
         settings, now = self._calendar.settings, self._now()
         ts, oldest = parsed.ts, self._calendar.page.oldest_taken(now)
         untimely = {
-            row: f"ts is {now - ts[row]:.0f} s old, and the limit is {now - oldest:.0f} s"
+            row: f"{UNTIMELY} {now - ts[row]:.0f} s old, and the limit is {now - oldest:.0f} s"
             for row in (ts < oldest).nonzero()[0].tolist()
         }
         if settings.clock is None:
             limit_s = settings.window_s
             for row in (ts > now + limit_s).nonzero()[0].tolist():
-                untimely[row] = f"ts is {ts[row] - now:.0f} s ahead of the clock, and the limit is {limit_s} s"
+                untimely[row] = f"{UNTIMELY} {ts[row] - now:.0f} s ahead of the clock, and the limit is {limit_s} s"
         return untimely
 
-    async def _save(
-        self, pending: Parcels, pieces: Pieces
-    ) -> tuple[dict[Window, Window], dict[Window, frozenset[int]]]:
+    async def _save(self, pending: Parcels, pieces: Pieces) -> tuple[dict[Window, Window], dict[int, Limit]]:
         """Saves each parcel, keyed by piece and slot. Says where the late ones went, and which accounts were refused.
 
         A save that takes longer than a window would always find the first open one closed. So from its second miss on,
         it aims at the slot in which a save as slow as the last would end.
         """
         loop, settings, moved = asyncio.get_running_loop(), self._calendar.settings, dict[Window, Window]()
-        give_up_at, aim_at, refused = None, 0.0, dict[Window, frozenset[int]]()
+        give_up_at, aim_at, refused = None, 0.0, dict[int, Limit]()
         while pending:
             began, is_retry = loop.time(), bool(moved)
             await self._calendar.open(
@@ -114,10 +118,13 @@ class Intake:
             pending = {own: some for own, some in pending.items() if sent.get(own, own) in unsaved} if unsaved else {}
             if is_retry and settings.clock is None and "closed" in unsaved.values():
                 aim_at = self._now() + loop.time() - began
+            for window, fate in unsaved.items():
+                if isinstance(fate, dict):
+                    refused |= fate
+                    self._full_slot = window.slot if "later" in fate.values() else self._full_slot
             for own in list(pending):
                 target = sent.get(own, own)
-                if isinstance(fate := unsaved[target], frozenset):
-                    refused[own] = fate
+                if isinstance(fate := unsaved[target], dict):
                     del pending[own]
                 elif fate == "closed":
                     moved[own] = self._later(own, max(target.slot + 1, settings.slot(aim_at)))

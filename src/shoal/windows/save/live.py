@@ -1,6 +1,6 @@
 """Whether many relays are feeding this node live.
 
-Such relays send on their own clocks, so a longer gap between convoys costs them no throughput, and saves the node much
+Such relays send on their own clocks, so a longer gap between batches costs them no throughput, and saves the node much
 of its CPU. A loader waits for each answer, and would be slowed: its records are old, or of few relays, or mixed.
 """
 

@@ -1,7 +1,7 @@
 """Carries records to their window's owner, over the grid.
 
-A large convoy takes two hops: along the sender's row, then down the owner's column. That calls each node of the
-row, so a small convoy goes whole to the row's hub instead. The hub sends what its row gave it down its column, and the
+A large batch takes two hops: along the sender's row, then down the owner's column. That calls each node of the
+row, so a small batch goes whole to the row's hub instead. The hub sends what its row gave it down its column, and the
 hubs there deliver along their own rows. The columns take turns as hubs, by the clock. A node with a wrong clock picks
 another hub, which only costs calls.
 
@@ -17,7 +17,7 @@ from shoal.native.copies import distinct
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
-from shoal.windows.save.convoys import Convoys, Parcels, Unsaved
+from shoal.windows.save.batching import Batcher, Parcels, Unsaved
 from shoal.windows.save.owner import Save
 from shoal.windows.settings import Window
 
@@ -25,7 +25,7 @@ MOST_ROUTES = 50_000
 MOST_POOLED_BYTES = 500_000
 FULL_POOL_BYTES = 10 << 20
 TURN_GAPS = 2
-LEAVING_TURN_LEFT = 0.2  # a convoy leaves for its hub so long before the turn ends, to allow for a late timer
+LEAVING_TURN_LEFT = 0.2  # a batch leaves for its hub so long before the turn ends, to allow for a late timer
 LEAST_TURN_LEFT = 0.1
 LINGER_GAPS = 0.4
 LOOK_AHEAD_S = 1.5
@@ -99,8 +99,7 @@ class Router:
         calendar: Calendar,
         network: Network,
         gap_s: Callable[[], float],
-        entering_gap_s: Callable[[], float],
-        passing_gap_s: Callable[[], float],
+        own_gap_s: Callable[[], float],
         wall: Callable[[], float],
         travel_s: Callable[[], float],
     ) -> None:
@@ -108,13 +107,13 @@ class Router:
         self._travel_s, self._busy_until = travel_s, 0.0
         self._to_corners = _Leg(calendar, network, Forward, self._corners)
         self._to_owners = _Leg(calendar, network, Save, calendar.owners)
-        self._entering_gap_s, self._is_pooling = entering_gap_s, False
-        self.entering = Convoys(self._enter, lambda: self._until_leaving_s() or entering_gap_s(), self._until_leaving_s)
-        passing = Convoys(self._to_owners.send, lambda: passing_gap_s() if self._has_rows() else 0)
+        self._own_gap_s, self._is_pooling = own_gap_s, False
+        self.entering = Batcher(self._enter, lambda: self._until_leaving_s() or own_gap_s(), self._until_leaving_s)
+        passing = Batcher(self._to_owners.send, lambda: own_gap_s() if self._has_rows() else 0)
         to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
-        pooling = Convoys(to_hubs.send, self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL_BYTES)
-        spreading = Convoys(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL_BYTES, self._hubs)
-        self._convoys = self.entering, passing, pooling, spreading
+        pooling = Batcher(to_hubs.send, self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL_BYTES)
+        spreading = Batcher(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL_BYTES, self._hubs)
+        self._batchers = self.entering, passing, pooling, spreading
         self.handlers: Handlers = {
             Forward: lambda call: passing.submit(call.parcels),
             Pool: lambda call: pooling.submit(call.parcels),
@@ -123,7 +122,7 @@ class Router:
 
     @property
     def backlog(self) -> int:
-        return sum(convoys.backlog for convoys in self._convoys)
+        return sum(batcher.backlog for batcher in self._batchers)
 
     async def look_ahead(self) -> None:
         """A hub's links are idle between its turns. Sounded ahead, they find a silent node as soon as busy ones."""
@@ -136,11 +135,11 @@ class Router:
                     self._network.sound(layout.names[seat])
 
     async def _enter(self, parcels: Parcels) -> Unsaved:
-        """A large convoy repays its own calls, and would only swamp a hub."""
+        """A large batch repays its own calls, and would only swamp a hub."""
         self._is_pooling = self._has_rows() and sum(map(len, parcels.values())) <= MOST_POOLED_BYTES
         if self._is_pooling:
             self._note_use()
-            # A convoy that reached a distant hub after its turn would wait there for a whole turn more.
+            # A batch that reached a distant hub after its turn would wait there for a whole turn more.
             hub = self._calendar.placement().names[self._hub_seat(self._to_hub_s())]
             if hub not in self._calendar.page.avoided:
                 with contextlib.suppress(Unavailable):
@@ -168,19 +167,19 @@ class Router:
         return len(layout.grid.column(layout.seats.get(self._name, 0)))
 
     def _until_leaving_s(self) -> float:
-        """One convoy a turn, just in time for its end: an earlier one would only wait at the hub. 0 if none is due."""
+        """One batch a turn, just in time for its end: an earlier one would only wait at the hub. 0 if none is due."""
         turn_s = TURN_GAPS * self._gap_s()
-        if not self._is_pooling or self._entering_gap_s() > turn_s:
+        if not self._is_pooling or self._own_gap_s() > turn_s:
             return 0.0
         return self._rest_of_turn_s(self._to_hub_s() + LEAVING_TURN_LEFT * turn_s)
 
     def _rest_of_turn_s(self, ahead_s: float = 0.0) -> float:
-        """A turn that is nearly over is passed by, since a convoy might not reach its hub in time."""
+        """A turn that is nearly over is passed by, since a batch might not reach its hub in time."""
         turn_s = TURN_GAPS * self._gap_s()
         return turn_s and turn_s * (1 + LEAST_TURN_LEFT - ((self._wall() + ahead_s) / turn_s + LEAST_TURN_LEFT) % 1)
 
     def _has_rows(self) -> bool:
-        """On a grid of one row the corner is the owner, which has a convoy of its own."""
+        """On a grid of one row the corner is the owner, which has a batch of its own."""
         grid = self._calendar.placement().grid
         return grid.width < grid.size
 

@@ -1,4 +1,4 @@
-"""The immutable objects that a sealed window becomes: its messages, heard relays and stamps, and its aliases."""
+"""The immutable objects that a sealed window becomes: its records of each time, and its aliases."""
 
 import bisect
 import hashlib
@@ -8,11 +8,11 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 import zstandard
-from numpy.typing import NDArray
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
 from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIXES, STAMP_PREFIX, Alias, Heard, Stamp
+from shoal.windows.rows import times_of
 from shoal.windows.settings import Settings, Window
 
 
@@ -57,6 +57,15 @@ class Packed(NamedTuple):
     late_alias: int | None
 
 
+class PackedLate(NamedTuple):
+    """Late records as an object, with the slots that they belong to. Their aliases stay a blob, for the window's."""
+
+    stored: bytes
+    messages: int
+    slots: list[int]
+    aliases: bytes
+
+
 def digest_of(blob: bytes) -> str:
     return hashlib.sha256(blob).hexdigest()[:32]
 
@@ -77,28 +86,43 @@ def _before_messages(ordered: bytes) -> tuple[bytes, bytes, bytes]:
     return heard, aliases, stamps
 
 
+def stored(window: Window, ordered: bytes) -> bytes:
+    return zstandard.compress(msgspec.msgpack.encode(_Object(1, window, msgspec.Raw(blobs.listed(ordered)))), 1)
+
+
+def _less_aliases(ordered: bytes) -> tuple[bytes, bytes, int]:
+    """The other records, the aliases, and how many messages there are."""
+    heard, aliases, stamps = _before_messages(ordered)
+    rest = b"".join((heard, memoryview(ordered)[len(heard) + len(aliases) :])) if aliases else ordered
+    return rest, aliases, blobs.count([rest]) - blobs.count([heard, stamps])
+
+
+def _slots_before(window: Window, blob: bytes, settings: Settings) -> list[int]:
+    ts = times_of(blob)
+    return list(counts_of(ts[ts < window.slot * settings.window_s].astype(np.int64) // settings.window_s))
+
+
 def pack(window: Window, parts: Iterable[bytes], settings: Settings) -> Packed:
     """The union of some blobs. The same set of records always gives the same objects."""
-    ordered = blobs.ordered(b"".join(parts))
-    heard, aliases, stamps = _before_messages(ordered)
-    main = b"".join((heard, memoryview(ordered)[len(heard) + len(aliases) :])) if aliases else ordered
-    bounds = np.cumsum([blobs.count([kind]) for kind in (heard, aliases, stamps)])
-    of_heard, of_aliases, _, of_messages = np.split(np.frombuffer(blobs.times(ordered), np.float64), bounds)
-
-    def late_slots(ts: NDArray[np.float64]) -> list[int]:
-        return list(counts_of(ts[ts < window.slot * settings.window_s].astype(np.int64) // settings.window_s))
-
-    def stored(blob: bytes) -> bytes:
-        return zstandard.compress(msgspec.msgpack.encode(_Object(1, window, msgspec.Raw(blobs.listed(blob)))), 1)
-
+    main, aliases, messages = _less_aliases(blobs.ordered(b"".join(parts)))
     return Packed(
-        main=stored(main),
-        aliases=stored(aliases) if aliases else None,
-        records=len(of_messages) + len(of_aliases),
-        late=tuple(late_slots(np.concatenate([of_heard, of_messages]))),
-        late_alias=min(late_slots(of_aliases), default=None),
+        main=stored(window, main),
+        aliases=stored(window, aliases) if aliases else None,
+        records=messages + blobs.count([aliases]),
+        late=tuple(_slots_before(window, main, settings)),
+        late_alias=min(_slots_before(window, aliases, settings), default=None),
     )
 
 
+def pack_late(window: Window, parts: Iterable[bytes], settings: Settings) -> PackedLate:
+    rest, aliases, messages = _less_aliases(blobs.ordered(b"".join(parts)))
+    return PackedLate(stored(window, rest), messages, _slots_before(window, rest, settings), aliases)
+
+
+def records_in(stored: bytes) -> bytes:
+    """An object's records, as a blob in byte order."""
+    return blobs.unlisted(msgspec.msgpack.decode(zstandard.decompress(stored), type=_Object).records)
+
+
 def unpack(stored: bytes) -> Contents:
-    return Contents.of(blobs.unlisted(msgspec.msgpack.decode(zstandard.decompress(stored), type=_Object).records))
+    return Contents.of(records_in(stored))

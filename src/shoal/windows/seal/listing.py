@@ -6,8 +6,19 @@ from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Settings
 
 
+class LateObject(msgspec.Struct):
+    """It has a window's late records with `from <= ts < to`, and expires with that time."""
+
+    start: int = msgspec.field(name="from")
+    end: int = msgspec.field(name="to")
+    digest: str
+
+
 class SealedWindow(msgspec.Struct):
-    """`aliases` is the digest of its aliases' object, and `late` has the slots that its late records belong to."""
+    """`aliases` is the digest of its aliases' object, and `late` has the slots that its late records belong to.
+
+    Those records are in the objects of `parts`, or under `digest` if release 0.2.0 or earlier sealed the window.
+    """
 
     lane: int
     start: int
@@ -15,8 +26,11 @@ class SealedWindow(msgspec.Struct):
     aliases: str | None
     holders: list[str]
     late: list[int]
+    parts: list[LateObject] = []
 
     @classmethod
     def of(cls, seal: Seal, settings: Settings) -> "SealedWindow":
-        late = [slot * settings.window_s for run in seal.late_runs for slot in run]
-        return cls(seal.lane, seal.slot * settings.window_s, seal.digest, seal.aliases, list(seal.holders), late)
+        window_s = settings.window_s
+        late = [slot * window_s for run in seal.late_runs for slot in run]
+        parts = [LateObject(part.first * window_s, (part.last + 1) * window_s, part.digest) for part in seal.parts]
+        return cls(seal.lane, seal.slot * window_s, seal.digest, seal.aliases, list(seal.holders), late, parts)

@@ -5,21 +5,26 @@ late records. So the crew is asked as a sealer would ask it, by the same quorum,
 """
 
 import asyncio
-from collections.abc import Iterable
+from functools import partial
 
 import msgspec
-import numpy as np
 
 from shoal.native import blobs
-from shoal.records.record import ALIAS_PREFIX, encode
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
-from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
+from shoal.windows.rows import ALIAS_TAG, joined, rows_of, tags_of, times_of
 from shoal.windows.save.crew import CrewMember, Testimony
-from shoal.windows.seal.contents import Contents, unpack
-from shoal.windows.seal.sealer import Sealer
-from shoal.windows.seal.seals import Seals
+from shoal.windows.seal.contents import Contents, records_in
+from shoal.windows.seal.seals import Seal, Seals
+from shoal.windows.seal.sources import sources_of
+from shoal.windows.seal.testimonies import hear_crew
+from shoal.windows.seal.union import Distinct
 from shoal.windows.settings import Window
+from shoal.windows.store.interface import START, Bookmark
+from shoal.windows.store.objects import Objects
+
+PEEKED_SHARE = 1 / 12  # of a node's memory. It is more than a query may hold, so the query's own limit is met first
 
 
 class OpenSlots(msgspec.Struct, frozen=True):
@@ -30,50 +35,43 @@ class OpenSlots(msgspec.Struct, frozen=True):
 
 
 class Peek(Call[Testimony | None]):
-    """The window's records with `since <= ts < end`, and its earlier aliases, as one batch. None once it has closed."""
+    """A page of the window's records with `since <= ts < end`, and its earlier aliases. None once it has closed."""
 
     traffic = "sealing"
     window: Window
     roster: int
     since: int
     end: int
+    after: Bookmark = START
 
 
-def _wanted(parts: Iterable[bytes], call: Peek) -> bytes:
-    """Of some blobs. Only the few records from before the call's end are looked at singly."""
-    wanted = []
-    for blob in parts:
-        ts = np.frombuffer(blobs.times(blob), np.float64)
-        if len(early := np.flatnonzero(ts < call.end)):
-            records = blobs.split(blob)
-            wanted += [records[row] for row in early if ts[row] >= call.since or records[row].startswith(ALIAS_PREFIX)]
-    return b"".join(wanted)
+def _wanted(blob: bytes, call: Peek) -> bytes:
+    if not (times_of(blob) < call.end).any():
+        return b""
+    rows = rows_of(blob)
+    is_wanted = (rows["ts"] >= call.since) | (tags_of(blob, rows) == ALIAS_TAG)
+    return joined(blob, rows[is_wanted & (rows["ts"] < call.end)])
 
 
-def _by_kind(parts: Iterable[bytes]) -> Contents:
-    return Contents.of(blobs.ordered(b"".join(parts)))
-
-
-def late_among(objects: Iterable[bytes], call: Peek) -> Contents:
-    """What the call would have got, from the objects that its window has since been sealed as."""
-    parts = (
-        b"".join([part.blob, *map(encode, (*part.aliases, *part.heard, *part.stamps))]) for part in map(unpack, objects)
-    )
-    return _by_kind([_wanted(parts, call)])
+def _wanted_batches(call: Peek, batches: list[bytes]) -> list[bytes]:
+    late = _wanted(b"".join(map(blobs.unlisted, batches)), call)
+    return [blobs.listed(late)] if late else []
 
 
 class OpenWindows:
-    def __init__(self, calendar: Calendar, network: Network, member: CrewMember, seals: Seals) -> None:
+    def __init__(
+        self, calendar: Calendar, network: Network, member: CrewMember, seals: Seals, objects: Objects
+    ) -> None:
         self.handlers: Handlers = {Peek: self._peek}
         self._calendar, self._network, self._member, self._seals = calendar, network, member, seals
+        self._objects, self._most_bytes = objects, memory_limit() * PEEKED_SHARE
 
     async def _peek(self, call: Peek) -> Testimony | None:
         await self._require_open(call)
-        testimony = await self._member.testify(call.window)
+        testimony = await self._member.testify(call.window, call.after, partial(_wanted_batches, call))
         if call.window.slot <= self._calendar.page.closed or call.window in self._seals.known:
             return None  # its batches may have been dropped
-        late = await asyncio.to_thread(_wanted, map(blobs.unlisted, testimony.batches), call)
-        return Testimony([blobs.listed(late)], testimony.vouches)
+        return testimony
 
     async def _require_open(self, call: Peek) -> None:
         await self._calendar.require(
@@ -85,18 +83,39 @@ class OpenWindows:
         await self._require_open(call)
         if call.window.slot <= self._calendar.page.closed:
             return None
-        crew, heard = self._calendar.placement(call.window.slot).crews[call.window.lane], list[Testimony]()
+        crew, late, has_closed = self._calendar.placement(call.window.slot).crews[call.window.lane], Distinct(), False
 
-        async def ask(name: str) -> list[Testimony | None]:
-            return [await self._network.call(name, call)]
+        async def ask(name: str, after: Bookmark) -> Testimony:
+            nonlocal has_closed
+            if (testimony := await self._network.call(name, msgspec.structs.replace(call, after=after))) is None:
+                has_closed = True
+                raise Unavailable("the window has closed")
+            return testimony
 
-        for answer in asyncio.as_completed([spawn(or_none(ask(name))) for name in crew]):
-            for testimony in await answer or ():
-                if testimony is None:
-                    return None
-                heard.append(testimony)
-            if Sealer.is_enough(heard, crew):
-                return await asyncio.to_thread(
-                    _by_kind, (blobs.unlisted(batch) for one in heard for batch in one.batches)
-                )
-        raise Unavailable(f"too few of {', '.join(crew)} can vouch for an open window")
+        async def take(batches: list[bytes]) -> None:
+            await self._add(late, b"".join(map(blobs.unlisted, batches)))
+
+        try:
+            await hear_crew(crew, ask, take)
+        except Unavailable:
+            if has_closed:
+                return None
+            raise
+        return await asyncio.to_thread(lambda: Contents.of(late.ordered()))
+
+    async def read_sealed(self, call: Peek, seal: Seal) -> Contents:
+        """What the call would have got, from the objects that its window has since been sealed as."""
+        settings, late = self._calendar.settings, Distinct()
+        slots = settings.slots(call.since, call.end)
+        fetches = [partial(source.fetch, self._objects) for source in sources_of([seal], slots, settings)]
+        if seal.aliases and seal.has_late_for(slots):
+            fetches.append(partial(self._objects.fetch, seal.aliases, seal.holders, seal.lane))
+        for fetch in fetches:
+            blob = await asyncio.to_thread(records_in, await fetch())
+            await self._add(late, await asyncio.to_thread(_wanted, blob, call))
+        return await asyncio.to_thread(lambda: Contents.of(late.ordered()))
+
+    async def _add(self, late: Distinct, blob: bytes) -> None:
+        await asyncio.to_thread(late.add, blob)
+        if late.least_bytes > self._most_bytes:
+            raise Unavailable("the range has more late records than fit in memory")

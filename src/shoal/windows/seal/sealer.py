@@ -6,25 +6,27 @@ each with every acknowledged record, and the ledger keeps the first.
 """
 
 import asyncio
-import itertools
+import contextlib
 from collections.abc import Sequence
 from functools import partial
 
-from shoal.native import blobs
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
-from shoal.runtime.tasks import Once, Signal, first_answer, first_done, keep_trying, or_none, spawn
+from shoal.runtime.tasks import Once, Signal, first_answer, first_done, keep_trying
 from shoal.windows.calendar import Calendar
-from shoal.windows.placement import quorum
 from shoal.windows.save.crew import Fence, Testimony
-from shoal.windows.seal.contents import digest_of, pack
-from shoal.windows.seal.seals import Seal, Seals, as_runs
+from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.seals import LATE_PARTS_LEVEL, LatePart, Seal, Seals, as_runs
+from shoal.windows.seal.testimonies import hear_crew
+from shoal.windows.seal.union import Union
 from shoal.windows.settings import Window
-from shoal.windows.store.interface import Copy
+from shoal.windows.store.interface import Bookmark, Copy, Disk
 from shoal.windows.store.objects import Objects
 
 OWNER_PATIENCE_S = 8.0
-OWN_COPY_WAIT_S = 0.5
+SLOWEST_BYTES_A_SECOND = 8 << 20  # a large window earns its owner more patience, or its mates would seal it too
 MOST_AT_ONCE = 8
+LARGE_BYTES, MOST_LARGE_AT_ONCE = 16 << 20, 2
+PUT_BYTES = 8 << 20
 
 
 class Settle(Call[Seal]):
@@ -40,7 +42,9 @@ class Draft(Call[Seal]):
 
 
 class Sealer:
-    def __init__(self, name: str, calendar: Calendar, network: Network, seals: Seals, objects: Objects) -> None:
+    def __init__(
+        self, name: str, calendar: Calendar, network: Network, disk: Disk, seals: Seals, objects: Objects
+    ) -> None:
         self.sealed = Signal()
         self.handlers: Handlers = {
             Settle: lambda call: self._sealing.run(call.window, partial(self._seal, call.window)),
@@ -49,7 +53,8 @@ class Sealer:
         self._drafts, self._drafted = dict[Window, Seal](), Signal()
         self._name, self._calendar, self._network, self._seals, self._objects = name, calendar, network, seals, objects
         self._sealing, self._tending = Once[Window, Seal](), Once[Window, None]()
-        self._room = asyncio.Semaphore(MOST_AT_ONCE)
+        self._disk = disk
+        self._room, self._room_for_large = asyncio.Semaphore(MOST_AT_ONCE), asyncio.Semaphore(MOST_LARGE_AT_ONCE)
         self._tended_through: int | None = None
         self._tried_slots: dict[int, int] = {}  # by lane
 
@@ -94,7 +99,7 @@ class Sealer:
     async def confirm(self, draft: Seal) -> None:
         """Raises Unavailable unless the ledger has sealed the same records."""
         seal = await self.settled(draft.window)
-        if (seal.digest, seal.aliases) != (draft.digest, draft.aliases):
+        if seal.copies != draft.copies:
             raise Unavailable(f"lane {draft.lane} of slot {draft.slot} was sealed by a rival, with other records")
 
     def _at_hand(self, window: Window) -> Seal | None:
@@ -104,7 +109,8 @@ class Sealer:
 
     async def _ask_owners(self, call: Settle | Draft) -> Seal:
         nodes = dict.fromkeys((*self._calendar.owners(call.window), self._name))
-        return await first_answer((partial(self._network.call, name, call) for name in nodes), OWNER_PATIENCE_S)
+        patience_s = OWNER_PATIENCE_S + self._disk.size(call.window) // SLOWEST_BYTES_A_SECOND
+        return await first_answer((partial(self._network.call, name, call) for name in nodes), patience_s)
 
     async def _draft(self, call: Draft) -> Seal:
         sealing = self._sealing.start(call.window, partial(self._seal, call.window))
@@ -122,7 +128,7 @@ class Sealer:
 
     async def _seal(self, window: Window) -> Seal:
         await self._calendar.require(lambda page: window.slot <= page.closed, "the slot is not closed")
-        async with self._room:
+        async with self._room_for_large if self._disk.size(window) > LARGE_BYTES else self._room:
             if seal := self._seals.known.get(window):
                 return seal
             if not self._is_first_try(window) and (seal := await self._seals.get(window)):
@@ -130,7 +136,11 @@ class Sealer:
             if window.slot < self._calendar.page.alias_floor or self._calendar.page.span(window.slot) is None:
                 raise Unavailable("the window is not retained")
             crew = self._calendar.placement(window.slot).crews[window.lane]
-            proposal = await self._store(window, await self._recover(window, crew), crew)
+            page = self._calendar.page
+            union = Union(window, page.settings, self._disk.scratch, late_apart=page.level >= LATE_PARTS_LEVEL)
+            with contextlib.closing(union):
+                await self._recover(window, crew, union)
+                proposal = await self._store(window, union, crew)
             if seal := await self._propose(proposal):
                 return seal
             raise Unavailable("the window is not retained")
@@ -143,41 +153,48 @@ class Sealer:
             self._tried_slots[window.lane] = closed
         return is_first
 
-    async def _recover(self, window: Window, crew: Sequence[str]) -> list[bytes]:
-        """Batches that hold every acknowledged record. This node's are read first, so its mates need not send them."""
-        heard: list[Testimony] = []
-        own: list[bytes] = []
-        if fences := [spawn(or_none(self._network.call(name, Fence(window)))) for name in crew if name == self._name]:
-            await asyncio.wait(fences, timeout=OWN_COPY_WAIT_S)
-            if fences[0].done() and (testimony := fences[0].result()):
-                own = testimony.batches
-        call = Fence(window, frozenset(map(digest_of, own)))
-        fences += [spawn(or_none(self._network.call(name, call))) for name in crew if name != self._name]
-        for fence in asyncio.as_completed(fences):
-            if testimony := await fence:
-                heard.append(testimony)
-            if self.is_enough(heard, crew):
-                return list(dict.fromkeys(itertools.chain(own, *(testimony.batches for testimony in heard))))
-        vouching = sum(testimony.vouches for testimony in heard)
-        raise Unavailable(f"{len(heard)} of {', '.join(crew)} answered, and {vouching} can vouch")
+    async def _recover(self, window: Window, crew: Sequence[str], union: Union) -> None:
+        """Gives the union every acknowledged record. This node's batches go first, so its mates need not send them."""
 
-    @staticmethod
-    def is_enough(heard: Sequence[Testimony], crew: Sequence[str]) -> bool:
-        return len(heard) == len(crew) or sum(testimony.vouches for testimony in heard) >= quorum(crew)
+        known = frozenset[str]()
 
-    async def _store(self, window: Window, batches: list[bytes], crew: Sequence[str]) -> Seal:
-        packed = await asyncio.to_thread(pack, window, map(blobs.unlisted, batches), self._calendar.settings)
-        by_kind = {"messages": packed.main} | ({"aliases": packed.aliases} if packed.aliases else {})
-        copies = {kind: Copy(kind, *window, digest_of(blob)) for kind, blob in by_kind.items()}
-        objects = [(copies[kind], blob) for kind, blob in by_kind.items()]
+        async def ask(name: str, after: Bookmark) -> Testimony:
+            return await self._network.call(name, Fence(window, frozenset() if name == self._name else known, after))
+
+        async def take(batches: list[bytes]) -> None:
+            nonlocal known
+            known |= await asyncio.to_thread(union.add, batches, known)
+
+        await hear_crew(crew, ask, take, first=self._name)
+
+    async def _store(self, window: Window, union: Union, crew: Sequence[str]) -> Seal:
+        """Objects are sent as they are made. The holders are the nodes that have taken them all."""
+        holders, unsent = tuple(crew), list[tuple[Copy, bytes]]()
+
+        def queued(kind: str, blob: bytes) -> str:
+            unsent.append((Copy(kind, *window, digest_of(blob)), blob))
+            return unsent[-1][0].digest
+
+        parts, late = list[LatePart](), list[int]()
+        for slots in union.late_stretches():
+            if (part := await asyncio.to_thread(union.pack_late, slots)).slots:
+                parts.append(LatePart(part.slots[0], part.slots[-1], part.messages, queued("late", part.stored)))
+                late += part.slots
+            if sum(len(blob) for _, blob in unsent) >= PUT_BYTES:
+                holders, unsent = await self._objects.store(unsent, holders), []
+        packed = await asyncio.to_thread(union.pack)
+        records = packed.records + sum(part.records for part in parts)
+        digest = queued("messages", packed.main) if records or parts else digest_of(packed.main)
+        aliases = queued("aliases", packed.aliases) if packed.aliases else None
         return Seal(
             lane=window.lane,
             slot=window.slot,
             owner=self._name,
-            holders=await self._objects.store(objects, crew) if packed.records else tuple(crew),
-            records=packed.records,
-            digest=copies["messages"].digest,
-            aliases=copies["aliases"].digest if packed.aliases else None,
-            late=as_runs(packed.late),
+            holders=await self._objects.store(unsent, holders) if unsent else holders,
+            records=records,
+            digest=digest,
+            aliases=aliases,
+            late=as_runs([*late, *packed.late]),
             late_alias=packed.late_alias,
+            parts=tuple(parts),
         )

@@ -9,12 +9,13 @@ from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.tasks import together
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.contents import digest_of, pack
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
 
 MOST_LATE_RUNS = 64
+LATE_PARTS_LEVEL = 3  # the format level from which a seal may have parts
 
 
 class Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -35,14 +36,28 @@ class Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def copies(self) -> list[Copy]:
         raise NotImplementedError
 
+    def retained(self, page: Page) -> list[Copy]:
+        """Those of the copies that have not expired by a time which only this entry knows."""
+        return self.copies
+
 
 S = TypeVar("S", bound=Stored)
+
+
+class LatePart(msgspec.Struct, frozen=True, array_like=True):
+    """The object with a window's records of the earlier slots from `first` to `last`. `records` counts its messages."""
+
+    first: int
+    last: int
+    records: int
+    digest: str
 
 
 class Seal(Stored, frozen=True, kw_only=True):
     """`owner` is the node that sealed the window. An empty window has a digest but no object.
 
     `late` has the earlier slots that its messages may belong to: each alone, or the first and last of a run.
+    Those messages are in `parts`. A seal in the format of 0.2.0 has no parts, and all are in its main object.
     """
 
     slot: int
@@ -52,6 +67,7 @@ class Seal(Stored, frozen=True, kw_only=True):
     aliases: str | None = None
     late: tuple[int | tuple[int, int], ...] = ()
     late_alias: int | None = None
+    parts: tuple[LatePart, ...] = ()
 
     @property
     def window(self) -> Window:
@@ -67,7 +83,18 @@ class Seal(Stored, frozen=True, kw_only=True):
 
     @property
     def copies(self) -> list[Copy]:
-        objects = (("messages", self.digest if self.records else None), ("aliases", self.aliases))
+        return self._copies(self.parts)
+
+    def retained(self, page: Page) -> list[Copy]:
+        copies = self._copies(part for part in self.parts if part.last >= page.floor)
+        return [copy for copy in copies if copy.kind == "aliases" or self.slot >= page.floor]
+
+    def _copies(self, parts: Iterable[LatePart]) -> list[Copy]:
+        objects = (
+            ("messages", self.digest if self.records or self.parts else None),
+            ("aliases", self.aliases),
+            *(("late", part.digest) for part in parts),
+        )
         return [Copy(kind, self.lane, self.slot, digest) for kind, digest in objects if digest]
 
     @property

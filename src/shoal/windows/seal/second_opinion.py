@@ -89,5 +89,5 @@ class SecondOpinion:
         await self._calendar.require(lambda page: call.window.slot <= page.closed, "the slot is not closed")
         if (seal := await or_none(self._sealer.settled(call.window))) is None:
             return False
-        copies = [copy for copy in seal.copies if call.with_messages or copy.kind == "aliases"]
+        copies = [copy for copy in seal.retained(self._calendar.page) if call.with_messages or copy.kind == "aliases"]
         return all([await self._can_fetch(CanFetch(copy.digest, seal.holders, seal.lane)) for copy in copies])

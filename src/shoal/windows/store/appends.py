@@ -17,11 +17,13 @@ import xxhash
 
 from shoal.runtime.network import Unavailable
 from shoal.windows.settings import Window
+from shoal.windows.store.interface import Batches, Bookmark
 
 FILE_NAME = "appends-1.db"  # the number is the format's version
 MOST_QUEUED_BYTES = 256 << 20
 MOST_RESERVE_BYTES = 256 << 20
 PAGE_BYTES = 16384
+READ_BYTES = 4 << 20  # appends wait while a page of batches is read
 SHRINK_PAGES, SHRINK_STEPS = 16, 256
 SHRINK_RETRY_S = 1.0
 SCRUB_AFTER_S = 3.0  # by then the slot's other windows have gone too
@@ -60,10 +62,11 @@ class Appends:
         self._queued_bytes = self._refused_bytes = 0
         self._shrink_at = 0.0
         self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
-        self._written = Counter[Window]()  # since the node started; touched only by the thread
         self._uncommitted: list[Window] = []
         self._db: sqlite3.Connection | None = None
-        self.windows = set(self._list())
+        found = self._list()
+        self._written = Counter({window: batches for window, batches, _ in found})  # touched only by the thread
+        self.sizes = Counter({window: size for window, _, size in found})
         self._thread = threading.Thread(target=self._serve, name="appends", daemon=True)
         self._thread.start()
         self._scrubbing: asyncio.TimerHandle | None = None
@@ -85,15 +88,26 @@ class Appends:
                 log.warning("The disk under %s is nearly full, so records are refused.", self._path.parent)
             self._request(self._shrink).cancel()  # it still runs
             raise Unavailable("the disk is full")
-        self.windows.add(window)
+        self.sizes[window] += len(batch)
         return self._request(insert, len(batch))
 
-    def read(self, window: Window) -> asyncio.Future[tuple[list[bytes], bool]]:
-        def select() -> tuple[list[bytes], bool]:
-            query = "SELECT CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches WHERE lane = ? AND slot = ?"
-            rows = self._connection().execute(query, window).fetchall()
-            sound = [batch for checksum, batch in rows if batch and checksum == _checksum(window, batch)]
-            return sound, len(rows) == len(sound) >= self._written[window] + self._uncommitted.count(window)
+    def read(self, window: Window, after: Bookmark) -> asyncio.Future[Batches]:
+        def select() -> Batches:
+            query = (
+                "SELECT rowid, CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches "
+                "WHERE lane = ? AND slot = ? AND rowid > ? ORDER BY rowid"
+            )
+            sound, size, is_damaged = list[bytes](), 0, after.is_damaged
+            with contextlib.closing(self._connection().execute(query, (*window, after.row))) as rows:
+                for row, checksum, batch in rows:
+                    if not batch or checksum != _checksum(window, batch):
+                        is_damaged = True
+                        continue
+                    sound.append(batch)
+                    if (size := size + len(batch)) >= READ_BYTES:
+                        return Batches(sound, False, Bookmark(row, after.batches + len(sound), is_damaged))
+            expected = self._written[window] + self._uncommitted.count(window)
+            return Batches(sound, not is_damaged and after.batches + len(sound) >= expected, None)
 
         return self._request(select)
 
@@ -103,7 +117,7 @@ class Appends:
             self._written.pop(window, None)
 
         await self._request(delete)
-        self.windows.discard(window)
+        self.sizes.pop(window, None)
         self._scrub_soon()
         if not self._has_room(0):
             self._request(self._shrink).cancel()
@@ -163,10 +177,12 @@ class Appends:
                 break
         self._shrink_at = 0.0
 
-    def _list(self) -> list[Window]:
+    def _list(self) -> list[tuple[Window, int, int]]:
+        """Each window, with its number of batches and their bytes."""
         try:
-            rows = self._connection().execute("SELECT DISTINCT lane, slot FROM batches").fetchall()
-            return [Window(int(lane), int(slot)) for lane, slot in rows]
+            query = "SELECT lane, slot, COUNT(*), TOTAL(LENGTH(batch)) FROM batches GROUP BY lane, slot"
+            rows = self._connection().execute(query).fetchall()
+            return [(Window(int(lane), int(slot)), batches, int(size)) for lane, slot, batches, size in rows]
         except (sqlite3.Error, ValueError, TypeError) as error:
             self._recover_from(error)
             return []

@@ -28,7 +28,7 @@ class Catalog(Protocol):
 
 
 class SealCatalog:
-    kinds: Sequence[str] = ("messages", "aliases")
+    kinds: Sequence[str] = ("messages", "late", "aliases")
 
     def __init__(self, calendar: Calendar, seals: Seals) -> None:
         self._calendar, self._seals = calendar, seals

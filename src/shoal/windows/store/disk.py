@@ -7,14 +7,14 @@ import shutil
 import tempfile
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import IO, TypeVar
 from weakref import WeakValueDictionary
 
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import spawn
 from shoal.windows.settings import Window
 from shoal.windows.store.appends import Appends
-from shoal.windows.store.interface import Copy
+from shoal.windows.store.interface import START, Batches, Bookmark, Copy
 
 _OBJECT_NAME = re.compile(r"([a-z]+)-(\d+)-(\d+)-([0-9a-f]+)")
 T = TypeVar("T")
@@ -46,14 +46,20 @@ class Store:
     def append(self, window: Window, batch: bytes) -> Awaitable[None]:
         return self._appends.append(window, batch)
 
-    async def read(self, window: Window) -> tuple[list[bytes], bool]:
-        return await self._appends.read(window)
+    async def read(self, window: Window, after: Bookmark = START) -> Batches:
+        return await self._appends.read(window, after)
+
+    def size(self, window: Window) -> int:
+        return self._appends.sizes[window]
+
+    def scratch(self) -> IO[bytes]:
+        return tempfile.TemporaryFile(dir=self._unfinished)
 
     async def discard(self, window: Window) -> None:
         await self._appends.discard(window)
 
     def windows(self) -> list[Window]:
-        return sorted(self._appends.windows)
+        return sorted(self._appends.sizes)
 
     def copies(self) -> dict[str, Copy]:
         return self._copies

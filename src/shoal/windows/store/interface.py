@@ -1,7 +1,7 @@
 """What the protocol needs of a disk. A node supplies a real one, and the simulator its own."""
 
 from collections.abc import Awaitable
-from typing import NamedTuple, Protocol
+from typing import IO, NamedTuple, Protocol
 
 from shoal.windows.settings import Window
 
@@ -15,14 +15,42 @@ class Copy(NamedTuple):
     digest: str
 
 
+class Bookmark(NamedTuple):
+    """How far the reading of a window's batches has come: its last row, and what it has found."""
+
+    row: int = 0
+    batches: int = 0
+    is_damaged: bool = False
+
+
+START = Bookmark()
+
+
+class Batches(NamedTuple):
+    """A page of a window's batches. `more` is None on the last, which alone says whether the window is whole.
+
+    It is not whole if any batch that was there when the node started, or was appended since, may have been missed.
+    """
+
+    batches: list[bytes]
+    is_whole: bool
+    more: Bookmark | None
+
+
 class Disk(Protocol):
     """Every method raises Unavailable when the disk fails or is full."""
 
     def append(self, window: Window, batch: bytes) -> Awaitable[None]:
         """Queues the batch at once, so that every later `read` sees it. The awaitable ends when it is synced."""
 
-    async def read(self, window: Window) -> tuple[list[bytes], bool]:
-        """The window's batches, and False if any that was appended since the node started may be absent."""
+    async def read(self, window: Window, after: Bookmark = START) -> Batches:
+        """The window's next few megabytes, in the order that they were appended."""
+
+    def size(self, window: Window) -> int:
+        """About how many bytes the window's batches take."""
+
+    def scratch(self) -> IO[bytes]:
+        """An empty file that is gone once it is closed, or the node stops. It raises OSError."""
 
     async def discard(self, window: Window) -> None: ...
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
-from shoal.runtime.tasks import first_answer, or_none, spawn
+from shoal.runtime.tasks import first_answer, or_none, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.seal.contents import digest_of
@@ -14,6 +14,7 @@ from shoal.windows.store.interface import Copy, Disk
 
 LAST_COPY_WAIT_S = 0.5
 FETCH_PATIENCE_S = 0.5
+PUTS_AT_ONCE = 4
 
 log = logging.getLogger(__name__)
 
@@ -40,8 +41,8 @@ class Objects:
         self.handlers: Handlers = {Put: self._put, Get: lambda call: self.read(call.digest), Holds: self._holds}
 
     async def _put(self, call: Put) -> bool:
-        for copy, blob in call.objects:
-            await self._disk.put(copy, blob)
+        for first in range(0, len(call.objects), PUTS_AT_ONCE):
+            await together(self._disk.put(*each) for each in call.objects[first : first + PUTS_AT_ONCE])
         return True
 
     async def _holds(self, call: Holds) -> list[str]:

@@ -94,7 +94,7 @@ class Repair:
             await self._drop_unwanted(catalog, held, entries)
             wanted = list[tuple[Stored, list[Copy]]]()
             for item in entries:
-                copies = [copy for copy in item.copies if not catalog.has_expired(copy)]
+                copies = [copy for copy in item.retained(self._calendar.page) if not catalog.has_expired(copy)]
                 if copies and self._name in self._calendar.placement().crews[item.lane]:
                     wanted.append((item, copies))
                 elif any(copy.digest in self._disk.copies() for copy in copies):
@@ -112,7 +112,8 @@ class Repair:
 
     async def _drop_unwanted(self, catalog: Catalog, held: list[Copy], entries: Sequence[Stored]) -> None:
         """Expired objects go, and so does a rival's, but only once the winner has been read."""
-        winners = {(item.lane, item.serial): {copy.digest for copy in item.copies} for item in entries}
+        page = self._calendar.page
+        winners = {(item.lane, item.serial): {copy.digest for copy in item.retained(page)} for item in entries}
         for copy in held:
             if catalog.has_expired(copy) or copy.digest not in winners.get((copy.lane, copy.serial), [copy.digest]):
                 await self._disk.remove(copy.digest)

@@ -1,4 +1,4 @@
-"""Batching: everything that arrives within a short while moves on as one convoy."""
+"""Batching: everything that arrives within a short while moves on as one batch."""
 
 import asyncio
 from collections import defaultdict
@@ -11,16 +11,17 @@ from shoal.runtime.tasks import spawn
 from shoal.windows.settings import Window
 
 Parcels = dict[Window, bytes]  # a blob of records for each
-Fate = Literal["closed", "unknown"] | frozenset[int]  # or saved, but for the records of these accounts: see quota.py
+Limit = Literal["name", "crowded", "lane", "later"]  # see quota.py
+Fate = Literal["closed", "unknown"] | dict[int, Limit]  # or saved, but for the records of these accounts
 Unsaved = dict[Window, Fate]
 
 MOST_HELD_BYTES = 100 << 20  # about a million records
-FULL_CONVOY_BYTES = 2 << 20
-LONE_CONVOYS = 2
+FULL_BATCH_BYTES = 2 << 20
+LONE_BATCHES = 2
 
 
-class Convoys:
-    """Starts a convoy at once when idle, and otherwise at most one in each gap. Convoys may overlap.
+class Batcher:
+    """Starts a batch at once when idle, and otherwise at most one in each gap. Batches may overlap.
 
     Where senders come in bursts, the first of them lingers for the rest, unless the last few had one sender each.
     It stops lingering once `senders` have come.
@@ -31,14 +32,14 @@ class Convoys:
         send: Callable[[Parcels], Awaitable[Unsaved]],
         gap_s: Callable[[], float],
         linger_s: Callable[[], float] | None = None,
-        full_bytes: int = FULL_CONVOY_BYTES,
+        full_bytes: int = FULL_BATCH_BYTES,
         senders: Callable[[], int] | None = None,
     ) -> None:
         self._senders, self._is_lingering = senders, False
         self._held_bytes = 0
         self._under_way: dict[int, Parcels] = {}  # by id
         self._send, self._gap_s, self._linger_s, self._full = send, gap_s, linger_s, full_bytes
-        self._lone_convoys = LONE_CONVOYS
+        self._lone_batches = LONE_BATCHES
         self._gathered = defaultdict[Window, list[bytes]](list)
         self._waiters: list[asyncio.Future[Unsaved]] = []
         self._size = 0
@@ -47,8 +48,8 @@ class Convoys:
     @property
     def backlog(self) -> int:
         """The records that are gathered or under way."""
-        convoys = *self._gathered.values(), *(parcels.values() for parcels in self._under_way.values())
-        return sum(map(blobs.count, convoys))
+        batches = *self._gathered.values(), *(parcels.values() for parcels in self._under_way.values())
+        return sum(map(blobs.count, batches))
 
     async def submit(self, parcels: Parcels) -> Unsaved:
         """The windows whose records are not known to be saved."""
@@ -64,7 +65,7 @@ class Convoys:
         if (
             self._timer is None
             and self._linger_s
-            and self._lone_convoys < LONE_CONVOYS
+            and self._lone_batches < LONE_BATCHES
             and (linger_s := self._linger_s())
         ):
             self._timer, self._is_lingering = asyncio.get_running_loop().call_later(linger_s, self._start), True
@@ -81,7 +82,7 @@ class Convoys:
         if self._waiters:
             parcels = {window: b"".join(some) for window, some in self._gathered.items()}
             spawn(self._run(parcels, self._waiters, self._size))
-            self._lone_convoys = self._lone_convoys + 1 if len(self._waiters) == 1 else 0
+            self._lone_batches = self._lone_batches + 1 if len(self._waiters) == 1 else 0
             self._gathered, self._waiters, self._size = defaultdict(list), [], 0
             self._timer = asyncio.get_running_loop().call_later(self._gap_s(), self._start)
 

@@ -1,0 +1,55 @@
+"""Notices outages. Some node writes the time to the ledger every few seconds, so a long gap means that none could."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+import msgspec
+
+from shoal.ledger.interface import Ledger
+from shoal.runtime.tasks import PASSING, Once
+from shoal.windows.calendar import Calendar, Outage
+
+HEARTBEAT_KEY = "heartbeat"
+BEAT_EVERY_S = 3.0
+DOWN_AFTER_S = 10.0
+STAND_INS, STAND_IN_DELAY_S = 8, 0.5  # each of the first nodes looks well within DOWN_AFTER_S, and the rest seldom
+_RETRY_S = 0.5
+
+
+class Heartbeat:
+    def __init__(self, name: str, calendar: Calendar, ledger: Ledger, now: Callable[[], float | None]) -> None:
+        """`now` is None while this node has no mate to check its clock against."""
+        self.has_beaten = False
+        self._name, self._calendar, self._ledger, self._now = name, calendar, ledger, now
+        self._beating = Once[None, None]()
+
+    async def run(self) -> None:
+        while self._calendar.settings.clock is None:
+            pause_s = _RETRY_S
+            with contextlib.suppress(*PASSING):
+                await self.beat()
+                pause_s = self._pause_s() if self.has_beaten else _RETRY_S
+            await asyncio.sleep(pause_s)
+
+    async def beat(self) -> None:
+        """Afterwards the calendar lists the outage that has just ended, if there was one."""
+        await self._beating.run(None, self._beat)
+
+    async def _beat(self) -> None:
+        entry = await self._ledger.get(HEARTBEAT_KEY)
+        if (now := self._now()) is None:
+            return
+        page, settings = self._calendar.page, self._calendar.settings
+        closed_through = (page.closed + 1) * settings.window_s  # a slot's closing is a sign of life too
+        last = msgspec.json.decode(entry.value, type=float) if entry else closed_through + settings.window_s
+        if now - (start := max(last, closed_through)) > DOWN_AFTER_S + (0 if entry else settings.grace_s):
+            await self._calendar.update(lambda page: page.with_outage(Outage(int(start), int(now))))
+        if entry is None or abs(now - last) >= BEAT_EVERY_S - STAND_IN_DELAY_S / 2:
+            await self._ledger.swap(HEARTBEAT_KEY, entry.revision if entry else 0, msgspec.json.encode(now))
+        self.has_beaten = True
+
+    def _pause_s(self) -> float:
+        order = self._calendar.page.best_first(self._calendar.placement().names)
+        turn = order.index(self._name) if self._name in order else len(order)
+        return BEAT_EVERY_S + STAND_IN_DELAY_S * turn if turn < STAND_INS else BEAT_EVERY_S * turn

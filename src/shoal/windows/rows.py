@@ -1,0 +1,43 @@
+"""Cuts a blob of records by their times and kinds."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.native import blobs, dealing, speakers
+from shoal.records.parse import ROW
+from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES
+
+MESSAGE_TAG, ALIAS_TAG = MESSAGE_PREFIXES[0][1], ALIAS_PREFIX[1]
+
+
+def times_of(blob: bytes) -> NDArray[np.float64]:
+    return np.frombuffer(blobs.times(blob), np.float64)
+
+
+def rows_of(blob: bytes) -> NDArray[np.void]:
+    return np.frombuffer(speakers.rows(blob), ROW)
+
+
+def tags_of(blob: bytes, rows: NDArray[np.void]) -> NDArray[np.uint8]:
+    tags: NDArray[np.uint8] = np.frombuffer(blob, np.uint8)[rows["start"] + 1]
+    return tags
+
+
+def _grouped(blob: bytes, rows: NDArray[np.void], keys: NDArray[np.int64]) -> dict[int, bytes]:
+    hands, _ = dealing.deal(blob, rows, [None], keys, keys)
+    return {key: some for (key, _), some in hands}
+
+
+def joined(blob: bytes, rows: NDArray[np.void]) -> bytes:
+    """The records of these rows."""
+    return _grouped(blob, rows, np.zeros(len(rows), np.int64)).get(0, b"")
+
+
+def by_slot(blob: bytes, window_s: int) -> dict[int, bytes]:
+    """The records of each slot, going by their own times."""
+    if not blob:
+        return {}
+    ts = times_of(blob)
+    if (first := int(ts.min()) // window_s) == int(ts.max()) // window_s:
+        return {first: blob}
+    return _grouped(blob, rows_of(blob), ts.astype(np.int64) // window_s)

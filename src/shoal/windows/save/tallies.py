@@ -1,0 +1,157 @@
+"""What an owner knows of the records that its lanes have saved, by the slots of their own times.
+
+It lets the owner drop copies and keep quotas. Forgetting is safe, since sealing and reading merge copies anyway. An
+owner learns what earlier windows took from their sealed objects, so a new one does not start from nothing.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+
+import numpy as np
+
+from shoal.native import blobs
+from shoal.native.copies import RecordSet
+from shoal.runtime.memory import memory_limit
+from shoal.runtime.tasks import or_none, spawn
+from shoal.windows.calendar import Calendar
+from shoal.windows.rows import by_slot
+from shoal.windows.save.batching import Limit
+from shoal.windows.save.quota import SLOT_SHARE, Bill, Quota, name_bytes
+from shoal.windows.seal.contents import records_in
+from shoal.windows.seal.seals import LATE_PARTS_LEVEL, Seals
+from shoal.windows.seal.sources import Source, sources_in
+from shoal.windows.settings import Window
+from shoal.windows.store.objects import Objects
+
+MEMORY_SHARE = 1 / 6  # on a node of 2 GiB, a day of 125 messages a second
+CHEAP_RECORDS, READ_FOR_EACH_LATE = 20_000, 16  # sealed records are read only once enough late ones have come
+READ_WAIT_S = 0.25
+LAST_WINDOW_BYTES_A_SECOND, LEAST_LAST_WINDOW_BYTES = 2 << 20, 32 << 20
+
+
+class Tally:
+    """One window's knowledge of one slot."""
+
+    def __init__(self, slot: int, quota: Quota) -> None:
+        self.slot, self.quota, self.saved = slot, quota, RecordSet()
+        self.offered = self.sources_read = 0
+
+    @property
+    def nbytes(self) -> int:
+        return self.saved.nbytes + self.quota.nbytes
+
+    def admit(self, records: bytes, is_put_off: bool) -> tuple[bytes, dict[int, Limit]]:
+        """The records that are to be saved, and the accounts that are refused."""
+        if not (fresh := self.saved.lacking(records)):
+            return b"", {}
+        is_refused, limit = self.quota.refusals(bill := Bill(fresh, self.slot))
+        if is_put_off:
+            is_refused, limit = np.ones_like(is_refused), "later"
+        admitted = bill.without(is_refused) if is_refused.any() else fresh
+        if new := self.saved.meet(admitted):  # the others are under way already, or were in a save that failed
+            self.quota.charge(bill if len(new) == len(fresh) else Bill(new, self.slot))
+        return admitted, dict.fromkeys(bill.accounts[is_refused].tolist(), limit)
+
+
+class _OpenWindow:
+    def __init__(self) -> None:
+        self.tallies: dict[int, Tally] = {}
+        self.backlog_bytes = 0
+        self.sealed = defaultdict[int, list[Source]](list)  # by the slots that they have records of
+        self.slots_seen, self.seals_seen = set[int](), 0
+
+
+class Tallies:
+    def __init__(self, calendar: Calendar, seals: Seals, objects: Objects) -> None:
+        self._calendar, self._seals, self._objects = calendar, seals, objects
+        self._windows = defaultdict[Window, _OpenWindow](_OpenWindow)
+        self._memory, self._bytes, self._closed = memory_limit(), 0, calendar.page.closed
+        self._one_at_a_time = asyncio.Lock()
+
+    async def admit(self, window: Window, records: bytes) -> tuple[dict[Tally, bytes], dict[int, Limit]]:
+        """The records that the crew must be sent, each under the tally to add it to then; and the refused accounts."""
+        self._forget()
+        state, settings = self._windows[window], self._calendar.settings
+        offers = {self._tally(state, slot): blob for slot, blob in by_slot(records, settings.window_s).items()}
+        if late := {tally: blob for tally, blob in offers.items() if tally.slot < window.slot}:
+            self._list_sealed(window, state)
+            if behind := [tally for tally, blob in late.items() if self._is_worth_reading(state, tally, blob)]:
+                await asyncio.wait([spawn(self._read_sealed(state, behind))], timeout=READ_WAIT_S)
+        fresh, refused, is_full = dict[Tally, bytes](), dict[int, Limit](), self._is_full(window, state)
+        for tally, blob in offers.items():
+            is_backlog, before = tally.slot < window.slot - 1, tally.nbytes
+            admitted, its_refused = tally.admit(blob, is_put_off=is_backlog and is_full)
+            fresh |= {tally: admitted} if admitted else {}
+            refused |= its_refused
+            state.backlog_bytes += len(admitted) * is_backlog
+            self._bytes += tally.nbytes - before
+        return fresh, refused
+
+    def _lanes_a_node(self) -> int:
+        return -(-self._calendar.settings.lanes // len(self._calendar.urls))
+
+    def _tally(self, state: _OpenWindow, slot: int) -> Tally:
+        if slot not in state.tallies:
+            most_of_lane = int(self._memory * SLOT_SHARE / self._lanes_a_node())
+            state.tallies[slot] = Tally(slot, Quota(name_bytes(self._calendar.settings), most_of_lane))
+        return state.tallies[slot]
+
+    def _is_full(self, window: Window, state: _OpenWindow) -> bool:
+        """A result waits for its period's last window to be sealed, so that window takes only so much backlog.
+
+        So does every window in the format of 0.2.0, which is sealed whole.
+        """
+        settings = self._calendar.settings
+        is_last = (window.slot + 1) * settings.window_s % settings.every_s == 0
+        is_limited = settings.clock is None and (is_last or self._calendar.page.level < LATE_PARTS_LEVEL)
+        most = max(LAST_WINDOW_BYTES_A_SECOND * settings.window_s // self._lanes_a_node(), LEAST_LAST_WINDOW_BYTES)
+        return is_limited and state.backlog_bytes >= most
+
+    def _forget(self) -> None:
+        """Closed windows go. Then the oldest slots do, so that a backlog which is sent again still finds the rest."""
+        closed, most = self._calendar.page.closed, self._memory * MEMORY_SHARE
+        if closed == self._closed and self._bytes <= most:
+            return
+        for window in [window for window in self._windows if window.slot <= closed]:
+            del self._windows[window]
+        held = [(tally, state) for state in self._windows.values() for tally in state.tallies.values()]
+        self._closed, self._bytes = closed, sum(tally.nbytes for tally, _ in held)
+        for tally, state in sorted(held, key=lambda each: each[0].slot):
+            if self._bytes > most:
+                self._bytes -= state.tallies.pop(tally.slot).nbytes
+
+    def _list_sealed(self, window: Window, state: _OpenWindow) -> None:
+        page, known = self._calendar.page, self._seals.known
+        if state.seals_seen == len(known):
+            return
+        state.seals_seen, retained = len(known), range(page.floor, window.slot)
+        for slot in page.opened_in(page.floor, page.closed + 1):
+            if slot not in state.slots_seen and (seal := known.get(Window(window.lane, slot))):
+                state.slots_seen.add(slot)
+                for source in sources_in(seal, retained, page.settings):
+                    for own in range(source.first, source.last + 1) if source.within is None else ():
+                        state.sealed[own].append(source)
+
+    def _is_worth_reading(self, state: _OpenWindow, tally: Tally, offered: bytes) -> bool:
+        """A few stragglers come after every close, and must not cost a refresh the reading of a whole window."""
+        if not (unread := state.sealed[tally.slot][tally.sources_read :]):
+            return False
+        tally.offered += blobs.count([offered])
+        return sum(source.records for source in unread) <= CHEAP_RECORDS + READ_FOR_EACH_LATE * tally.offered
+
+    async def _read_sealed(self, state: _OpenWindow, tallies: Iterable[Tally]) -> None:
+        """A sealed record is as safe as one that two members have confirmed, so its copies need no saving."""
+        unread = [(tally, source) for tally in tallies for source in state.sealed[tally.slot][tally.sources_read :]]
+        for tally, _ in unread:
+            tally.sources_read += 1
+        for tally, source in unread:
+            async with self._one_at_a_time:
+                if state.tallies.get(tally.slot) is tally and (stored := await or_none(source.fetch(self._objects))):
+                    blob, before = await asyncio.to_thread(self._of_slot, stored, tally.slot), tally.nbytes
+                    tally.quota.charge(Bill(tally.saved.add(blob), tally.slot))
+                    self._bytes += tally.nbytes - before
+                    self._forget()
+
+    def _of_slot(self, stored: bytes, slot: int) -> bytes:
+        return by_slot(records_in(stored), self._calendar.settings.window_s).get(slot, b"")

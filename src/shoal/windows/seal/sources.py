@@ -1,0 +1,116 @@
+"""Finds the sealed records of some stretch of time, whichever windows took them, and merges their copies."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from shoal.runtime.memory import memory_limit
+from shoal.windows.rows import joined, rows_of
+from shoal.windows.seal.contents import records_in, stored
+from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.union import Distinct
+from shoal.windows.settings import Settings, Window
+from shoal.windows.store.objects import Objects
+
+MERGED_SHARE = 1 / 8  # of a node's memory: three times what a lane may save for one slot
+
+
+class StoredObject(NamedTuple):
+    digest: str
+    holders: tuple[str, ...]
+
+
+class Source(msgspec.Struct, frozen=True):
+    """Records of one lane that are loaded together. Their own times are in the slots from `first` to `last`.
+
+    It is a window's own records, or the late ones of the same time from any number of windows. `slot` is that of one
+    such window, and all have the same lanes. There are at least `records`. Only those `within` these times are wanted.
+    """
+
+    lane: int
+    slot: int
+    first: int
+    last: int
+    records: int
+    objects: tuple[StoredObject, ...]
+    within: tuple[int, int] | None = None
+
+    @property
+    def is_late(self) -> bool:
+        return self.last < self.slot
+
+    @property
+    def key(self) -> tuple[object, ...]:
+        """Equal for sources of the same records, whoever holds them."""
+        return self.within, *(each.digest for each in self.objects)
+
+    def overlaps(self, slots: range) -> bool:
+        return self.first < slots.stop and slots.start <= self.last
+
+    async def locate(self, objects: Objects) -> None:
+        """Raises Unavailable unless each object is held by a node that answers."""
+        for each in self.objects:
+            await objects.locate(*each, self.lane)
+
+    async def fetch(self, objects: Objects) -> bytes:
+        """As one object. Its parts are read one at a time, so memory follows the distinct records."""
+        if len(self.objects) == 1 and self.within is None:
+            return await objects.fetch(*self.objects[0], self.lane)
+        records, most_bytes = Distinct(), memory_limit() * MERGED_SHARE
+        for each in self.objects:
+            await asyncio.to_thread(self._add, records, await objects.fetch(*each, self.lane))
+            if records.least_bytes > most_bytes:
+                raise MemoryError(f"one lane has over {most_bytes / 2**20:,.0f} MiB of late records of the same time")
+        return await asyncio.to_thread(lambda: stored(Window(self.lane, self.slot), records.ordered()))
+
+    def _add(self, records: Distinct, sealed: bytes) -> None:
+        blob = records_in(sealed)
+        if self.within:
+            ts = (rows := rows_of(blob))["ts"]
+            blob = joined(blob, rows[(ts >= self.within[0]) & (ts < self.within[1])])
+        records.add(blob)
+
+
+def sources_in(seal: Seal, slots: range, settings: Settings) -> list[Source]:
+    """One for each of the window's objects that may have records of these slots."""
+
+    def source(first: int, last: int, records: int, digest: str, within: tuple[int, int] | None = None) -> Source:
+        return Source(seal.lane, seal.slot, first, last, records, (StoredObject(digest, seal.holders),), within)
+
+    if seal.late and not seal.parts:  # the format of 0.2.0, which keeps all times in one object
+        held = [slot for run in (*seal.late_runs, [seal.slot]) for slot in run if slot in slots]
+        if not (held and seal.records):
+            return []
+        if seal.slot in slots and (seal.slot - seal.late_runs[0].start) * settings.window_s <= settings.horizon_s:
+            return [source(seal.late_runs[0].start, seal.slot, seal.records, seal.digest)]
+        within = slots.start * settings.window_s, slots.stop * settings.window_s
+        return [source(held[0], held[-1], 0, seal.digest, within)]
+    own = seal.records - sum(part.records for part in seal.parts)
+    parts = seal.parts if seal.holds_late(slots) else ()
+    late = [source(part.first, part.last, part.records, part.digest) for part in parts]
+    main = [source(seal.slot, seal.slot, own, seal.digest)] if own else []
+    return [each for each in (*main, *late) if each.overlaps(slots)]
+
+
+def merged(sources: Iterable[Source], settings: Settings) -> list[Source]:
+    """The late sources that begin at the same time become one."""
+    groups = defaultdict[object, list[Source]](list)
+    for each in sorted(sources, key=lambda each: (each.slot, each.first)):
+        alike = each.lane, settings.lanes_in(each.slot), each.first, each.within
+        groups[alike if each.is_late else each].append(each)
+    return [
+        msgspec.structs.replace(
+            group[-1],
+            last=max(each.last for each in group),
+            records=max(each.records for each in group),
+            objects=tuple(stored for each in group for stored in each.objects),
+        )
+        for group in groups.values()
+    ]
+
+
+def sources_of(seals: Iterable[Seal], slots: range, settings: Settings) -> list[Source]:
+    return merged((source for seal in seals for source in sources_in(seal, slots, settings)), settings)

@@ -1,0 +1,127 @@
+"""The union of a window's batches, in memory that follows one slot's distinct records.
+
+The window's own slot stays in memory. Late records are sorted by their slots, and go to a scratch file once they are
+many. Each stretch of them is then read back alone, to become an object.
+"""
+
+import contextlib
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from typing import IO
+
+import zstandard
+
+from shoal.native import blobs
+from shoal.runtime.network import Unavailable
+from shoal.windows.rows import by_slot
+from shoal.windows.seal.contents import Packed, PackedLate, digest_of, pack, pack_late
+from shoal.windows.settings import Settings, Window
+
+UNMERGED_BYTES = 64 << 20  # more than a lane's slot at full load, so the usual window is sorted only once
+UNSPILLED_BYTES = 48 << 20
+SMALL_PART_BYTES = 1 << 20  # a period's slots share an object up to this size, or a trickle would leave many files
+MOST_PARTS = 1024  # a seal stays under 80 kB
+_SPILL_LEVEL = -1
+
+
+class Distinct:
+    """Gathers blobs, and merges their copies whenever they have doubled. `least_bytes` are known to be distinct."""
+
+    def __init__(self) -> None:
+        self.least_bytes = self._bytes = 0
+        self._blobs: list[bytes] = []
+
+    def add(self, blob: bytes) -> None:
+        self._blobs.append(blob)
+        self._bytes += len(blob)
+        if self._bytes > max(2 * self.least_bytes, UNMERGED_BYTES):
+            self._blobs = [self.ordered()]
+            self.least_bytes = self._bytes = len(self._blobs[0])
+
+    def taken(self) -> Iterator[bytes]:
+        """Gives up the blobs, so that each is freed once its taker is done with it."""
+        while self._blobs:
+            yield self._blobs.pop()
+
+    def ordered(self) -> bytes:
+        """Gives up the records, each once and in byte order."""
+        return blobs.ordered(b"".join(self.taken()))
+
+
+class Union:
+    """Its methods may run in a thread, one at a time. Without `late_apart` it packs as release 0.2.0 did."""
+
+    def __init__(self, window: Window, settings: Settings, scratch: Callable[[], IO[bytes]], late_apart: bool) -> None:
+        self._window, self._settings, self._scratch, self._late_apart = window, settings, scratch, late_apart
+        self._own, self._late_bytes = Distinct(), Counter[int]()
+        self._held, self._held_bytes = defaultdict[int, list[bytes]](list), 0
+        self._spilled = defaultdict[int, list[tuple[int, int]]](list)  # places and sizes in the file
+        self._file: IO[bytes] | None = None
+
+    def add(self, batches: list[bytes], known: frozenset[str]) -> frozenset[str]:
+        """Takes the batches whose digests are not `known`, and returns those digests."""
+        new = {key: batch for batch in batches if (key := digest_of(batch)) not in known}
+        for slot, blob in by_slot(b"".join(map(blobs.unlisted, new.values())), self._settings.window_s).items():
+            if slot >= self._window.slot or not self._late_apart:
+                self._own.add(blob)
+            else:
+                self._held[slot].append(blob)
+                self._late_bytes[slot] += len(blob)
+                self._held_bytes += len(blob)
+        if self._held_bytes > UNSPILLED_BYTES:
+            self._spill()
+        return frozenset(new)
+
+    def late_stretches(self) -> list[list[int]]:
+        """The slots of each late object, in order. Only if there would be too many does one span several periods."""
+        for widening in itertools.count():
+            span = (self._settings.every_s // self._settings.window_s) << widening
+            stretches, size = list[list[int]](), 0
+            for slot, more in sorted(self._late_bytes.items()):
+                is_near = stretches and slot // span == stretches[-1][0] // span
+                if not is_near or size + more > SMALL_PART_BYTES << widening:
+                    stretches.append([])
+                    size = 0
+                stretches[-1].append(slot)
+                size += more
+            if len(stretches) <= MOST_PARTS:
+                break
+        return stretches
+
+    def pack_late(self, slots: list[int]) -> PackedLate:
+        records = Distinct()
+        for slot in slots:
+            records.add(b"".join(self._held.pop(slot, ())))
+            for place, size in self._spilled.pop(slot, ()):
+                with self._opened() as file:
+                    file.seek(place)
+                    records.add(zstandard.decompress(file.read(size)))
+        packed = pack_late(self._window, records.taken(), self._settings)
+        self._own.add(packed.aliases)
+        return packed
+
+    def pack(self) -> Packed:
+        """The window's own records, and all its aliases. It comes after every `pack_late`."""
+        return pack(self._window, self._own.taken(), self._settings)
+
+    def close(self) -> None:
+        if self._file:
+            with contextlib.suppress(OSError):
+                self._file.close()
+
+    def _spill(self) -> None:
+        compress = zstandard.ZstdCompressor(_SPILL_LEVEL, write_checksum=True).compress
+        with self._opened() as file:
+            while self._held:
+                slot, some = self._held.popitem()
+                self._spilled[slot].append((file.tell(), file.write(compress(b"".join(some)))))
+        self._held_bytes = 0
+
+    @contextlib.contextmanager
+    def _opened(self) -> Iterator[IO[bytes]]:
+        try:
+            self._file = self._file or self._scratch()
+            yield self._file
+        except (OSError, zstandard.ZstdError) as error:
+            raise Unavailable(f"the disk failed: {error}") from error
