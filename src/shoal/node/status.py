@@ -49,6 +49,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     release: str | None = None
     refresh_failure: str | None = None
     disk_full: bool = False
+    shedding: bool = False
     slow: str | None = None
     copies_short: int = 0
     backlog: int = 0

@@ -46,6 +46,7 @@ def own_status(parts: Parts) -> NodeStatus:
         release=__version__,
         refresh_failure=parts.refresher.lead.setback,
         disk_full=keeper.disk.is_full(),
+        shedding=keeper.backlog_queue.is_slowing,
         slow=parts.checkups.reason if parts.checkups.is_set_aside else None,
         copies_short=keeper.repair.copies_short,
         backlog=keeper.backlog,

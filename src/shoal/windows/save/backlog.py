@@ -27,6 +27,10 @@ class BacklogQueue:
         self._must_give_way, self._bytes = must_give_way, 0
         self._waiting = deque[tuple[asyncio.Future[None], int]]()
 
+    @property
+    def is_slowing(self) -> bool:
+        return bool(self._waiting)
+
     @contextlib.asynccontextmanager
     async def turn(self, size: int) -> AsyncIterator[Callable[[], None]]:
         """Gives the call that ends the turn early. Raises Unavailable if the wait is too long."""
