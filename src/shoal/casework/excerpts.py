@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
+from shoal.identity.aliases import contested
 from shoal.identity.names import founding_name
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
@@ -75,6 +76,8 @@ class Excerpts:
             further = {alias.same_as for alias in reached} - asked
             asked |= further
             excerpts = await self._ask(further, result, rooms, with_messages=False)
+        for excerpt in await self._ask(contested(aliases), result, None, with_messages=True):
+            records += excerpt.messages  # whether such a name spoke, in any room, decides who was who
 
         def count() -> Table:
             settings, question = self._keeper.calendar.settings, Question(result.start, result.end, rooms)

@@ -1,0 +1,41 @@
+"""The rules for names and copies on a running cluster: its result, a central run and the evidence all agree."""
+
+from tests.support.cluster import json_lines, rig, shoal_json
+from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
+from tests.support.shift import alias, read
+
+ROOMS = [f"#room{number}" for number in range(20)]
+
+
+def rename(ts, old, new):
+    return [alias(new, ts, old), alias(old, ts, old)]
+
+
+def test_quick_renames_and_alike_texts_count_the_same_everywhere():
+    """Bots pass through a name before each turn. A stranger takes each one's first name just as they leave it."""
+    records, names = chatter(300), {}
+    for bot in bot_names(0):
+        names[bot] = f"{bot}-0"
+        records += [sighting(bot, START + 1, bot, room="#elsewhere"), *rename(START + 2, bot, names[bot])]
+        records += rename(START + 2, f"stranger-{bot}", bot)
+    for turn, said in enumerate(sorted(bots(1), key=lambda each: each["ts"]), 1):
+        bot, via, new = said["user"], f"via{turn}", f"new{turn}"
+        records += [*rename(said["ts"] - 1, names[bot], via), *rename(said["ts"] - 1, via, new), said | {"user": new}]
+        names[bot] = new
+    records += [sighting("edited", START + 60 * n, "ann", f"see bo{'o' * n}k.example") for n in (1, 2)]
+    members = [f"{bot} (until 2026-01-01T00:00:02Z)" for bot in bot_names(0)]
+
+    with rig(3, clock=float(START)) as cluster:
+        cluster.save(records)
+        cluster.close_through(END)
+        result = cluster.latest(lambda result: result["to"] == END)
+        for each in result, shoal_json("analyze", "-", "--central", stdin=json_lines(records)):
+            assert (each["messages"], each["users"]) == (1500 + 15 * 7 + 2, 300 + 15 + 1)
+            assert member_lists(each) == [sorted(members)]
+        evidence = read(cluster, "/v1/evidence", version=1, group=result["groups"][0]["id"])
+        assert [member["messages"] for member in evidence["members"]] == [7] * 15
+
+        in_rooms = {"from": START, "to": END, "room": ROOMS}
+        (group,) = (each for each in cluster.query(START, END, rooms=ROOMS)["groups"] if members[0] in each["members"])
+        evidence = read(cluster, "/v1/evidence", group=group["id"], **in_rooms)
+        assert [member["messages"] for member in evidence["members"]] == [6] * 15
