@@ -18,6 +18,7 @@ from pathlib import Path
 
 import xxhash
 
+from benchmarks import native
 from benchmarks.growth import QUESTION, Traffic
 from benchmarks.seats import run_seats
 from shoal.collectives.team import Team
@@ -51,9 +52,7 @@ def replayed(holdings, settings, received):
     post, began = Replay(received), time.thread_time()
     team = Team(post, SEAT, range(settings.lanes), settings.lanes, root=0)
     examine(holdings, QUESTION, settings, team)
-    phases = " ".join(f"{name} {seconds * 1e3:.0f}" for name, seconds in team.seconds.items())
-    spent = time.thread_time() - began
-    return f"{spent * 1e3:.0f} ms of CPU; sent {post.size / 1e6:.2f} MB, {post.sent.hexdigest()[:8]}; {phases}"
+    return time.thread_time() - began, post, team.seconds
 
 
 def main():
@@ -66,6 +65,7 @@ def main():
     parser.add_argument("--cores", type=int, default=3)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--profile", choices=["tottime", "cumtime"], help="end with a profile, in this order")
+    parser.add_argument("--native", action="store_true", help="compare each native module with numpy or scipy")
     flags = parser.parse_args()
     if flags.record:
         traffic = Traffic(Scenario(users=flags.users * flags.seats, seed=flags.seed), flags.seats, chain=1)
@@ -73,7 +73,11 @@ def main():
         run_seats(flags.seats, flags.cores, traffic.holdings, [job])
     recording = pickle.loads(flags.file.read_bytes())
     for _ in range(flags.repeats):
-        print(replayed(*recording), flush=True)
+        spent, post, seconds = replayed(*recording)
+        phases = " ".join(f"{name} {each * 1e3:.0f}" for name, each in seconds.items())
+        print(f"{spent * 1e3:.0f} ms of CPU; sent {post.size / 1e6:.2f} MB, {post.sent.hexdigest()[:8]}; {phases}")
+    if flags.native:
+        native.compare(functools.partial(replayed, *recording), flags.repeats)
     if flags.profile:
         with cProfile.Profile() as profile:
             replayed(*recording)

@@ -9,15 +9,15 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from shoal.collectives import codec
+from shoal.collectives import codec, ranking
 from shoal.detector.chance import largest_means
 from shoal.detector.confirm.match import ID_BITS, LONGEST_ODDS, Matcher, id_of
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.index.tokens import MESSAGE_BITS, Index
-from shoal.detector.screen import cells
+from shoal.detector.screen import cells, phrases
 from shoal.detector.screen.cells import Own
 from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Role, marks, places, room_codes
-from shoal.native import fields, gram, merging, numbers, pairs, spans
+from shoal.native import gram, merging, numbers, spans
 from tests.native.plain_marks import plain_marks
 
 
@@ -130,15 +130,11 @@ def check_adding(rng):
 
 
 def check_fields(rng):
-    keys, low, bits = np.sort(some_numbers(rng)), int(rng.choice([0, 8, 39])), int(rng.choice([0, 3, 20]))
-    values, ranked, back = np.empty(len(keys), np.uint32), np.empty_like(keys), np.empty_like(keys)
-    values = values[: fields.rank(keys, low, bits, values, ranked)]
+    keys, low, bits = np.sort(some_numbers(rng)), int(rng.choice([0, 8, 12])), int(rng.choice([0, 3, 20]))
+    ranked, values = ranking.ranked(keys, low, bits)
     assert values.tolist() == sorted({key >> low & (1 << bits) - 1 for key in keys.tolist()})
     assert (ranked[1:] >= ranked[:-1]).all()
-    fields.restore(ranked, low, bits, values, back)
-    assert (back == keys).all()
-    with contextlib.suppress(ValueError):
-        fields.restore(keys, rng.integers(70), rng.integers(30), values[1:], back)
+    assert (ranking.restored(ranked, low, bits, values) == keys).all()
 
 
 def check_spans(rng):
@@ -157,17 +153,16 @@ def check_pairs(rng):
     message, word = said[:, 0].astype(np.int32), said[:, 1].astype(np.uint64) ** 9
     user, uses = message // np.int32(rng.choice([1, 7, 99])), defaultdict(list)
     for left in range(len(word)):
-        for right in range(left + 1, min(left + 4, len(word))):
+        for right in range(left + 1, min(left + 1 + phrases.NEIGHBOURS, len(word))):
             if message[left] == message[right]:
                 uses[user[left], word[left], word[right]].append([left, right])
-    most = 3 * len(word)
-    pair, is_first, halves = np.empty(most, np.uint64), np.empty(most, bool), np.empty((most, 2), np.uint32)
-    found = pairs.repeated(word, message, user, 3, pair, is_first, halves)
-    expected = [(use, use == some[0]) for some in uses.values() if len(some) > 1 for use in some]
-    assert sorted(zip(halves[:found].tolist(), is_first[:found].tolist(), strict=True)) == sorted(expected)
-    words = list(map(tuple, word[halves[:found]].tolist()))
-    assert len(set(words)) == len(set(pair[:found])) == len(set(zip(words, pair[:found], strict=True)))
-    pairs.repeated(word, rng.permutation(message), rng.permutation(user), 3, pair, is_first, halves)
+    pair, is_first, halves = phrases._repeated_pairs(np.arange(len(word)), word, message, user)
+    repeated = [some for some in uses.values() if len(some) > 1]
+    assert sorted(halves.T.tolist()) == sorted(use for some in repeated for use in some)
+    first_uses = halves.T[is_first].tolist()
+    assert all(sum(use in first_uses for use in some) == 1 for some in repeated)
+    words = list(map(tuple, word[halves.T].tolist()))
+    assert len(set(words)) == len(set(pair)) == len(set(zip(words, pair, strict=True)))
 
 
 def check_gram(rng):

@@ -9,7 +9,8 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.ordering import Keys, in_order
 from shoal.arrays.runs import blocks, firsts
-from shoal.native import fields, merging
+from shoal.collectives.ranking import ranked, restored
+from shoal.native import merging
 
 Answer = Callable[[Keys, Array], Array]
 
@@ -27,6 +28,7 @@ class Ask:
     `part` is (i, n) if every seat's keys lie in the ith of n equal ranges. The seats then share out just that range.
 
     `field` is (low, bits) if the keys' `bits` above their `low` ones take few values. Each payload lists those once.
+    The field must lie in the lowest 32 bits.
     """
 
     keys: Keys
@@ -63,16 +65,16 @@ class Ask:
         keys, totals = self.keys[at], self.totals[at]
         if self.field is None:
             return [keys, totals]
-        values, ranked = np.empty(len(keys), np.uint32), np.empty_like(keys)
-        count = fields.rank(keys, *self.field, values, ranked)
-        return [ranked, totals, values[:count].copy()]
+        keys, values = ranked(keys, *self.field)
+        return [keys, totals, values]
 
     def merged(self, pieces: Sequence[Sequence[Array]]) -> "Ask":
         """The same sum for several seats' pieces, in place of ours. The result is their rows end to end."""
         keys, totals, *values = zip(*pieces, strict=True)
         ends = np.cumsum(list(map(len, keys)))
-        all_keys = np.concatenate(keys) if self.field is None else _restored(keys, values[0], self.field, ends)
-        distinct, sums, place = merge_runs(all_keys, ends, np.concatenate(totals))
+        if self.field is not None:
+            keys = tuple(restored(some, *self.field, own) for some, own in zip(keys, values[0], strict=True))
+        distinct, sums, place = merge_runs(np.concatenate(keys), ends, np.concatenate(totals))
         return replace(self, keys=distinct, totals=narrowed(sums), finish=lambda rows: rows.take(place, axis=0))
 
     def then(self, step: Callable[[Array], Array]) -> "Ask":
@@ -92,13 +94,6 @@ def merge_runs(keys: Keys, ends: Array, values: Array) -> tuple[Keys, Array, Arr
     distinct, place = np.empty_like(keys), np.empty(len(keys), np.int32)
     count = merging.merge(keys, ends, distinct, place)
     return distinct[:count], _added(values, place, count), place
-
-
-def _restored(ranked: Sequence[Keys], values: Sequence[Array], field: tuple[int, int], ends: Array) -> Keys:
-    keys = np.empty(ends[-1], np.uint64)
-    for some, own, end in zip(ranked, values, ends.tolist(), strict=True):
-        fields.restore(some, *field, own, keys[end - len(some) : end])
-    return keys
 
 
 def _add_up(keys: Keys, values: Array, route_shift: int) -> tuple[Keys, Array, Array]:

@@ -11,7 +11,6 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from shoal.native import hashes
 from shoal.records.folding import fold as fold
 
 
@@ -71,6 +70,9 @@ ALIAS_PREFIX = encode(Alias("", 0.0, ""))[:2]
 HEARD_PREFIX = encode(Heard("", 0.0))[:2]
 STAMP_PREFIX = encode(Stamp(0, "", 0.0))[:2]
 
+_MIXING = (np.uint64(30), np.uint64(0xBF58476D1CE4E5B9)), (np.uint64(27), np.uint64(0x94D049BB133111EB))
+_LAST_SHIFT = np.uint64(31)
+
 
 def stable_hash(text: str) -> int:
     """64 bits that are the same on every machine. A name's hash decides its lane."""
@@ -79,10 +81,14 @@ def stable_hash(text: str) -> int:
 
 def stable_hashes(texts: Iterable[str]) -> NDArray[np.uint64]:
     """`stable_hash` of each text."""
-    return np.frombuffer(hashes.of_texts(list(texts)), np.uint64)
+    return np.fromiter(map(xxhash.xxh3_64_intdigest, map(str.encode, texts)), np.uint64)
 
 
 def mixed(numbers: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """A one-to-one scramble (SplitMix64's), so that sums of related numbers do not collide."""
-    hashes.mix(numbers := np.array(numbers, np.uint64, order="C"))
+    numbers = np.array(numbers, np.uint64)
+    for shift, odd in _MIXING:
+        numbers ^= numbers >> shift
+        numbers *= odd
+    numbers ^= numbers >> _LAST_SHIFT
     return numbers

@@ -5,17 +5,21 @@ from enum import IntEnum
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import IN_CACHE, blocks, runs
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import IN_CACHE, blocks, firsts, runs
 from shoal.collectives.keyed_sum import Ask
 from shoal.detector.chance import sigmas
 from shoal.detector.index.tokens import Index
-from shoal.native import pairs
 
 NEIGHBOURS = 4
 """A word pairs with this many of its message's repeated words, the next in order of hash, to keep the cost linear."""
 PHRASE_SIGMAS, CLEAR_SIGMAS = 3.5, 4.5
 ORDINARY = 200
 """A word with this many uses for each user of a phrase is mostly said by other people."""
+
+_MIX = np.uint64(0x9E3779B97F4A7C15)
+_PAIR_MASK = np.uint64(2**64 - 2**24)
+"""The bits of a pair's hash that travel."""
 
 
 class Phrase(IntEnum):
@@ -64,7 +68,12 @@ def _repeated_pairs(at: Array, word: Array, message: Array, user: Array) -> tupl
 
     `at` is all the repeated tokens of some users, in order of message.
     """
-    most = NEIGHBOURS * len(at)
-    pair, is_first, halves = np.empty(most, np.uint64), np.empty(most, bool), np.empty((most, 2), np.uint32)
-    found = pairs.repeated(word.take(at), message.take(at), user, NEIGHBOURS, pair, is_first, halves)
-    return pair[:found].copy(), is_first[:found].copy(), at.take(halves[:found].T)
+    word, message = word.take(at), message.take(at)
+    lefts = [np.flatnonzero(message[gap:] == message[:-gap]) for gap in range(1, NEIGHBOURS + 1)]
+    left, right = np.concatenate(lefts), np.concatenate([left + gap for gap, left in enumerate(lefts, 1)])
+    pair = (word.take(left) * _MIX + word.take(right)) * _MIX & _PAIR_MASK
+    order, of_user = in_order(pair + user.take(left).astype(np.uint64) * _MIX)
+    is_first = firsts(of_user)
+    repeated = np.flatnonzero(~is_first | np.append(~is_first[1:], False))
+    order = order.take(repeated)
+    return pair.take(order), is_first.take(repeated), at.take(np.stack([left.take(order), right.take(order)]))

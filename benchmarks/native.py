@@ -1,0 +1,124 @@
+"""What each native module of the analysis saves: a seat is replayed with it, and with numpy or scipy in its place.
+
+Run it with `python -m benchmarks.one_seat FILE --native`. Only the time inside the swapped functions is compared.
+"""
+
+import statistics
+import time
+from unittest.mock import patch
+
+import numpy as np
+import scipy.sparse
+
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import firsts, ranges, runs
+from shoal.native import cells, gram, matching, merging, spans
+
+
+def locate(tokens, starts, messages, least_rooms, mask, below_room, cell, in_own_room, counted, tags, repeats):
+    rows = messages.take((tokens & np.uint64(mask)).view(np.int64), axis=0)
+    user, place, room_size, tags[:] = np.ascontiguousarray(rows.T)
+    new_user = firsts(user)
+    new_user[starts[:-1]] = True
+    np.bitwise_or(place, new_user | firsts(place | below_room), out=in_own_room)
+    cell[:] = in_own_room * (room_size >= np.repeat(least_rooms, np.diff(starts))) | in_own_room & below_room
+    counted[:] = new_user | firsts(place)
+    edges = np.flatnonzero(np.diff(new_user, append=True))
+    first, word = edges[::2], np.repeat(np.arange(len(least_rooms)), np.diff(np.searchsorted(edges[::2], starts)))
+    repeats[: len(first)].T[:] = first, edges[1::2] - first + 1, user.take(first), word
+    return len(first)
+
+
+def count(words, starts, wanted, cell, counted, found, keys, counts, places):
+    lengths, bits = np.diff(starts), len(cell).bit_length()
+    packed = (np.repeat(np.arange(len(words)) << 28, lengths) | cell) << bits | np.arange(len(cell))
+    packed = np.sort(packed.compress(np.repeat(wanted, lengths)))
+    at, key = packed & (1 << bits) - 1, packed >> bits
+    first, lengths = runs(key)
+    key, end = key.take(first), found + len(first)
+    keys[found:end] = words.take(key >> 28) | (key & (1 << 28) - 1).view(np.uint64)
+    counts[found:end] = np.add.reduceat(counted.take(at), first, dtype=np.int32)
+    places[:], places[at] = -1, np.repeat(np.arange(found, end), lengths)
+    return end
+
+
+def merge(keys, ends, merged, places):
+    order, ordered = in_order(keys, 28)
+    is_first = firsts(ordered)
+    places[order] = np.cumsum(is_first, dtype=np.int32) - 1
+    return len(np.compress(is_first, ordered, out=merged[: np.count_nonzero(is_first)]))
+
+
+def add(values, width, size, places, totals):
+    for column in range(width if len(places) else 0):
+        totals.reshape(-1, width)[:, column] = np.bincount(places, values.reshape(-1, width)[:, column], len(totals))
+
+
+def add_gram(columns, lengths, left, right, width, triangle):
+    starts = np.cumulative_sum(lengths, include_initial=True, dtype=np.int32)
+    left, right = (scipy.sparse.csr_array((each, columns, starts), (len(lengths), width)) for each in (left, right))
+    triangle += (left.T @ right).toarray()[np.triu(np.ones((width, width), bool))]
+
+
+def odds(tokens, talk, messages, user, _, dilution, words, candidates, lifts, copies, bins, longest, keys, out):
+    at = ranges(words[:, 0], words[:, 1])
+    candidate = np.repeat(np.repeat(np.arange(len(candidates)), candidates[:, 0]), words[:, 1])
+    weight = words[:, 2:].take(np.repeat(2 * np.arange(len(words)), words[:, 1]) + talk.take(at)) / 2**24
+    order, key = in_order(candidate.view(np.uint64) << np.uint64(32) | tokens.take(at) & np.uint64((1 << 28) - 1))
+    first, hits = runs(key)
+    key = key.take(first).view(np.int64)
+    total = np.add.reduceat(weight.take(order), first) + candidates[:, 4].view(np.float64).take(key >> 32)
+    kept = np.flatnonzero((total > 0) & (hits >= candidates[:, 1].take(key >> 32)))
+    key = key.take(kept)
+    total = np.minimum(longest, total[kept] - hits[kept] * dilution[messages["length"][key & 0xFFFFFFFF]])
+    copied = np.repeat(np.arange(len(candidates)) << 32, candidates[:, 3]) | copies[ranges(*candidates[:, 2:4].T)]
+    key, first = np.unique(np.append(copied, key), return_index=True)
+    keys[: len(key)], out[: len(key)] = key, np.append(np.full(len(copied), longest), total)[first]
+    return len(key)
+
+
+def copy(items, starts, lengths, mask, tags, out):
+    if len(out) == len(items):
+        out[:] = items
+    else:
+        items.take(ranges(starts, lengths), out=out)
+    if len(tags):
+        out &= np.uint64(mask)
+        out |= np.repeat(tags.view(np.uint64), lengths)
+
+
+PLAIN = {
+    cells: {"locate": locate, "count": count},
+    merging: {"merge": merge, "add": add},
+    gram: {"add": add_gram},
+    matching: {"odds": odds},
+    spans: {"copy": copy},
+}
+
+
+def spent_in(module, functions, replay):
+    """The CPU time inside these functions, that of the whole replay, and the digest of what it sent."""
+    spent = []
+
+    def timed(function):
+        def call(*arguments):
+            began = time.thread_time()
+            answer = function(*arguments)
+            spent.append(time.thread_time() - began)
+            return answer
+
+        return call
+
+    with patch.multiple(module, **{name: timed(function) for name, function in functions.items()}):
+        whole, post, _ = replay()
+    return sum(spent), whole, post.sent.digest()
+
+
+def compare(replay, repeats):
+    for module, plain in PLAIN.items():
+        sides = {name: getattr(module, name) for name in plain}, plain
+        turns = [[spent_in(module, side, replay) for side in sides] for _ in range(repeats)]
+        assert len({digest for turn in turns for *_, digest in turn}) == 1, f"{module.__name__} sent other bytes"
+        native, library = ([turn[side][0] * 1e3 for turn in turns] for side in (0, 1))
+        gain = (statistics.median(library) - statistics.median(native)) / min(turn[0][1] * 1e3 for turn in turns)
+        print(f"{module.__name__:24} C {np.round(native, 1)} ms, without {np.round(library, 1)}: gains {gain:.1%}")
