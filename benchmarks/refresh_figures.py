@@ -8,6 +8,7 @@ from shoal.traffic.score import score
 from shoal.traffic.truth import held_back, truth
 
 LEAST_SHARE = 0.999
+GRACE_S = 2
 
 
 class Refresh(NamedTuple):
@@ -70,8 +71,8 @@ def print_acknowledgements(reports, start, stop, refreshes):
 
 
 def is_whole(messages, facts, network):
-    """A first result cannot have what a netsplit of the generator's still holds back."""
-    on_time = facts.unique_messages - held_back(network, facts.start, facts.end)
+    """A first result cannot have what the generator's relays had not sent by the close."""
+    on_time = facts.unique_messages - held_back(network, facts.start, facts.end, facts.end + GRACE_S)
     return LEAST_SHARE * on_time <= messages <= facts.unique_messages
 
 

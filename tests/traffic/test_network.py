@@ -178,4 +178,14 @@ def test_what_a_split_holds_back_is_what_no_relay_sends_before_it_heals():
     parcels = network.parcels(start, spell.split.heal, range(12), 400)
     sent = (json.loads(line) for p in parcels if p.due_ms < spell.split.heal * 1000 for line in p.body.splitlines())
     early = {each["id"] for each in sent if "text" in each and start <= each["ts"] < end}
-    assert held_back(network, start, end) == truth(network, start, end).unique_messages - len(early) > 0
+    assert (
+        held_back(network, start, end, spell.split.heal) == truth(network, start, end).unique_messages - len(early) > 0
+    )
+
+
+def test_a_split_that_has_healed_excuses_only_what_its_relays_have_not_sent_yet():
+    network = Network(STORMY)
+    spell = next(each for each in network.weather.spells(START, START + 900) if each.split and each.split.start > START)
+    start, end, heal = spell.start, spell.start + 10, spell.split.heal
+    assert held_back(network, start, end, heal + 2) == held_back(network, start + 4, end, heal) > 0
+    assert held_back(network, start, end, heal + 5) == 0

@@ -1,6 +1,7 @@
 """What a perfect detector would report for a range, worked out without making any text."""
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import Literal
 
 import msgspec
@@ -9,7 +10,7 @@ import numpy as np
 from shoal.traffic import spelling
 from shoal.traffic.cast import Troupe
 from shoal.traffic.chance import Ints, Mask
-from shoal.traffic.network import Network, check_range
+from shoal.traffic.network import CATCH_UP, Network, check_range
 from shoal.traffic.weather import Spell
 
 CHUNK_MESSAGES = 50_000
@@ -68,12 +69,13 @@ def truth(network: Network, start: int, end: int, workers: int = 1) -> Truth:
     )
 
 
-def held_back(network: Network, start: int, end: int) -> int:
-    """How many of the range's messages only cut relays sighted. Those are not sent until their split heals."""
+def held_back(network: Network, start: int, end: int, at: int) -> int:
+    """How many of the range's messages no relay has sent by `at`, because those that sighted them were cut off."""
     held = 0
     with ThreadPoolExecutor(1) as threads:
         for spell in network.weather.spells(start, end):
-            if spell.split:
+            if spell.split and (sent_to := spell.split.start + (at - spell.split.heal) * CATCH_UP) < spell.end:
+                spell = replace(spell, start=max(spell.start, sent_to))
                 sight = spell.sight(network.people, range(network.scenario.relays))
                 behind = np.logical_or.reduce(sight) & ~np.logical_or.reduce(sight[~spell.split.cut])
                 spoke = np.zeros(network.scenario.users, bool)
