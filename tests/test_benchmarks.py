@@ -7,7 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from tests.promises.trial import cannot_isolate
 from tests.support.cluster import json_lines
+from tests.support.etcd import require_etcd
 from tests.support.scripted import chatter
 
 ROOT = Path(__file__).parents[1]
@@ -19,6 +21,8 @@ TINY = {
     "commands": "--users 300",
     "console": "--users 10000 --nodes 3 --repeats 1",
     "copies": "",
+    "drill": "outage --nodes 3 --users 2000 --relays 20 --feeders 1 "
+    "--window 5 --horizon 20 --before 6 --lasts 8 --after 45",
     "growth": "--seats 2 --cores 1 --repeats 1",
     "ingest": "--nodes 3 --rate 200 --seconds 2 --warm-up 1 --feeders 1 --relays 20",
     "joining": "--nodes 3 --to 4 --users 2000 --relays 20 --window 5 --horizon 15 --feeders 1",
@@ -30,7 +34,7 @@ TINY = {
     "reading": "chat.jsonl",
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
-    "stragglers": "--help",  # it needs root; its hosts and its bad link are those of the fault scenarios
+    "stragglers": "--nodes 4 --users 2000 --window 6 --refreshes 1 --notice 1 --feeders 1 --fault delay",
     # These need a peer that CI does not install, so they get only as far as their imports and flags.
     "central_peer": "--help",
     "tucker_peer": "--help",
@@ -43,6 +47,10 @@ def test_every_benchmark_is_listed():
 
 @pytest.mark.parametrize("name", TINY)
 def test_a_benchmark_runs(tmp_path, name):
+    if name == "stragglers":
+        require_etcd()
+        if reason := cannot_isolate():
+            pytest.skip(reason)
     (tmp_path / "chat.jsonl").write_text(json_lines(chatter(50)))
     environment = os.environ | {"PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
     if name == "tucker_peer":

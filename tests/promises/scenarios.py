@@ -58,7 +58,7 @@ SCENARIOS = {
     "lead-killed-1": Scenario(partial(single_faults.lead_killed, third=0)),
     "lead-killed-2": Scenario(partial(single_faults.lead_killed, third=1)),
     "lead-killed-3": Scenario(partial(single_faults.lead_killed, third=2)),
-    "region-lost": Scenario(joint_faults.region_lost, site=three_regions, nodes=6, soak_only=ETCD),
+    "region-lost": Scenario(joint_faults.region_lost, site=three_regions, nodes=6),
     "netsplit": Scenario(joint_faults.netsplit, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-link-cut": Scenario(joint_faults.one_link_cut, one_at_a_time=False, site=networked_site, ledgers=ETCD),
     "one-way-cuts": Scenario(single_faults.one_way_cuts, site=networked_site, ledgers=ETCD),
