@@ -1,6 +1,7 @@
 """Work for test_pool.py, in a module that a child can import."""
 
 import os
+import time
 
 
 def spin(notes):
@@ -16,3 +17,9 @@ def reverse(notes):
 
 def throw(error):
     raise error
+
+
+def burn(cpu_s, size):
+    held, until = b"x" * size, time.process_time() + cpu_s
+    while time.process_time() < until:
+        held.isascii()

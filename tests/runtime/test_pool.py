@@ -12,7 +12,7 @@ from shoal.runtime.processes import pool as pool_module
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.processes.pool import Correspondent, Pool
-from tests.runtime.tasks_for_children import reverse, spin, throw
+from tests.runtime.tasks_for_children import burn, reverse, spin, throw
 from tests.support.cluster import wait_for
 
 
@@ -59,3 +59,12 @@ async def test_a_kill_is_a_failure_only_if_the_kernel_did_it_for_memory(pool, ki
     os.kill(pid, signal.SIGKILL)
     with pytest.raises(error, match="killed" if error is Unavailable else "ran out of memory"):
         await task
+
+
+async def test_a_childs_time_and_memory_count_as_the_nodes_even_after_its_end(pool):
+    await pool.run(os.getpid)
+    cpu_s, peak_bytes = pool.cpu_s, pool.peak_bytes
+    await pool.run(partial(burn, 0.7, peak_bytes + (100 << 20)))
+    with pytest.raises(TaskFailed):
+        await pool.run(partial(os._exit, 1))
+    assert pool.cpu_s > cpu_s + 0.6 and pool.peak_bytes > peak_bytes + (100 << 20)

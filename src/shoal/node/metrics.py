@@ -63,7 +63,7 @@ class _Figures:
             ("webhooks_failing", "Webhooks whose last call from this node failed", len(node.failing_webhooks)),
             ("ranges_failed", "Retained ranges whose newest version is a failure", len(head.failed)),
             ("nodes_away", "Nodes that new windows avoid", len(keeper.calendar.page.away)),
-            ("peak_memory_bytes", "The most memory that this process has used", node.memory_bytes),
+            ("peak_memory_bytes", "The most memory that this node has used, with its children", node.memory_bytes),
         ):
             if value is not None:
                 yield GaugeMetricFamily(f"shoal_{name}", meaning, value)
@@ -73,7 +73,7 @@ class _Figures:
             ("records_saved", "Lines that this node acknowledged", node.saved),
             ("records_late", "Acknowledged lines that went to a later window than their own", node.late),
             ("records_rejected", "Lines that this node rejected", node.rejected),
-            ("cpu_seconds", "This process's processor time", node.cpu_s),
+            ("cpu_seconds", "This node's processor time, with its children's", node.cpu_s),
         ):
             yield CounterMetricFamily(f"shoal_{name}", meaning, value)
         received = CounterMetricFamily("shoal_received_bytes", "Bytes from clients and other nodes", labels=["kind"])

@@ -75,7 +75,7 @@ class Slot(msgspec.Struct):
 
 
 class FailedRange(msgspec.Struct):
-    """A retained range whose newest version is a failure."""
+    """A retained range whose last analysis failed."""
 
     end: int = msgspec.field(name="to")
     reason: str

@@ -1,9 +1,6 @@
 """Gathers the cluster's status over the grid, from every node."""
 
 import asyncio
-import resource
-import sys
-import time
 
 import msgspec
 
@@ -59,8 +56,8 @@ def own_status(parts: Parts) -> NodeStatus:
         failing_webhooks=sorted(parts.webhooks.failing),
         bytes_received=dict(parts.dispatcher.received),
         messages_received=dict(parts.dispatcher.messages_received),
-        cpu_s=time.process_time(),
-        memory_bytes=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024),
+        cpu_s=parts.refresher.pool.cpu_s,
+        memory_bytes=parts.refresher.pool.peak_bytes,
     )
 
 

@@ -20,7 +20,7 @@ from shoal.windows.keeper import Keeper
 
 class Refresher:
     def __init__(self, keeper: Keeper, forker: Forker) -> None:
-        pool = Pool(forker, lambda: own_cores(keeper.name, keeper.calendar.urls))
+        pool = self.pool = Pool(forker, lambda: own_cores(keeper.name, keeper.calendar.urls))
         self.archive, self.reader, self.tables = Archive(keeper), Reader(keeper), Tables(keeper, pool)
         attempts = Attempts(keeper)
         self.queries = Queries(keeper, self.archive, attempts.run)

@@ -9,7 +9,7 @@ import tempfile
 import weakref
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Generic, TypeVar, cast
+from typing import ClassVar, Generic, TypeVar, cast
 
 T = TypeVar("T")
 
@@ -61,7 +61,10 @@ class Mapped(Generic[T]):
 class MemoryFile:
     """A file that this process's children can open for as long as this object lives. On Linux it is on no disk."""
 
+    _all: ClassVar["weakref.WeakSet[MemoryFile]"] = weakref.WeakSet()
+
     def __init__(self) -> None:
+        self._all.add(self)
         if sys.platform == "linux":
             number = os.memfd_create("shoal")
             self.path = Path(f"/proc/{os.getpid()}/fd/{number}")
@@ -70,6 +73,14 @@ class MemoryFile:
             self.path = Path(name)
             weakref.finalize(self, os.unlink, name)
         weakref.finalize(self, os.close, number)  # a copy that was pickled owns nothing
+
+    @property
+    def nbytes(self) -> int:
+        return self.path.stat().st_size
+
+    @classmethod
+    def bytes_in_all(cls) -> int:
+        return sum(file.nbytes for file in cls._all)
 
 
 class _Unpacker(pickle.Unpickler):

@@ -74,10 +74,10 @@ def held_back(network: Network, start: int, end: int, at: int) -> int:
     held = 0
     with ThreadPoolExecutor(1) as threads:
         for spell in network.weather.spells(start, end):
-            if spell.split and (sent_to := spell.split.start + (at - spell.split.heal) * CATCH_UP) < spell.end:
+            if (split := spell.split) and (sent_to := split.start + (at - split.heal) * CATCH_UP) < spell.end:
                 spell = replace(spell, start=max(spell.start, sent_to))
                 sight = spell.sight(network.people, range(network.scenario.relays))
-                behind = np.logical_or.reduce(sight) & ~np.logical_or.reduce(sight[~spell.split.cut])
+                behind = np.logical_or.reduce(sight) & ~np.logical_or.reduce(sight[~split.cut])
                 spoke = np.zeros(network.scenario.users, bool)
                 held += _count_chatter(network, spell, np.flatnonzero(behind), spoke, threads)
                 held += len(network.script(spell.period).between(spell.start, spell.end, behind).troupe)

@@ -34,7 +34,7 @@ class Dealt(NamedTuple):
 
     @property
     def nbytes(self) -> int:
-        return self.file.path.stat().st_size
+        return self.file.nbytes
 
 
 SeatReading = Reading[Prepared | Dealt, Prepared | Dealt]

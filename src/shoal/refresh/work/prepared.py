@@ -42,7 +42,7 @@ class Prepared(NamedTuple):
 
     @property
     def nbytes(self) -> int:
-        return self.file.path.stat().st_size
+        return self.file.nbytes
 
     def tables(self, process: int = 0, processes: int = 1) -> list[Loaded]:
         """One process's shards. The number of processes must divide the number of shards."""

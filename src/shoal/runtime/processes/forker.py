@@ -1,8 +1,8 @@
 """A small process that forks a node's children, so that each starts in milliseconds with its modules loaded.
 
 The node cannot fork them itself, since it has threads, and a child would pin a copy of its memory. Each request brings
-two sockets. The child talks to the node over the first. The second is its tether: the forker writes the child's exit
-status to it, and kills the child when the node closes it, as happens however the node ends.
+two sockets. The child talks to the node over the first. The second is its tether: the forker writes the child's id
+and later its exit status to it, and kills the child when the node closes it, as happens however the node ends.
 """
 
 import contextlib
@@ -10,6 +10,7 @@ import os
 import select
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import traceback
@@ -18,6 +19,8 @@ from typing import NoReturn
 from shoal.runtime.memory import keep_freed_memory
 from shoal.runtime.processes import child
 
+NUMBER = struct.Struct("=i")
+
 
 class Forker:
     """With no forker alive, one is started as a program of its own, and its children import what they need."""
@@ -25,14 +28,16 @@ class Forker:
     def __init__(self) -> None:
         self._requests, theirs = socket.socketpair()
         self._program: subprocess.Popen[bytes] | None = None
+        self.pid: int | None = None
         theirs.close()
 
     def copy_this_process(self) -> None:
         """Makes the forker from this process, with its modules. Call it before there is a thread or an open file."""
         with self._reconnected() as theirs:
-            if not os.fork():
+            if not (pid := os.fork()):
                 self._requests.close()
                 _serve(theirs)
+        self.pid = pid
 
     def fork(self) -> tuple[socket.socket, socket.socket]:
         """The node's ends of a new child's connection and tether."""
@@ -44,6 +49,7 @@ class Forker:
             except ConnectionError:
                 with self._reconnected() as theirs:
                     self._program = subprocess.Popen([sys.executable, "-m", __name__], stdin=theirs.fileno())
+                self.pid = self._program.pid
                 socket.send_fds(self._requests, [b"+"], ends)
         return connection, tether
 
@@ -93,13 +99,15 @@ def _fork_on_request(requests: socket.socket) -> None:
                         other.close()
                     child.serve(connection)
                 tethers[pid] = tether
+                with contextlib.suppress(ConnectionError):
+                    tether.send(NUMBER.pack(pid))
 
 
 def _reap(pid: int, tethers: dict[int, socket.socket], flags: int) -> None:
     has_ended, status = os.waitpid(pid, flags)
     if has_ended:
         with tethers.pop(pid) as tether, contextlib.suppress(ConnectionError):
-            tether.send(b"%d" % os.waitstatus_to_exitcode(status))
+            tether.send(NUMBER.pack(os.waitstatus_to_exitcode(status)))
 
 
 if __name__ == "__main__":

@@ -9,13 +9,16 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar, cast
 
 from shoal.runtime.network import Unavailable
+from shoal.runtime.processes import usage
 from shoal.runtime.processes.child import Notes, TaskFailed
-from shoal.runtime.processes.forker import Forker
+from shoal.runtime.processes.forker import NUMBER, Forker
 from shoal.runtime.processes.frames import HEADER, FrameKind, Task, header
+from shoal.runtime.tasks import Once
 
 T = TypeVar("T")
 
 KERNEL_COUNTS = Path("/proc/vmstat")
+SAMPLE_EVERY_S = 0.5
 
 
 class Correspondent(NamedTuple):
@@ -31,7 +34,17 @@ class _Child(asyncio.Protocol):
         self._answer: asyncio.Future[tuple[int, bytes] | None] | None = None
         self._correspondent: Correspondent | None = None
         self._transport: asyncio.Transport | None = None
+        self.pid: int | None = None
         tether.setblocking(False)
+
+    async def connect(self, connection: socket.socket) -> None:
+        await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=connection)
+        self.pid = await self._word_from_forker()
+
+    async def _word_from_forker(self) -> int | None:
+        """None if the forker has died."""
+        word = await asyncio.get_running_loop().sock_recv(self._tether, NUMBER.size)
+        return NUMBER.unpack(word)[0] if word else None
 
     @property
     def is_alive(self) -> bool:
@@ -46,7 +59,7 @@ class _Child(asyncio.Protocol):
         answer = await self._answer if self.is_alive else None
         self._correspondent = None
         if answer is None:
-            raise _why_ended(await loop.sock_recv(self._tether, 16), _memory_kills() > memory_kills)
+            raise _why_ended(await self._word_from_forker(), _memory_kills() > memory_kills)
         value = pickle.loads(answer[1])
         if answer[0] == FrameKind.RAISED:
             raise value
@@ -98,13 +111,13 @@ def _memory_kills() -> int:
     return int(counts.get("oom_kill", 0))
 
 
-def _why_ended(status: bytes, was_short_of_memory: bool) -> Exception:
+def _why_ended(status: int | None, was_short_of_memory: bool) -> Exception:
     """A process that somebody else has killed, alone or with its node, says nothing about its task."""
-    if not status or (int(status) == -signal.SIGKILL and not was_short_of_memory):
+    if status is None or (status == -signal.SIGKILL and not was_short_of_memory):
         return Unavailable("its process was killed")
-    if int(status) == -signal.SIGKILL:
+    if status == -signal.SIGKILL:
         return TaskFailed("its process ran out of memory")
-    return TaskFailed(f"its process crashed ({signal.strsignal(-int(status)) if int(status) < 0 else 'it exited'})")
+    return TaskFailed(f"its process crashed ({signal.strsignal(-status) if status < 0 else 'it exited'})")
 
 
 class Pool:
@@ -113,6 +126,8 @@ class Pool:
     def __init__(self, forker: Forker, most_idle: Callable[[], int]) -> None:
         self._forker, self._most_idle = forker, most_idle
         self._idle: list[_Child] = []
+        self._busy: set[_Child] = set()
+        self._sampling, self._peak_bytes = Once[None, None](), 0
 
     async def run(self, work: Callable[[], T], niceness: int = 0) -> T:
         """`work` and its value must pickle. Raises TaskFailed, or the passing error that `work` raised."""
@@ -122,13 +137,40 @@ class Pool:
         """The same, for work that sends and receives notes."""
         return cast(T, await self._run(Task(work, True, niceness), correspondent))
 
+    @property
+    def cpu_s(self) -> float:
+        """The node's and all its children's, past and present."""
+        return usage.cpu_s(self._pids())
+
+    @property
+    def peak_bytes(self) -> int:
+        """The same for memory. It is sampled twice a second during tasks, and whenever it is asked for."""
+        return max(self._sample_memory(), usage.own_peak_bytes())
+
+    def _pids(self) -> list[int]:
+        return [pid for pid in (self._forker.pid, *(child.pid for child in (*self._idle, *self._busy))) if pid]
+
+    def _sample_memory(self) -> int:
+        children = (pid for pid in self._pids() if pid != self._forker.pid)
+        self._peak_bytes = max(self._peak_bytes, usage.memory_bytes(children))
+        return self._peak_bytes
+
+    async def _sample_while_busy(self) -> None:
+        while self._busy:
+            await asyncio.sleep(SAMPLE_EVERY_S)
+            self._sample_memory()
+
     async def _run(self, task: Task, correspondent: Correspondent | None) -> object:
         child = await self._take()
+        self._busy.add(child)
+        self._sampling.start(None, self._sample_while_busy)
         try:
             value = await child.run(task, correspondent)
         except BaseException:
             child.kill()
             raise
+        finally:
+            self._busy.remove(child)
         self._idle.append(child)
         while len(self._idle) > self._most_idle():
             self._idle.pop(0).kill()
@@ -142,7 +184,7 @@ class Pool:
         connection, tether = self._forker.fork()
         child = _Child(tether)
         try:
-            await asyncio.get_running_loop().create_unix_connection(lambda: child, sock=connection)
+            await child.connect(connection)
         except BaseException:
             child.kill()
             raise

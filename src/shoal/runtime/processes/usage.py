@@ -1,0 +1,34 @@
+"""The processor time and memory of a node together with its children."""
+
+import contextlib
+import resource
+import sys
+import time
+from collections.abc import Iterable
+
+import psutil
+
+from shoal.runtime.mapped import MemoryFile
+
+
+def cpu_s(pids: Iterable[int]) -> float:
+    """This process's and theirs, with that of the children that they have outlived."""
+    total_s = time.process_time()
+    for pid in pids:
+        with contextlib.suppress(psutil.Error):
+            total_s += sum(psutil.Process(pid).cpu_times()[:4])
+    return total_s
+
+
+def memory_bytes(pids: Iterable[int]) -> int:
+    """This process's and theirs, with the files that they share counted once."""
+    total = psutil.Process().memory_info().rss + MemoryFile.bytes_in_all()
+    for pid in pids:
+        with contextlib.suppress(psutil.Error):
+            memory = psutil.Process(pid).memory_info()
+            total += memory.rss - getattr(memory, "shared", 0)
+    return int(total)
+
+
+def own_peak_bytes() -> int:
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024)
