@@ -60,11 +60,13 @@ def add_gram(columns, lengths, left, right, width, triangle):
     triangle += (left.T @ right).toarray()[np.triu(np.ones((width, width), bool))]
 
 
-def odds(tokens, talk, messages, user, _, dilution, words, candidates, lifts, copies, bins, longest, keys, out):
+def odds(
+    tokens, talk, messages, user, _, dilution, words, candidates, lifts, copies, bins, mask, unit, longest, keys, out
+):
     at = ranges(words[:, 0], words[:, 1])
     candidate = np.repeat(np.repeat(np.arange(len(candidates)), candidates[:, 0]), words[:, 1])
-    weight = words[:, 2:].take(np.repeat(2 * np.arange(len(words)), words[:, 1]) + talk.take(at)) / 2**24
-    order, key = in_order(candidate.view(np.uint64) << np.uint64(32) | tokens.take(at) & np.uint64((1 << 28) - 1))
+    weight = words[:, 2:].take(np.repeat(2 * np.arange(len(words)), words[:, 1]) + talk.take(at)) * unit
+    order, key = in_order(candidate.view(np.uint64) << np.uint64(32) | tokens.take(at) & np.uint64(mask))
     first, hits = runs(key)
     key = key.take(first).view(np.int64)
     total = np.add.reduceat(weight.take(order), first) + candidates[:, 4].view(np.float64).take(key >> 32)

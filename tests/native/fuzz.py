@@ -8,18 +8,17 @@ import contextlib
 import json
 import random
 from collections import defaultdict
-from itertools import groupby
 
 import msgspec
 import numpy as np
 
-from shoal.native import blobs, speakers
+from shoal.native import blobs
 from shoal.native.copies import RecordSet, distinct
 from shoal.native.lines import count_line_feeds
-from shoal.records.parse import ROW, parse
+from shoal.records.parse import parse
 from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
 from shoal.records.table import Table
-from shoal.windows.rows import rows_of
+from shoal.windows.rows import rows_of, times_of
 from tests.native import reference
 from tests.native.counting import check_counting
 from tests.native.scanning import check_table, some_chat
@@ -111,7 +110,7 @@ def check_blobs(rng, records):
     records = rng.choices([*records, *stamps, encode(Heard("", 0.0))], k=rng.randrange(3 * len(records) + 1))
     blob, known, ordered = b"".join(records), records[: rng.randrange(len(records) + 1)], sorted(set(records))
     assert (blobs.split(blob), blobs.count([blob, blob])) == (records, 2 * len(records))
-    assert np.frombuffer(blobs.times(blob)).tolist() == [decode(record).ts for record in records]
+    assert times_of(blob).tolist() == [decode(record).ts for record in records]
     assert blobs.listed(blob) == msgspec.msgpack.encode(records)
     assert blobs.unlisted(blobs.listed(blob)) == blob
     assert blobs.ordered(blob) == b"".join(ordered)
@@ -126,7 +125,7 @@ def check_blobs(rng, records):
     assert (seen.add(blob), seen.lacking(blob), len(seen)) == (b"", b"", len({*known, *records}))
 
     broken = damaged(rng, blob)
-    for call in (blobs.split, blobs.times, blobs.listed, blobs.ordered, distinct, seen.lacking, seen.add):
+    for call in (blobs.split, blobs.rows, blobs.listed, blobs.ordered, distinct, seen.lacking, seen.add):
         with contextlib.suppress(ValueError):
             call(broken)
     with contextlib.suppress(ValueError):
@@ -143,17 +142,13 @@ def check_tables(rng, records):
         Table.of_blob(damaged(rng, damaged(rng, b"".join(records))))
 
 
-def check_speakers(rng, records):
+def check_nicks(rng, records):
     messages = [record for record in records for _ in range(rng.randint(1, 3)) if isinstance(decode(record), Message)]
-    blob, runs = b"".join(messages), groupby(messages, lambda record: stable_hash(decode(record).user))
-    rows = np.frombuffer(speakers.runs(blob), ROW)[["name_hash", "start", "size"]].tolist()
-    assert [(name, blob[at : at + size]) for name, at, size in rows] == [(name, b"".join(run)) for name, run in runs]
-    with contextlib.suppress(ValueError):
-        speakers.runs(damaged(rng, blob))
+    blob = b"".join(messages)
     shown = {(each.user, each.nick) for each in map(decode, messages) if each.nick}
-    assert speakers.nicks(b"".join(records)) == speakers.nicks(blob) == shown
+    assert blobs.nicks(b"".join(records)) == blobs.nicks(blob) == shown
     with contextlib.suppress(ValueError):
-        speakers.nicks(damaged(rng, blob))
+        blobs.nicks(damaged(rng, blob))
 
 
 def check_rows(rng, records):
@@ -163,7 +158,7 @@ def check_rows(rng, records):
     decoded = zip(records, map(decode, records), strict=True)
     assert found == [(raw, each.ts, stable_hash(each.user) if hasattr(each, "user") else 0) for raw, each in decoded]
     with contextlib.suppress(ValueError):
-        speakers.rows(damaged(rng, blob))
+        blobs.rows(damaged(rng, blob))
 
 
 def main():
@@ -176,7 +171,7 @@ def main():
         parsed = check_parsing(b"\n".join(some_line(rng) for _ in range(rng.choice((1, 1, 3, 60)))))
         check_dealing(parsed, rng.choice((1, 12, 400)))
         check_blobs(rng, parsed.records)
-        check_speakers(rng, parsed.records)
+        check_nicks(rng, parsed.records)
         check_rows(rng, parsed.records)
         check_tables(rng, parsed.records)
         if rng.random() < 0.1:

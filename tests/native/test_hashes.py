@@ -3,13 +3,17 @@ import random
 import numpy as np
 import xxhash
 
-from shoal.records.record import mixed, stable_hashes
+from shoal.records.record import Message, encode, mixed, stable_hash, stable_hashes
+from shoal.records.table import Table
 
 
 def test_hashes_are_xxh3_at_every_length():
     rng = random.Random(0)
     texts = ["".join(rng.choices(letters, k=size)) for size in range(2200) for letters in ("abcdefgh~", "aé中😀")]
-    assert stable_hashes(texts).tolist() == [xxhash.xxh3_64_intdigest(text.encode()) for text in texts]
+    expected = [xxhash.xxh3_64_intdigest(text.encode()) for text in texts]
+    assert stable_hashes(texts).tolist() == expected
+    assert Table.of([encode(Message("u", text, 1.0, "", "")) for text in texts]).id.tolist() == expected
+    assert stable_hash("") == 0x2D06800538D394C2
 
 
 def test_mixing_gives_splitmix64s_published_values_and_leaves_its_input():

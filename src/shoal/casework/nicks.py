@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.native import blobs, speakers
+from shoal.native import blobs
 from shoal.records.record import fold, stable_hash, stable_hashes
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, Unavailable
@@ -51,11 +51,11 @@ class WhoShowed(Call[list[_Searched]]):
 
 
 def _showing(nick: str, parts: Iterable[bytes]) -> list[str]:
-    return list({name for blob in parts for name, shown in speakers.nicks(blob) if fold(shown) == nick})
+    return list({name for blob in parts for name, shown in blobs.nicks(blob) if fold(shown) == nick})
 
 
 def _hashes(stored: bytes) -> NDArray[np.uint64]:
-    return np.unique(stable_hashes(fold(nick) for _, nick in speakers.nicks(unpack(stored).blob)))
+    return np.unique(stable_hashes(fold(nick) for _, nick in blobs.nicks(unpack(stored).blob)))
 
 
 class Nicks:

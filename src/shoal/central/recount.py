@@ -27,6 +27,7 @@ from shoal.refresh.work.reading import look_ahead
 from shoal.runtime.mapped import Mapped
 from shoal.runtime.terminal import progress
 from shoal.windows.lanes import Lanes
+from shoal.windows.rows import times_of
 from shoal.windows.seal.contents import pack, unpack
 from shoal.windows.seal.shares import shares_of
 from shoal.windows.settings import Settings, Window
@@ -124,7 +125,7 @@ def _read_lane(files: list[Path], scope: RecountScope, seat: int) -> _Lane:
     for file in files:
         contents = unpack(file.read_bytes())
         file.unlink()
-        ts = np.frombuffer(blobs.times(contents.blob), np.float64)
+        ts = times_of(contents.blob)
         in_range = (ts >= scope.question.start) & (ts < scope.question.end)
         inside.append(_chosen(contents.blob, in_range))
         outside.append(_chosen(contents.blob, ~in_range & (ts >= scope.since) & (ts < scope.until)))

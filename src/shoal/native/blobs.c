@@ -1,8 +1,6 @@
 /* Blobs: counting and splitting them, their union, and the MessagePack list that they are stored as. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-
 #include "record.h"
+#include "row.h"
 
 enum { BIN8 = 0xC4, BIN16, BIN32, ARRAY16 = 0xDC, ARRAY32 };
 
@@ -72,18 +70,38 @@ static PyObject *split(PyObject *module, PyObject *bytes) {
     return records;
 }
 
-static PyObject *times(PyObject *module, PyObject *bytes) {
-    Span blob, record;
+static PyObject *rows(PyObject *module, PyObject *bytes) {
+    Span blob, record, name;
     Extent extent = {0};
-    double ts = 0;
     if (!span_of(bytes, &blob) || !measure(blob, &extent)) return NULL;
-    PyObject *column = PyBytes_FromStringAndSize(NULL, extent.records * sizeof ts);
-    if (!column) return NULL;
+    PyObject *all = PyBytes_FromStringAndSize(NULL, extent.records * sizeof(Row));
+    if (!all) return NULL;
     PyThreadState *state = release_gil(blob.size);
-    for (char *out = PyBytes_AS_STRING(column); next_record(&blob, &record, &ts); out += sizeof ts)
-        memcpy(out, &ts, sizeof ts);
+    Row row = {0}, *out = (Row *)PyBytes_AS_STRING(all);
+    for (; next_record(&blob, &record, &row.ts); row.start += record.size) {
+        bool has_name = record.at[1] <= ALIAS_TAG && read_string(record.at + 2, blob.at, &name);
+        row.size = record.size, row.name_hash = has_name ? xxh3(name.at, name.size) : 0;
+        *out++ = row;
+    }
     take_gil(state);
-    return column;
+    return all;
+}
+
+static PyObject *nicks(PyObject *module, PyObject *bytes) {
+    Span blob, record;
+    Message message, last = {0};
+    double ts;
+    PyObject *pairs = span_of(bytes, &blob) ? PySet_New(NULL) : NULL;
+    while (pairs && next_record(&blob, &record, &ts)) {
+        if (!read_message(record.at, blob.at, &message) || !message.nick.size) continue;
+        if (are_equal(message.nick, last.nick) && are_equal(message.user, last.user)) continue;
+        last = message;
+        PyObject *pair = Py_BuildValue("s#s#", last.user.at, last.user.size, last.nick.at, last.nick.size);
+        if (!pair || PySet_Add(pairs, pair) < 0) Py_CLEAR(pairs);
+        Py_XDECREF(pair);
+    }
+    if (pairs && blob.size) Py_SETREF(pairs, not_a_blob());
+    return pairs;
 }
 
 static PyObject *starting_with(PyObject *module, PyObject *args) {
@@ -220,16 +238,6 @@ static PyObject *ordered(PyObject *module, PyObject *bytes) {
     return sorted;
 }
 
-static PyMethodDef functions[] = {
-    {"count", count, METH_O, NULL},
-    {"split", split, METH_O, NULL},
-    {"times", times, METH_O, NULL},
-    {"starting_with", starting_with, METH_VARARGS, NULL},
-    {"listed", listed, METH_O, NULL},
-    {"unlisted", unlisted, METH_VARARGS, NULL},
-    {"ordered", ordered, METH_O, NULL},
-    {NULL},
-};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.blobs", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_blobs(void) { return PyModuleDef_Init(&definition); }
+MODULE(blobs, find_hashes, FUNCTION_OF_ONE(count), FUNCTION_OF_ONE(split), FUNCTION_OF_ONE(rows),
+       FUNCTION_OF_ONE(nicks), FUNCTION(starting_with), FUNCTION_OF_ONE(listed), FUNCTION(unlisted),
+       FUNCTION_OF_ONE(ordered))

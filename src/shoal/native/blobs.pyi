@@ -8,8 +8,11 @@ def count(blobs: Iterable[bytes], /) -> int:
     """How many records they hold in all."""
 
 def split(blob: bytes, /) -> list[bytes]: ...
-def times(blob: bytes, /) -> bytes:
-    """Each record's `ts`, as float64."""
+def rows(blob: bytes, /) -> bytes:
+    """A Row for each record, with only its `ts`, `start` and `size`, and a message's or an alias's `name_hash`."""
+
+def nicks(blob: bytes, /) -> set[tuple[str, str]]:
+    """Each name with each nick that its messages show. Other records are passed over."""
 
 def ordered(blob: bytes, /) -> bytes:
     """The distinct records, in byte order."""

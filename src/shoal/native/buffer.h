@@ -1,8 +1,7 @@
-/* Bytes that grow at their end. Needs Python.h, and the GIL. */
+/* Bytes that grow at their end. Needs the GIL. */
 #pragma once
 
-#include <stdbool.h>
-#include <stdint.h>
+#include "module.h"
 
 typedef struct {
     uint8_t *at;

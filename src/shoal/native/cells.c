@@ -1,8 +1,6 @@
 /* The two passes over a seat's tokens that numpy is slow at: finding each token's cell, and counting each word's cells.
  * detector/screen/cells.py decides what happens between them. */
-#include <string.h>
-
-#include "buffers.h"
+#include "module.h"
 
 enum { STARTS, CELLS, COUNTED, SHARED };
 enum { TOKENS = SHARED, MESSAGES, LEAST_ROOMS, IN_ROOMS, TAGS, RUNS, TO_LOCATE };
@@ -155,7 +153,4 @@ static PyObject *count(PyObject *module, PyObject *args) {
     return released(b, TO_COUNT, PyLong_FromSsize_t(found), NULL);
 }
 
-static PyMethodDef functions[] = {{"locate", locate, METH_VARARGS, NULL}, {"count", count, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.cells", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_cells(void) { return PyModuleDef_Init(&definition); }
+MODULE(cells, NULL, FUNCTION(locate), FUNCTION(count))

@@ -13,6 +13,16 @@
 
 typedef uint32_t Point;
 
+/* `_Rules` of records/keywords.py, which says what each is. A list is words end to end, and then an empty one. */
+static struct {
+    unsigned most_keywords, longest_keyword, piece, least_art, symbols_a_letter, most_emphases, most_marks,
+        longest_attributes, longest_colour, most_labels, longest_label, longest_last_label, longest_parameter;
+    unsigned long long address;
+    const char *schemes, *page_parameters, *tags;
+} rules;
+
+#define EACH_WORD(word, list) (const char *word = list; *word; word += strlen(word) + 1)
+
 /* An ASCII character is its own kind, and keeps its case until the scanner knows that it is not in a link's path. */
 enum {
     END, /* follows a text. NUL is unseen, so no text holds it */

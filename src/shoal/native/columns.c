@@ -1,10 +1,7 @@
 /* A blob's messages as columns. */
-#include "buffers.h"
 #include "record.h"
 
 enum { BLOB, STARTS, NUMBERS, USER, ID, TS, ROOM, BUFFERS };
-
-static inline bool are_equal(Span a, Span b) { return a.size == b.size && !memcmp(a.at, b.at, a.size); }
 
 /* Returns how many messages there are, or -1. `user` gets whether a row's name differs from that of the row before. */
 static Py_ssize_t fill(const Py_buffer *given, size_t records) {
@@ -73,7 +70,4 @@ static PyObject *of_blob(PyObject *module, PyObject *args) {
     return released(given, BUFFERS, rows < 0 ? NULL : number_names(given, rows), NOT_A_BLOB);
 }
 
-static PyMethodDef functions[] = {{"of_blob", of_blob, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.columns", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_columns(void) { return PyModuleDef_Init(&definition); }
+MODULE(columns, find_hashes, FUNCTION(of_blob))

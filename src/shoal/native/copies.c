@@ -1,7 +1,4 @@
 /* Drops the copies among records: in a blob by comparing them whole, and over time by their fingerprints. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-
 #include "buffer.h"
 #include "record.h"
 
@@ -9,16 +6,7 @@
 #define GROUP 32
 
 /* Differs in each process, so that nobody can write messages that crowd into one place. No order depends on it. */
-static uint64_t secret[4];
-
-static inline uint64_t hash_of(Span record, const uint64_t *key) {
-    uint8_t padded[16] = {0};
-    const uint8_t *last = record.size < 16 ? memcpy(padded, record.at, record.size) : record.at + record.size - 16;
-    uint64_t hash = key[1] + record.size;
-    for (size_t at = 0; at + 16 < record.size; at += 16)
-        hash = xxh_folded_product(load64(record.at + at) ^ key[0], load64(record.at + at + 8) ^ hash);
-    return xxh_avalanche(xxh_folded_product(load64(last) ^ key[0], load64(last + 8) ^ hash));
-}
+static uint64_t secret[24];
 
 typedef struct {
     uint32_t hash, filled; /* one more than where the record starts in the blob, or 0 */
@@ -122,10 +110,9 @@ static inline PyObject *picked(RecordSet *set, PyObject *blob, Pass pass) {
                 break;
             }
             records[count] = (Span){at, next - at};
-            prints[count].high = hash_of(records[count], secret) ?: 1;
-            if (!set) continue;
-            prints[count].low = hash_of(records[count], secret + 2) & ~(uint64_t)SAVED;
-            __builtin_prefetch(&set->prints[prints[count].high & (set->size - 1)]);
+            Hash128 hash = keyed_xxh3(at, next - at, secret, sizeof secret);
+            prints[count] = (Print){hash.high ?: 1, hash.low & ~(uint64_t)SAVED};
+            if (set) __builtin_prefetch(&set->prints[prints[count].high & (set->size - 1)]);
         }
         for (size_t i = 0; is_sound && i < count; i++) {
             Print *place = set ? place_of(set->prints, set->size, prints[i]) : NULL;
@@ -175,18 +162,13 @@ static PyTypeObject record_set = {
 };
 
 static int start(PyObject *module) {
-    for (int i = 0; i < 4; i++) { /* Python's hashes of texts are keyed for the same reason */
+    for (int i = 0; i < (int)Py_ARRAY_LENGTH(secret); i++) { /* Python's hashes of texts are keyed for the same reason */
         PyObject *text = PyUnicode_FromFormat("secret %d", i);
         if (!text) return -1;
         secret[i] = PyObject_Hash(text);
         Py_DECREF(text);
     }
-    return PyModule_AddType(module, &record_set);
+    return find_hashes(module) ?: PyModule_AddType(module, &record_set);
 }
 
-static PyMethodDef functions[] = {{"distinct", distinct, METH_O, NULL}, {NULL}};
-static PyModuleDef_Slot slots[] = {{Py_mod_exec, start}, {0}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.copies", .m_methods = functions,
-                                 .m_slots = slots};
-
-PyMODINIT_FUNC PyInit_copies(void) { return PyModuleDef_Init(&definition); }
+MODULE(copies, start, FUNCTION_OF_ONE(distinct))

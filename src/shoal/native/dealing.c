@@ -1,10 +1,8 @@
 /* Deals parsed records to their windows. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <stdbool.h>
-
+#include "module.h"
 #include "row.h"
-#include "xxh3.h"
+
+#define GOLDEN 0x9E3779B97F4A7C15ULL /* 2**64 over the golden ratio, which scatters neighbouring numbers */
 
 /* Numbers the distinct pairs of integers, in the order that they come. */
 typedef struct {
@@ -14,7 +12,7 @@ typedef struct {
 } Numbering;
 
 static inline size_t number_of(Numbering *numbering, int64_t first, int64_t second) {
-    size_t at = xxh_folded_product(first * XXH_PRIME64_2 + second, XXH_PRIME64_1);
+    size_t at = ((uint64_t)first * GOLDEN + second) * GOLDEN >> 32;
     for (;; at++) {
         uint32_t *place = &numbering->places[at & numbering->mask];
         if (!*place) {
@@ -127,7 +125,4 @@ static PyObject *deal(PyObject *module, PyObject *args) {
     return dealt;
 }
 
-static PyMethodDef functions[] = {{"deal", deal, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.dealing", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_dealing(void) { return PyModuleDef_Init(&definition); }
+MODULE(dealing, NULL, FUNCTION(deal))

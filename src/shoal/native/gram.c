@@ -1,5 +1,5 @@
 /* The Gram matrix of short sparse rows, as its upper triangle. */
-#include "buffers.h"
+#include "module.h"
 
 enum { COLUMNS, LENGTHS, LEFT, RIGHT, TRIANGLE, BUFFERS };
 
@@ -32,7 +32,4 @@ static PyObject *add(PyObject *module, PyObject *args) {
     return released(b, BUFFERS, fits ? Py_NewRef(Py_None) : NULL, "the rows do not fit the triangle");
 }
 
-static PyMethodDef functions[] = {{"add", add, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.gram", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_gram(void) { return PyModuleDef_Init(&definition); }
+MODULE(gram, NULL, FUNCTION(add))

@@ -130,7 +130,7 @@ static inline bool is_utf8(Span text) {
             if (first == 0xE0 ? at[1] < 0xA0 : first == 0xED && at[1] >= 0xA0) return false; /* overlong; surrogate */
             at += 3;
         } else {
-            if (first > 0xF4 || end - at < 4 || (load32(at) & 0xC0C0C000) != 0x80808000) return false;
+            if (first > 0xF4 || end - at < 4 || ((at[1] ^ 0x80) | (at[2] ^ 0x80) | (at[3] ^ 0x80)) & 0xC0) return false;
             if (first == 0xF0 ? at[1] < 0x90 : first == 0xF4 && at[1] >= 0x90) return false; /* overlong; too high */
             at += 4;
         }

@@ -1,8 +1,6 @@
 /* The keywords of one text as strings, and those of a blob's messages as hashes. */
-#include "buffers.h"
 #include "scanner.h"
 
-#define ADDRESS (1ULL << 32)
 #define SKELETON_BYTES (MOST_POINTS * UTF8_BYTES) /* of one character, at most */
 
 static uint8_t ascii_skeletons[0x80];
@@ -25,7 +23,7 @@ static inline uint64_t hash_keyword(Points word, uint8_t **out) {
         else end = write_skeleton(end, *at);
     }
     *out = end;
-    return (xxh3(start, end - start) & ~ADDRESS) | (has_dot && is_address(word) ? ADDRESS : 0);
+    return (xxh3(start, end - start) & ~rules.address) | (has_dot && is_address(word) ? rules.address : 0);
 }
 
 /* Of a text's skeletons end to end, so that it is the same wherever its words are broken or stretched. */
@@ -42,12 +40,12 @@ typedef struct {
     Scanner scanner;
     uint64_t *words;
     size_t count, room;
-    uint8_t letters[MOST_KEYWORDS * LONGEST_KEYWORD * SKELETON_BYTES]; /* only the pages that are used take memory */
+    uint8_t letters[]; /* only the pages that are used take memory */
 } Hashing;
 
 static inline bool hash_text(Hashing *hashing, Span text, uint64_t *text_hash) {
-    if (hashing->room - hashing->count < MOST_KEYWORDS) {
-        uint64_t *words = realloc(hashing->words, (hashing->room = 2 * hashing->room + MOST_KEYWORDS) * sizeof *words);
+    if (hashing->room - hashing->count < rules.most_keywords) {
+        uint64_t *words = realloc(hashing->words, (hashing->room = 2 * hashing->room + rules.most_keywords) * sizeof *words);
         if (!words) return false;
         hashing->words = words;
     }
@@ -65,7 +63,7 @@ static PyObject *of_messages(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*y*w*w*", given + BLOB, given + STARTS, given + WORD_ENDS, given + TEXTS)) return NULL;
     if (given[WORD_ENDS].len != given[STARTS].len || given[TEXTS].len != given[STARTS].len)
         return released(given, BUFFERS, NULL, "the arrays differ in size");
-    Hashing *hashing = malloc(sizeof *hashing);
+    Hashing *hashing = malloc(sizeof *hashing + rules.most_keywords * rules.longest_keyword * SKELETON_BYTES);
     if (!hashing) return released(given, BUFFERS, PyErr_NoMemory(), NULL);
     memset(hashing, 0, offsetof(Hashing, letters));
 
@@ -120,7 +118,14 @@ static PyObject *likeness(PyObject *module, PyObject *args) {
 
 static PyObject *load(PyObject *module, PyObject *args) {
     const char *table;
-    if (!PyArg_ParseTuple(args, "y", &table)) return NULL;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(args, "y(IIIIIIIIIIIIIKy#y#y#)", &table, &rules.most_keywords, &rules.longest_keyword, &rules.piece,
+                          &rules.least_art, &rules.symbols_a_letter, &rules.most_emphases, &rules.most_marks,
+                          &rules.longest_attributes, &rules.longest_colour, &rules.most_labels, &rules.longest_label,
+                          &rules.longest_last_label, &rules.longest_parameter, &rules.address, &rules.schemes, &size,
+                          &rules.page_parameters, &size, &rules.tags, &size))
+        return NULL;
+    Py_INCREF(args); /* for good, since the rules point into it */
     if (!read_characters(table)) return PyErr_Format(PyExc_ValueError, "the table of characters is damaged");
     fill_sets();
     for (Point point = 0; point < 0x80; point++) {
@@ -132,21 +137,4 @@ static PyObject *load(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static int start(PyObject *module) {
-    PyObject *address = PyLong_FromUnsignedLongLong(ADDRESS);
-    int failed = PyModule_AddObjectRef(module, "ADDRESS", address) || PyModule_AddIntMacro(module, MOST_KEYWORDS);
-    Py_XDECREF(address);
-    return -failed;
-}
-
-static PyMethodDef functions[] = {
-    {"load", load, METH_VARARGS, NULL},
-    {"of_text", of_text, METH_O, NULL},
-    {"of_messages", of_messages, METH_VARARGS, NULL},
-    {"likeness", likeness, METH_VARARGS, NULL},
-    {NULL},
-};
-static PyModuleDef_Slot slots[] = {{Py_mod_exec, start}, {0}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.keywords", .m_methods = functions, .m_slots = slots};
-
-PyMODINIT_FUNC PyInit_keywords(void) { return PyModuleDef_Init(&definition); }
+MODULE(keywords, find_hashes, FUNCTION(load), FUNCTION_OF_ONE(of_text), FUNCTION(of_messages), FUNCTION(likeness))

@@ -3,10 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-ADDRESS: int
-MOST_KEYWORDS: int
-
-def load(characters: bytes, /) -> None: ...
+def load(characters: bytes, rules: tuple[int | bytes, ...], /) -> None: ...
 def of_text(text: str, /) -> list[str]: ...
 def likeness(keyword: str, /) -> tuple[str, int]:
     """Its skeleton and its hash."""

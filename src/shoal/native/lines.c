@@ -1,9 +1,6 @@
 /* JSON Lines to a blob of canonical records. The wording of each rejection is in records/parse.py.
  *
  * The GIL is kept: a node gives this a millisecond's work at a time, and would wait longer to get the GIL back. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-
 #include "folded.h"
 #include "json.h"
 #include "row.h"
@@ -380,11 +377,4 @@ static PyObject *count_line_feeds(PyObject *module, PyObject *args) {
     return PyLong_FromSsize_t(count);
 }
 
-static PyMethodDef functions[] = {
-    {"parse", parse, METH_VARARGS, NULL},
-    {"count_line_feeds", count_line_feeds, METH_VARARGS, NULL},
-    {NULL},
-};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.lines", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_lines(void) { return PyModuleDef_Init(&definition); }
+MODULE(lines, find_hashes, FUNCTION(parse), FUNCTION(count_line_feeds))

@@ -3,31 +3,25 @@
 
 #include "seen.h"
 
-#define MOST_LABELS 5 /* before a host's last */
-#define LONGEST_LABEL 63
-#define LONGEST_LAST_LABEL 24
-#define LONGEST_PARAMETER 64
-
 typedef struct {
     Point *at, *end;
 } Points;
 
 static Shape after_scheme(Shape at) {
-    static const char *const SCHEMES[] = {"http://", "https://", "ftp://", "irc://", "ircs://", NULL};
     Shape end = NULL;
-    for (const char *const *scheme = SCHEMES; *scheme && !end; scheme++) end = after_word(at, *scheme);
+    for EACH_WORD(scheme, rules.schemes) end = end ?: after_word(at, scheme);
     return end;
 }
 
 /* A host's name starts a link only if a path or a parameter follows. */
 static inline Shape after_host(Shape at) {
     Shape start = at, end;
-    for (int labels = 0; (end = after_at_most(at, LABEL, LONGEST_LABEL)) > at && *end == '.'; at = end + 1)
-        if (++labels > MOST_LABELS) return NULL;
+    for (int labels = 0; (end = after_at_most(at, LABEL, rules.longest_label)) > at && *end == '.'; at = end + 1)
+        if (++labels > rules.most_labels) return NULL;
     if (at == start) return *end == ':' ? after_scheme(start) : NULL;
-    if ((end = after_at_most(at, LATIN, LONGEST_LAST_LABEL)) - at < 2) return NULL;
+    if ((end = after_at_most(at, LATIN, rules.longest_last_label)) - at < 2) return NULL;
     if (*end != '?') return *end == '/' ? end : NULL;
-    at = after_at_most(end + 1, PARAMETER, LONGEST_PARAMETER);
+    at = after_at_most(end + 1, PARAMETER, rules.longest_parameter);
     return at > end + 1 && *at == '=' ? end : NULL;
 }
 
@@ -69,12 +63,10 @@ static Points unescaped(Points link) {
     return (Points){link.at, out};
 }
 
-/* Anyone can invent a tracking parameter, so a link keeps only those that are known to choose the page. */
 static bool chooses_page(Points pair) {
-    static const char *const NAMES[] = {"v", "id", "p", "q", "title", "topic", "article", "item", "story_fbid", NULL};
     cut_at(&pair, '=');
-    for (const char *const *name = NAMES; *name; name++)
-        if ((size_t)(pair.end - pair.at) == strlen(*name) && starts_with(pair, *name)) return true;
+    for EACH_WORD(name, rules.page_parameters)
+        if ((size_t)(pair.end - pair.at) == strlen(name) && starts_with(pair, name)) return true;
     return false;
 }
 

@@ -1,10 +1,8 @@
 /* Adds up signatures' weights by message, and drops the users who cannot have acted. detector/confirm/match.py goes on. */
-#include "buffers.h"
+#include "module.h"
 
 enum { TOKENS, TALK, MESSAGES, USER, USER_STARTS, DILUTION, WORDS, CANDIDATES, LIFTS, COPIES, KEYS, ODDS, BUFFERS };
-enum { MESSAGE_BITS = 28, HIT_BITS = 16, IS_COPY = 1 << (HIT_BITS - 1), BINS = 256, AHEAD = 16 };
-#define MESSAGE_MASK ((1U << MESSAGE_BITS) - 1)
-#define WEIGHT_UNIT 0x1p-24 /* any number of half precision is a whole number of these */
+enum { HIT_BITS = 16, IS_COPY = 1 << (HIT_BITS - 1), BINS = 256, AHEAD = 16 };
 
 typedef struct {
     uint64_t first, count, weights[2];
@@ -29,12 +27,13 @@ typedef struct {
     Message *messages;
     size_t token_count, message_count, user_count, found;
     uint64_t *suspects;
-    double longest, lifts[BINS];
+    unsigned message_mask;
+    double weight_unit, longest, lifts[BINS];
 } Seat;
 
 static inline bool is_within(uint64_t first, uint64_t count, size_t size) { return first <= size && count <= size - first; }
 
-static inline double weights_of(uint64_t sum) { return ((int64_t)sum >> HIT_BITS) * WEIGHT_UNIT; }
+static inline double weights_of(const Seat *seat, uint64_t sum) { return ((int64_t)sum >> HIT_BITS) * seat->weight_unit; }
 
 static inline bool suspect(Seat *seat, size_t message) {
     uint32_t user = ((const uint32_t *)seat->b[USER].buf)[message];
@@ -47,14 +46,14 @@ static bool add_word(Seat *seat, Word word, uint64_t fewest_words) {
     const uint64_t *tokens = seat->b[TOKENS].buf, amounts[2] = {word.weights[0] << HIT_BITS | 1, word.weights[1] << HIT_BITS | 1};
     const uint8_t *talk = seat->b[TALK].buf;
     Message *messages = seat->messages;
-    size_t count = seat->message_count;
+    size_t count = seat->message_count, mask = seat->message_mask;
     if (!is_within(word.first, word.count, seat->token_count)) return false;
     for (size_t at = word.first, end = at + word.count; at < end; at++) {
-        size_t message = tokens[at] & MESSAGE_MASK;
-        if (at + AHEAD < end) __builtin_prefetch((void *)((uintptr_t)messages + (tokens[at + AHEAD] & MESSAGE_MASK) * sizeof *messages));
+        size_t message = tokens[at] & mask;
+        if (at + AHEAD < end) __builtin_prefetch((void *)((uintptr_t)messages + (tokens[at + AHEAD] & mask) * sizeof *messages));
         if (message >= count) return false;
         uint64_t sum = messages[message].sum += amounts[talk[at] & 1];
-        bool may_act = weights_of(sum) + seat->lifts[messages[message].bin] > messages[message].to_beat;
+        bool may_act = weights_of(seat, sum) + seat->lifts[messages[message].bin] > messages[message].to_beat;
         if (may_act & ((uint16_t)sum >= fewest_words) && !suspect(seat, message)) return false;
     }
     return true;
@@ -68,7 +67,7 @@ static bool list_user(Seat *seat, size_t number, const Candidate *candidate, siz
     for (size_t at = starts[user], end = starts[user + 1]; at < end; at++) {
         Message message = seat->messages[at];
         if (!message.sum) continue;
-        double odds = weights_of(message.sum) + candidate->base;
+        double odds = weights_of(seat, message.sum) + candidate->base;
         uint32_t hits = (uint16_t)message.sum;
         if (hits < IS_COPY && !(odds > 0 && hits >= candidate->fewest_words)) continue;
         if (message.length >= ITEMS(seat->b[DILUTION], double) || seat->found >= ITEMS(seat->b[KEYS], uint64_t)) return false;
@@ -94,7 +93,7 @@ static bool match_one(Seat *seat, size_t number, const Candidate *candidate, con
             if (!list_user(seat, number, candidate, block << 6 | __builtin_ctzll(*bits))) return false;
     Message *messages = seat->messages;
     for (const Word *word = words; word < words + candidate->words; word++)
-        for (size_t at = word->first, end = at + word->count; at < end; at++) messages[tokens[at] & MESSAGE_MASK].sum = 0;
+        for (size_t at = word->first, end = at + word->count; at < end; at++) messages[tokens[at] & seat->message_mask].sum = 0;
     for (size_t at = 0; at < candidate->copies; at++) messages[copies[at]].sum = 0;
     return true;
 }
@@ -115,8 +114,9 @@ static PyObject *odds(PyObject *module, PyObject *args) {
     Py_buffer b[BUFFERS];
     Seat seat = {b};
     unsigned char bins;
-    if (!PyArg_ParseTuple(args, "y*y*w*y*y*y*y*y*y*y*bdw*w*", b + TOKENS, b + TALK, b + MESSAGES, b + USER, b + USER_STARTS,
-                          b + DILUTION, b + WORDS, b + CANDIDATES, b + LIFTS, b + COPIES, &bins, &seat.longest, b + KEYS, b + ODDS))
+    if (!PyArg_ParseTuple(args, "y*y*w*y*y*y*y*y*y*y*bIddw*w*", b + TOKENS, b + TALK, b + MESSAGES, b + USER, b + USER_STARTS,
+                          b + DILUTION, b + WORDS, b + CANDIDATES, b + LIFTS, b + COPIES, &bins, &seat.message_mask,
+                          &seat.weight_unit, &seat.longest, b + KEYS, b + ODDS))
         return NULL;
     seat.messages = b[MESSAGES].buf, seat.message_count = ITEMS(b[MESSAGES], Message);
     seat.token_count = b[TALK].len, seat.user_count = ITEMS(b[USER_STARTS], uint64_t) - 1;
@@ -134,7 +134,4 @@ static PyObject *odds(PyObject *module, PyObject *args) {
     return released(b, BUFFERS, done ? PyLong_FromSize_t(seat.found) : NULL, "the arrays do not fit each other");
 }
 
-static PyMethodDef functions[] = {{"odds", odds, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.matching", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_matching(void) { return PyModuleDef_Init(&definition); }
+MODULE(matching, NULL, FUNCTION(odds))

@@ -12,6 +12,8 @@ def odds(
     lifts: Array,
     copies: Array,
     bins: int,
+    message_mask: int,
+    weight_unit: float,
     longest: float,
     keys: Array,
     odds: Array,

@@ -1,6 +1,6 @@
 /* Merges sorted runs of keys through a tree of losers, with no branch that depends on a key, and adds
  * up their values. */
-#include "buffers.h"
+#include "module.h"
 
 enum { KEYS, ENDS, DISTINCT, PLACES, BUFFERS };
 
@@ -103,7 +103,4 @@ HOT static PyObject *add(PyObject *module, PyObject *args) {
     return released(b, ADDING_BUFFERS, fits ? Py_NewRef(Py_None) : NULL, "the values do not fit their places");
 }
 
-static PyMethodDef functions[] = {{"merge", merge, METH_VARARGS, NULL}, {"add", add, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.merging", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_merging(void) { return PyModuleDef_Init(&definition); }
+MODULE(merging, NULL, FUNCTION(merge), FUNCTION(add))

@@ -3,8 +3,7 @@
  * A number below SMALL is just its symbol. For a larger one the symbol gives the length of all but its lowest byte. That
  * byte goes to the second plane, and the rest, less its leading 1, to the bits. Ascending numbers are told by their gaps,
  * but their lowest byte stays as it is: a key's lowest fields have few values, and a difference would blur them. */
-#include "buffers.h"
-#include "xxh3.h"
+#include "module.h"
 
 enum { SMALL = 192, MOST_UPPER_BITS = 56, SLACK = 8 };
 
@@ -108,7 +107,4 @@ HOT static PyObject *join(PyObject *module, PyObject *args) {
     return released(b, BUFFERS, fits ? Py_NewRef(Py_None) : NULL, "an array's body does not fit its shape");
 }
 
-static PyMethodDef functions[] = {{"split", split, METH_VARARGS, NULL}, {"join", join, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.numbers", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_numbers(void) { return PyModuleDef_Init(&definition); }
+MODULE(numbers, NULL, FUNCTION(split), FUNCTION(join))

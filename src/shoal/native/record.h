@@ -3,9 +3,7 @@
  * Given NULL it returns NULL, so a chain of them needs one check. */
 #pragma once
 
-#include <stdbool.h>
-
-#include "xxh3.h"
+#include "hashing.h"
 
 #define NOT_A_BLOB "the bytes are not whole records"
 
@@ -23,6 +21,8 @@ typedef struct {
     Span user, id, room, text, nick;
     double ts;
 } Message;
+
+static inline bool are_equal(Span a, Span b) { return a.size == b.size && !memcmp(a.at, b.at, a.size); }
 
 static inline size_t big_endian(const uint8_t *at, size_t width) {
     size_t number = 0;

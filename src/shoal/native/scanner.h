@@ -4,23 +4,12 @@
 
 #include "links.h"
 
-/* Of one text. That is three times what a line of IRC holds; the rest of a paste adds weight and no evidence. */
-#define MOST_KEYWORDS 256
-#define LONGEST_KEYWORD 256
-/* Art and spaced-out sentences have no words, so they are cut into pieces this long. Most words fit in one. */
-#define PIECE 12
-/* A text is art if it has this many symbols, and twice as many as it has characters in keywords. */
-#define LEAST_ART 12
-#define MOST_EMPHASES 8 /* between two parts of a word */
-
 /* Starts as zeros, and serves for any number of texts. `keywords` are those of the last. */
 typedef struct {
     Seen text;
     Point *links, *links_end;
-    Points *pairs;
-    size_t room;
-    size_t count;
-    Points keywords[MOST_KEYWORDS];
+    Points *pairs, *keywords;
+    size_t room, count;
 } Scanner;
 
 typedef enum { NOTHING, LINK, SPACED_OUT, WHOLE, EMPHASISED, PAIRS, TRIPLES } Token;
@@ -42,7 +31,7 @@ static inline Shape after_spaced_word(Shape at, Token *token) {
     for (*token = WHOLE;;) {
         Shape end = at = after_all(at, SPACED | MARKS);
         if (*at == ' ') return at;
-        for (int left = MOST_EMPHASES; left && emphasis_size(end); left--) end += emphasis_size(end);
+        for (int left = rules.most_emphases; left && emphasis_size(end); left--) end += emphasis_size(end);
         if (end > at && is(*end, SPACED)) at = end, *token = EMPHASISED;
         else if (is(*at, JOINS) && is(at[1], SPACED)) at++;
         else return at;
@@ -80,12 +69,12 @@ static inline Shape after_token(const Seen *text, Shape at, Token *token) {
 static inline Point *points_at(const Scanner *scanner, Shape at) { return scanner->text.points + (at - scanner->text.shape); }
 
 static inline void add_keyword(Scanner *scanner, Point *at, Point *end) {
-    if (scanner->count < MOST_KEYWORDS)
-        scanner->keywords[scanner->count++] = (Points){at, end - at > LONGEST_KEYWORD ? at + LONGEST_KEYWORD : end};
+    if (scanner->count < rules.most_keywords)
+        scanner->keywords[scanner->count++] = (Points){at, end - at > rules.longest_keyword ? at + rules.longest_keyword : end};
 }
 
 static void add_pieces(Scanner *scanner, Point *at, Point *end) {
-    for (; end - at > PIECE; at += PIECE) add_keyword(scanner, at, at + PIECE);
+    for (; end - at > rules.piece; at += rules.piece) add_keyword(scanner, at, at + rules.piece);
     if (at < end) add_keyword(scanner, at, end);
 }
 
@@ -140,7 +129,7 @@ static void add_art(Scanner *scanner) {
 }
 
 static void release_scanner(Scanner *scanner) {
-    free(scanner->text.points), free(scanner->text.shape), free(scanner->links), free(scanner->pairs);
+    free(scanner->text.points), free(scanner->text.shape), free(scanner->links), free(scanner->pairs), free(scanner->keywords);
 }
 
 static bool make_room(Scanner *scanner, size_t points) {
@@ -149,8 +138,10 @@ static bool make_room(Scanner *scanner, size_t points) {
     scanner->text = (Seen){malloc(points * sizeof(Point)), malloc(points)};
     scanner->links = malloc(points * sizeof(Point));
     scanner->pairs = malloc((points / 2 + 1) * sizeof(Points));
-    scanner->room = scanner->text.points && scanner->text.shape && scanner->links && scanner->pairs ? points : 0;
-    return scanner->room;
+    scanner->keywords = malloc(rules.most_keywords * sizeof(Points));
+    bool fits = scanner->text.points && scanner->text.shape && scanner->links && scanner->pairs && scanner->keywords;
+    scanner->room = fits ? points : 0;
+    return fits;
 }
 
 /* Finds the keywords, as spelt, in text order and with repeats; then any art. False for want of memory. */
@@ -160,12 +151,12 @@ static inline bool scan(Scanner *scanner, Span utf8) {
     scanner->count = 0, scanner->links_end = scanner->links;
     size_t in_keywords = 0, symbols = 0;
     for (Shape at = after_run(scanner->text.shape, ' '), end; *at; at = after_run(end, ' ')) {
-        if (scanner->count == MOST_KEYWORDS) return true;
+        if (scanner->count == rules.most_keywords) return true;
         Token token;
         end = after_token(&scanner->text, at, &token);
         if (token == NOTHING) symbols++;
         else in_keywords += end - at, add_token(scanner, token, at, end);
     }
-    if (symbols >= LEAST_ART && symbols >= 2 * in_keywords) add_art(scanner);
+    if (symbols >= rules.least_art && symbols >= rules.symbols_a_letter * in_keywords) add_art(scanner);
     return true;
 }

@@ -4,10 +4,6 @@
 
 #include "characters.h"
 
-#define MOST_MARKS 4 /* in a row: more than any script needs */
-#define LONGEST_ATTRIBUTES 64
-#define LONGEST_COLOUR 32
-
 typedef const uint8_t *Shape;
 
 typedef struct {
@@ -104,12 +100,10 @@ static Shape after_colours(Shape at, uint16_t digits, int least, int most) {
 
 /* HTML's and BBCode's. `at` itself if there is none. */
 static Shape after_tag(Shape at, uint8_t before_attributes, uint8_t closing) {
-    static const char *const TAGS[] = {"b",     "i",   "u",   "s",   "em",   "strong", "del",  "ins",   "mark", "small",
-                                       "big",   "sub", "sup", "span", "font", "code",  "color", "size", "spoiler", NULL};
-    for (const char *const *tag = TAGS; *tag; tag++) {
-        Shape end = after_word(at + 1 + (at[1] == '/'), *tag);
+    for EACH_WORD(tag, rules.tags) {
+        Shape end = after_word(at + 1 + (at[1] == '/'), tag);
         if (end && *end == before_attributes)
-            for (Shape first = ++end; end - first < LONGEST_ATTRIBUTES && *end && *end != *at && *end != closing;) end++;
+            for (Shape first = ++end; end - first < rules.longest_attributes && *end && *end != *at && *end != closing;) end++;
         if (end && *end == closing) return end + 1;
     }
     return at;
@@ -129,11 +123,11 @@ static inline Shape after_unseen(Shape at, Shape start, Shape *seen) {
     case '\x01': return at == start && !strncmp((const char *)at + 1, "ACTION", 6) ? at + 7 : at + 1;
     case '\x03': return after_colours(at + 1, DIGIT, 1, 2);
     case '\x04': return after_colours(at + 1, HEX, 6, 6);
-    case '\x1b': return at[1] == '[' && *(end = after_at_most(at + 2, COLOUR, LONGEST_COLOUR)) == 'm' ? end + 1 : at + 1;
+    case '\x1b': return at[1] == '[' && *(end = after_at_most(at + 2, COLOUR, rules.longest_colour)) == 'm' ? end + 1 : at + 1;
     case '<':
     case '[': return (end = *at == '<' ? after_tag(at, ' ', '>') : after_tag(at, '=', ']')) > at ? end : (*seen = at + 1);
     case MARK: /* on any other script's letter, none is seen */
-        if (at > start && (at[-1] == LETTER || is(at[-1], UNSPACED))) *seen = after_at_most(at, MARKS, MOST_MARKS);
+        if (at > start && (at[-1] == LETTER || is(at[-1], UNSPACED))) *seen = after_at_most(at, MARKS, rules.most_marks);
         return after_run(at, MARK);
     default: return *seen = at + 1;
     }

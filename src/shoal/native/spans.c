@@ -1,5 +1,5 @@
 /* Short spans of 64-bit items, copied end to end. */
-#include "buffers.h"
+#include "module.h"
 
 enum { SOURCE, STARTS, LENGTHS, TAGS, OUT, BUFFERS };
 enum { STRIDE = 16, AHEAD = 8 }; /* Most spans fit in one stride. Copying a whole one costs less than finding their end. */
@@ -33,7 +33,4 @@ static PyObject *copy(PyObject *module, PyObject *args) {
     return released(b, BUFFERS, fits ? Py_NewRef(Py_None) : NULL, "the spans do not fit the arrays");
 }
 
-static PyMethodDef functions[] = {{"copy", copy, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "shoal.native.spans", .m_methods = functions};
-
-PyMODINIT_FUNC PyInit_spans(void) { return PyModuleDef_Init(&definition); }
+MODULE(spans, NULL, FUNCTION(copy))

@@ -1,6 +1,6 @@
 """A text's keywords: words, hashtags, links, emoji and art, each the same keyword however it was disguised.
 
-The rules are in native/scanner.h.
+native/scanner.h cuts the text, by the limits and lists here and the table in characters.txt.
 """
 
 import re
@@ -15,11 +15,46 @@ from numpy.typing import NDArray
 
 from shoal.native import keywords as scanner
 
-MOST_KEYWORDS = scanner.MOST_KEYWORDS
-ADDRESS = scanner.ADDRESS
+MOST_KEYWORDS = 256
+"""Of one text. That is three times what a line of IRC holds; the rest of a paste adds weight and no evidence."""
+ADDRESS = 1 << 32
 """The bit of a keyword's hash that says that it has the form of a link or a host's name."""
 
-scanner.load(files(__package__).joinpath("characters.txt").read_bytes())
+
+def _listed(words: str) -> bytes:
+    return "".join(word + "\0" for word in words.split()).encode()
+
+
+class _Rules(NamedTuple):
+    """In the order of `rules` in native/characters.h. Lengths are in characters."""
+
+    most_keywords: int = MOST_KEYWORDS
+    longest_keyword: int = 256
+    piece: int = 12
+    """Art and spaced-out sentences have no words, so they are cut into pieces this long. Most words fit in one."""
+    least_art: int = 12
+    symbols_a_letter: int = 2
+    """A text is art if it has `least_art` symbols, and this many for each character in its keywords."""
+    most_emphases: int = 8
+    """Marks such as `*` between two parts of a word."""
+    most_marks: int = 4
+    """In a row on one letter, which is more than any script needs."""
+    longest_attributes: int = 64
+    longest_colour: int = 32
+    most_labels: int = 5
+    """Of a host's name, before its last."""
+    longest_label: int = 63
+    longest_last_label: int = 24
+    longest_parameter: int = 64
+    address: int = ADDRESS
+    schemes: bytes = _listed("http:// https:// ftp:// irc:// ircs://")
+    page_parameters: bytes = _listed("v id p q title topic article item story_fbid")
+    """Anyone can invent a tracking parameter, so a link keeps only those that are known to choose the page."""
+    tags: bytes = _listed("b i u s em strong del ins mark small big sub sup span font code color size spoiler")
+    """Those of HTML and BBCode that only style a text."""
+
+
+scanner.load(files(__package__).joinpath("characters.txt").read_bytes(), _Rules())
 
 
 class Hashes(NamedTuple):

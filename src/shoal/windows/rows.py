@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.native import blobs, dealing, speakers
+from shoal.native import blobs, dealing
 from shoal.records.parse import ROW
 from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES
 
@@ -11,11 +11,11 @@ MESSAGE_TAG, ALIAS_TAG = MESSAGE_PREFIXES[0][1], ALIAS_PREFIX[1]
 
 
 def times_of(blob: bytes) -> NDArray[np.float64]:
-    return np.frombuffer(blobs.times(blob), np.float64)
+    return np.ascontiguousarray(rows_of(blob)["ts"])
 
 
 def rows_of(blob: bytes) -> NDArray[np.void]:
-    return np.frombuffer(speakers.rows(blob), ROW)
+    return np.frombuffer(blobs.rows(blob), ROW)
 
 
 def tags_of(blob: bytes, rows: NDArray[np.void]) -> NDArray[np.uint8]:
@@ -37,7 +37,7 @@ def by_slot(blob: bytes, window_s: int) -> dict[int, bytes]:
     """The records of each slot, going by their own times."""
     if not blob:
         return {}
-    ts = times_of(blob)
+    ts = (rows := rows_of(blob))["ts"]
     if (first := int(ts.min()) // window_s) == int(ts.max()) // window_s:
         return {first: blob}
-    return _grouped(blob, rows_of(blob), ts.astype(np.int64) // window_s)
+    return _grouped(blob, rows, ts.astype(np.int64) // window_s)

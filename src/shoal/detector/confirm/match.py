@@ -9,7 +9,7 @@ from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import runs
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
-from shoal.detector.index.tokens import Index
+from shoal.detector.index.tokens import MESSAGE_BITS, Index
 from shoal.native import matching
 
 LONGEST_ODDS = 30.0
@@ -115,7 +115,9 @@ class Matcher:
         most = words[:, 1].sum() + (end - first).sum()
         keys, odds = np.empty(most, np.int64), np.empty(most)
         given = *self._seat, words, candidates, lifts, self._copies
-        found = matching.odds(*given, lifts.shape[1], LONGEST_ODDS, keys, odds)
+        found = matching.odds(
+            *given, lifts.shape[1], (1 << MESSAGE_BITS) - 1, 2.0**-_WEIGHT_BITS, LONGEST_ODDS, keys, odds
+        )
         return keys[:found] >> 32, keys[:found] & 0xFFFFFFFF, odds[:found]
 
 
