@@ -61,12 +61,15 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
 
     unread, before = set(result.coverage.unread), range(settings.slot(result.since), slots.start)
     seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
+    only_late = {(seal.lane, seal.start) for seal in seals if seal.only_late}
+    windows = [window for window in windows if (window.lane, window.start) not in only_late]
+    earlier = [seal for seal in seals if settings.slot(seal.start) in before and not seal.only_late]
     until = look_ahead(result.end, result.read_through, settings)
     late = [(seal, part) for seal in seals for part in seal.parts if part.start < until and result.since < part.end]
     return [
         *(SavedObject(s.lane, s.start, part.digest, s.holders) for s, part in late),
         *(SavedObject(w.lane, w.start, w.digest, w.holders) for w in windows if w.digest and w.records),
-        *(SavedObject(s.lane, s.start, s.digest, s.holders) for s in seals if settings.slot(s.start) in before),
+        *(SavedObject(s.lane, s.start, s.digest, s.holders) for s in earlier),
         *(SavedObject(s.lane, s.start, s.aliases, s.holders) for s in seals if s.aliases),
     ]
 

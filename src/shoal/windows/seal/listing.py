@@ -18,6 +18,7 @@ class SealedWindow(msgspec.Struct):
     """`aliases` is the digest of its aliases' object, and `late` has the slots that its late records belong to.
 
     Those records are in the objects of `parts`, or under `digest` if release 0.2.0 or earlier sealed the window.
+    A window that has `only_late` records keeps no object under `digest`.
     """
 
     lane: int
@@ -27,10 +28,12 @@ class SealedWindow(msgspec.Struct):
     holders: list[str]
     late: list[int]
     parts: list[LateObject] = []
+    only_late: bool = False
 
     @classmethod
     def of(cls, seal: Seal, settings: Settings) -> "SealedWindow":
         window_s = settings.window_s
         late = [slot * window_s for run in seal.late_runs for slot in run]
         parts = [LateObject(part.first * window_s, (part.last + 1) * window_s, part.digest) for part in seal.parts]
-        return cls(seal.lane, seal.slot * window_s, seal.digest, seal.aliases, list(seal.holders), late, parts)
+        start, holders = seal.slot * window_s, list(seal.holders)
+        return cls(seal.lane, start, seal.digest, seal.aliases, holders, late, parts, only_late=not seal.own_records)

@@ -183,15 +183,14 @@ class Sealer:
             if sum(len(blob) for _, blob in unsent) >= PUT_BYTES:
                 holders, unsent = await self._objects.store(unsent, holders), []
         packed = await asyncio.to_thread(union.pack)
-        records = packed.records + sum(part.records for part in parts)
-        digest = queued("messages", packed.main) if records or parts else digest_of(packed.main)
+        digest = queued("messages", packed.main) if packed.records else digest_of(packed.main)
         aliases = queued("aliases", packed.aliases) if packed.aliases else None
         return Seal(
             lane=window.lane,
             slot=window.slot,
             owner=self._name,
             holders=await self._objects.store(unsent, holders) if unsent else holders,
-            records=records,
+            records=packed.records + sum(part.records for part in parts),
             digest=digest,
             aliases=aliases,
             late=as_runs([*late, *packed.late]),

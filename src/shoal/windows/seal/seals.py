@@ -54,7 +54,7 @@ class LatePart(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Seal(Stored, frozen=True, kw_only=True):
-    """`owner` is the node that sealed the window. An empty window has a digest but no object.
+    """`owner` is the node that sealed the window. Without `own_records` it has a digest, but no main object.
 
     `late` has the earlier slots that its messages may belong to: each alone, or the first and last of a run.
     Those messages are in `parts`. A seal in the format of 0.2.0 has no parts, and all are in its main object.
@@ -91,11 +91,16 @@ class Seal(Stored, frozen=True, kw_only=True):
 
     def _copies(self, parts: Iterable[LatePart]) -> list[Copy]:
         objects = (
-            ("messages", self.digest if self.records or self.parts else None),
+            ("messages", self.digest if self.own_records else None),
             ("aliases", self.aliases),
             *(("late", part.digest) for part in parts),
         )
         return [Copy(kind, self.lane, self.slot, digest) for kind, digest in objects if digest]
+
+    @property
+    def own_records(self) -> int:
+        """Those that are not in `parts`."""
+        return self.records - sum(part.records for part in self.parts)
 
     @property
     def late_runs(self) -> list[range]:

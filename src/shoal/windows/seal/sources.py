@@ -88,10 +88,9 @@ def sources_in(seal: Seal, slots: range, settings: Settings) -> list[Source]:
             return [source(seal.late_runs[0].start, seal.slot, seal.records, seal.digest)]
         within = slots.start * settings.window_s, slots.stop * settings.window_s
         return [source(held[0], held[-1], 0, seal.digest, within)]
-    own = seal.records - sum(part.records for part in seal.parts)
     parts = seal.parts if seal.holds_late(slots) else ()
     late = [source(part.first, part.last, part.records, part.digest) for part in parts]
-    main = [source(seal.slot, seal.slot, own, seal.digest)] if own else []
+    main = [source(seal.slot, seal.slot, seal.own_records, seal.digest)] if seal.own_records else []
     return [each for each in (*main, *late) if each.overlaps(slots)]
 
 
