@@ -137,3 +137,13 @@ async def test_a_full_allowlist_of_the_first_release_opens_whole_and_can_be_empt
     emptied = await change(AllowlistChange(remove=[f"bot{n}" for n in range(19_000)]), "ben")
     assert not emptied.entries and emptied.removed[-1].by == "ben"
     assert 60_000 < len((await casework.ledger.get("allowlist")).value) < 66_000
+
+
+async def test_reverting_goes_back_one_verdict_at_a_time_and_a_repeat_goes_no_further(casework):
+    for reason in ("withdrawn", None, "first", "second", "third"):
+        last = await rule(casework, OWN, reason)
+    for stands in ({OWN: "second"}, {OWN: "first"}, {}):
+        seen = last.revision
+        for _ in range(2):
+            last = await casework.decisions.revert(OWN, "ben", seen)
+        assert await standing(casework) == stands

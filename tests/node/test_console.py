@@ -138,6 +138,7 @@ def decide(page, bots, crew):
     expect(part(page, "Hidden by the allowlist")).to_contain_text(crew)
     go(page, "Decisions", "Decisions")
     page.get_by_role("button", name="Remove all 15").first.click()
+    page.get_by_role("button", name="Yes").click()
     expect(part(page, "Allowlist").locator("tbody tr")).to_have_count(0)
     expect(part(page, "Taken off").locator("tbody tr")).to_have_count(15)
 

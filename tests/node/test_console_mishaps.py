@@ -6,6 +6,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from shoal.access.table import sha256_of
 from tests.support.browser import browser_page, cells, go, look_up, part
 from tests.support.cluster import rig
 from tests.support.scripted import END, START, bot_names, bots, chatter, sighting
@@ -75,6 +76,12 @@ def query(page, start, end, rooms=""):
     press(page, "Run the query")
 
 
+def give_verdict(page, verdict, reason):
+    page.locator(".verdict").get_by_role("combobox").select_option(verdict)
+    page.locator(".verdict").get_by_label("Reason").fill(reason)
+    page.keyboard.press("Enter")
+
+
 def fits(page):
     return page.evaluate("[...document.querySelectorAll('html, .table')].every(e => e.scrollWidth <= e.clientWidth)")
 
@@ -101,6 +108,9 @@ def test_a_ruling_never_lands_on_one_that_the_analyst_has_not_seen(cluster, page
     expect(panel.get_by_role("alert")).to_contain_text("Nothing was changed")
     assert standing(cluster)[cluster.bots] == "coordinated"
     press(page, "Undo the verdict of admin")
+    expect(page.locator(".standing")).to_contain_text("benign hers, corrected")
+    assert standing(cluster)[cluster.bots] == "benign"
+    press(page, "Withdraw all")
     expect(panel).to_contain_text("No verdict")
 
 
@@ -201,7 +211,7 @@ def test_whatever_makes_a_result_less_than_whole_is_shown(cluster, page):
     expect(page.locator("main")).to_contain_text("with a likelihood of 97%:They send one text.")
 
 
-def test_a_query_says_what_is_wrong_and_its_part_of_a_group_takes_no_verdict(cluster, page):
+def test_a_query_says_what_is_wrong_and_its_part_of_a_group_has_a_verdict_of_its_own(cluster, page):
     query(page, "00:15", "00:05")
     expect(page.get_by_role("alert")).to_contain_text(
         "2026-01-01T00:15:00Z to 2026-01-01T00:05:00Z is empty or backward"
@@ -217,26 +227,151 @@ def test_a_query_says_what_is_wrong_and_its_part_of_a_group_takes_no_verdict(clu
     (group,) = read(cluster, "/v1/report", room="#den", **{"from": START, "to": END})["groups"]
     assert group["members"] == IN_THE_DEN and group["id"] != cluster.horde
     go(page, group["id"], group["id"])
-    expect(part(page, "Decide")).to_contain_text("takes no verdict")
-    expect(page.get_by_role("button", name="Save the verdict")).to_have_count(0)
+    expect(part(page, "Decide")).to_contain_text("No verdict")
     assert cluster.call("PUT", f"/v1/verdicts/{group['id']}", {"verdict": "benign", "reason": "11"}).status == 404
+    give_verdict(page, "benign", "only these")
+    expect(page.locator(".standing")).to_contain_text("benign only these")
+    look_up(page, "user", IN_THE_DEN[0])
+    go(page, f"Case of {group['id']}", group["id"])
+    expect(page.locator("main")).to_contain_text("This is the case that was kept")
+    expect(page.locator("main")).to_contain_text("The members wrote 66 messages")
     assert standing(cluster)[cluster.horde] == "coordinated"
 
 
+def test_a_second_enter_does_not_overrule_a_colleague(cluster, page):
+    go(page, cluster.bots, cluster.bots)
+    rule(cluster, cluster.bots, "coordinated", "hers")
+    give_verdict(page, "benign", "his")
+    warning, calls = page.locator(".verdict").get_by_role("alert"), []
+    expect(warning).to_contain_text("admin ruled it coordinated")
+    page.on("request", lambda request: request.method == "PUT" and calls.append(request))
+    page.keyboard.press("Enter")
+    page.locator(".verdict").get_by_label("Reason").press("Enter")
+    look_up(page, "group", cluster.bots)
+    assert calls == [] and standing(cluster)[cluster.bots] == "coordinated"
+
+
+def test_a_lockstep_group_that_has_a_room_to_itself_is_not_called_steady(cluster, page):
+    query(page, "00:00", "00:15", "#den")
+    expect(page.locator("tbody tr td").first).to_contain_text("lockstep")
+    page.locator("tbody tr a").first.click()
+    expect(page.locator("main")).to_contain_text("at the same moments, time after time")
+
+
+def test_back_finds_the_same_place_and_typed_text(cluster, page):
+    query(page, "00:00", "00:15", "#den, #new")
+    expect(page.locator("main")).to_contain_text("in #den, #new ·")
+    expect(page.locator("main")).not_to_contain_text("No such room")
+    page.go_back()
+    expect(page.get_by_label("Rooms")).to_have_value("#den, #new")
+    expect(page.get_by_label("To (UTC)")).to_have_value("2026-01-01T00:15")
+
+    page.go_back()
+    go(page, cluster.horde, cluster.horde)
+    page.locator(".verdict").get_by_label("Reason").fill("half a thought")
+    part(page, "Why each member is in it").get_by_role("button", name="Show more").click()
+    member = part(page, "Why each member is in it").locator("tbody tr").nth(35).get_by_role("link")
+    member.focus()
+    top = page.evaluate("scrollY")
+    page.keyboard.press("Enter")
+    expect(page.locator("h1")).to_contain_text("User horde")
+    page.go_back()
+    expect(member).to_be_focused()
+    expect(page.locator(".verdict").get_by_label("Reason")).to_have_value("half a thought")
+    assert page.evaluate("scrollY") == top > 900
+
+
+def test_back_after_ruling_on_a_row_finds_the_next_row(cluster, page):
+    page.get_by_label("Verdict").select_option("none")
+    page.wait_for_url("**verdict=none*")
+    expect(page.locator(".ranking")).to_have_attribute("aria-busy", "false")
+    links = page.locator("tbody td.id a")
+    ruled, following = links.all_inner_texts()[15:17]
+    go(page, ruled, ruled)
+    give_verdict(page, "watch", "odd")
+    expect(page.locator(".standing")).to_contain_text("watch")
+    page.go_back()
+    expect(page.get_by_role("link", name=following)).to_be_focused()
+    assert page.evaluate("scrollY") > 0 and links.count() == SMALL_GROUPS
+
+
+def test_escape_clears_a_filter_and_slips_get_plain_sentences(cluster, page):
+    rows = page.locator("tbody tr")
+    for label, text in (("Keyword", "shiny"), ("Least size", "16")):
+        narrow(page, label, text)
+        expect(rows).to_have_count(1)
+        page.keyboard.press("Escape")
+        expect(rows).to_have_count(SMALL_GROUPS + 1)
+    narrow(page, "Least size", "2.5")
+    expect(page.get_by_role("alert")).to_have_text("Least size must be a whole number.")
+    page.keyboard.press("Escape")
+    go(page, cluster.bots, cluster.bots)
+    give_verdict(page, "watch", "  ")
+    expect(page.get_by_role("alert")).to_have_text("Give a reason, so that the next analyst knows why.")
+
+
+def test_a_revoked_token_is_told_so(cluster, page):
+    secret = "a secret for one test"
+    cluster.call("PUT", "/v1/tokens/leaver", {"role": "analyst", "sha256": sha256_of(secret)})
+    cluster.call("DELETE", "/v1/tokens/leaver")
+    press(page, "Sign out")
+    for token, words in ((secret, "This token has been revoked."), ("mistyped", "does not know that token")):
+        narrow(page, "Token", token)
+        expect(page.get_by_role("alert")).to_contain_text(words)
+
+
+def test_remove_all_asks_and_takes_only_the_names_shown(cluster, page):
+    def listed():
+        return [user for entry in read(cluster, "/v1/allowlist")["entries"] for user in entry["users"]]
+
+    cluster.call("PATCH", "/v1/allowlist", {"add": ["quiz1", "quiz2", "weather"], "reason": "ours"})
+    go(page, "Decisions", "Decisions")
+    page.get_by_label("Find a name", exact=True).fill("quiz")
+    page.get_by_role("button", name="Remove all 2").first.click()
+    expect(page.get_by_role("alertdialog")).to_contain_text("Take 2 names off the allowlist?")
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("alertdialog")).to_have_count(0)
+    assert listed() == ["quiz1", "quiz2", "weather"]
+    page.get_by_role("button", name="Remove all 2").first.click()
+    press(page, "Yes")
+    expect(part(page, "Allowlist")).to_contain_text("Nothing matches")
+    assert listed() == ["weather"]
+
+
+def test_signing_out_leaves_no_signature_and_no_token_on_any_node(cluster, page):
+    go(page, cluster.bots, cluster.bots)
+    page.locator(".verdict").get_by_label("Signed").fill("Ana")
+    page.route(f"{cluster.url('n0')}/v1/**", lambda route: route.abort())
+    page.locator("aside").get_by_role("link", name="n2").click()
+    page.locator(".verdict").get_by_label("Signed").fill("Ana")
+    press(page, "Sign out")
+    assert [origin for origin in page.context.storage_state()["origins"] if origin["localStorage"]] == []
+    narrow(page, "Token", cluster.local.tokens["admin"])
+    expect(page.locator(".verdict").get_by_label("Signed")).to_have_value("")
+
+
 def test_news_reaches_every_page_and_a_newer_name_finds_its_history(cluster, page):
+    go(page, "Groups", f"Version 1: {SMALL_GROUPS + 1} groups")
+    go(page, "Versions", "Versions")
+    go(page, "Version 1", f"Version 1: {SMALL_GROUPS + 1} groups")
     go(page, cluster.bots, cluster.bots)
     notices = page.locator("aside")
     cluster.save([alias("newer", END + 1, BOT), alias("Newest", END + 2, "newer"), sighting("late", START + 1)])
     cluster.close_through(END + 900)
     expect(notices).to_contain_text("The latest result is version 2.")
     expect(notices).to_contain_text("Version 1 was reissued as version 3.")
+    page.evaluate("history.go(-3)")
+    expect(page.locator("h1")).to_have_text(f"Version 1: {SMALL_GROUPS + 1} groups")
+    expect(notices).to_contain_text("The latest result is version 2.")
+    narrow(page, "Member", "Newest")
+    expect(page.locator("tbody td.id a")).to_have_text([cluster.bots])
     go(page, "Decisions", "Decisions")
     expect(notices).to_contain_text("Version 3 has been published")
     press(page, "Dismiss")
     expect(notices).to_have_text("")
 
     look_up(page, "user", "newest")
-    assert [(row[0], row[3]) for row in cells(page.locator("tbody tr"))] == [("3", BOT), ("1", BOT)]
+    assert [(row[0], row[3]) for row in cells(page.locator("tbody").first.locator("tr"))] == [("3", BOT), ("1", BOT)]
     go(page, "Decisions", "Decisions")
     page.get_by_label("Names").fill("newest")
     page.get_by_label("Reason").fill("ours")

@@ -82,7 +82,7 @@ def test_the_file_in_the_docs_is_current():
 def test_every_call_answers_as_described_and_only_to_its_roles(cluster):
     assert cluster.call("GET", "/openapi.json", role=None).json() == DOCUMENT
     places, given = examples(cluster)
-    order = [*given, *(each["operationId"] for each in OPERATIONS.values()), "undoVerdict", "drainNode"]
+    order = [*given, *(each["operationId"] for each in OPERATIONS.values()), "undoVerdict", "forgetCases", "drainNode"]
     last_place = {id: place for place, id in enumerate(order) if id not in given or place < len(given)}
     for (method, path), operation in sorted(OPERATIONS.items(), key=lambda item: last_place[item[1]["operationId"]]):
         query, body = given.get(operation["operationId"], ("", None))

@@ -3,11 +3,13 @@
 from typing import Literal
 
 import msgspec
+from msgspec.structs import asdict, replace
 
+from shoal.casework.basis import Basis
 from shoal.casework.decisions import Allowance, Verdicts
-from shoal.casework.evidence import Evidence, Said
+from shoal.casework.evidence import MOST_SAMPLES, Evidence, Said, Sample, marks_in
 from shoal.casework.filters import Filter
-from shoal.casework.report import Report
+from shoal.casework.report import Report, with_verdicts
 
 
 class Origin(msgspec.Struct):
@@ -24,7 +26,10 @@ class Origin(msgspec.Struct):
 class CaseFile(msgspec.Struct, kw_only=True):
     """`report` has the group and the coverage, and `allowlisted` says why any members are left out.
 
-    `messages` has the members' every counted message, oldest first. It and `evidence` are null once those expire.
+    `messages` has the members' every counted message, oldest first. It and `evidence` are null if those had expired.
+    A case that `is_kept` was stored at `made_at`, when the group was given a verdict; only its verdicts are current.
+
+    It names no user outside the group, so those who have left it are only counted, in `members_left`.
     """
 
     format: Literal[1] = 1
@@ -36,3 +41,43 @@ class CaseFile(msgspec.Struct, kw_only=True):
     report: Report
     evidence: Evidence | None
     messages: list[Said] | None
+    members_left: int = 0
+    is_kept: bool = False
+
+    def as_kept(self, verdicts: Verdicts) -> "CaseFile":
+        return replace(self, verdicts=verdicts, report=with_verdicts(self.report, [verdicts]), is_kept=True)
+
+    def evidence_of(self, member: str | None) -> Evidence | None:
+        """With samples of one member's messages, if one is named. Only the group's own samples have their relays."""
+        if not (member and self.evidence and self.messages):
+            return self.evidence
+        (group,) = self.report.groups
+        theirs = (each for each in self.messages if each.user == member)
+        samples = [Sample(**asdict(each), relays=[], marks=marks_in(each.text, group)) for each in theirs]
+        telling = sorted(samples, key=lambda each: not each.marks)[:MOST_SAMPLES]
+        return replace(self.evidence, samples=sorted(telling, key=lambda each: each.ts))
+
+
+class KeptCase(msgspec.Struct, frozen=True):
+    """A case file that the cluster keeps. `messages` is null if they had expired before the verdict."""
+
+    group: str
+    version: int | None
+    start: int = msgspec.field(name="from")
+    end: int = msgspec.field(name="to")
+    rooms: tuple[str, ...]
+    kept_at: int
+    size: int
+    messages: int | None
+    keywords: tuple[str, ...]
+
+    @classmethod
+    def of(cls, case: CaseFile) -> "KeptCase":
+        (group,), messages = case.report.groups, None if case.messages is None else len(case.messages)
+        basis = Basis.of(case.report, group)
+        place = basis.version, basis.start, basis.end, basis.rooms
+        return cls(case.group, *place, case.made_at, len(group.members), messages, basis.keywords)
+
+    def is_of(self, basis: Basis) -> bool:
+        here, there = ((each.version, each.start, each.end, set(each.rooms)) for each in (self, basis))
+        return here == there

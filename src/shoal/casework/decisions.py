@@ -4,8 +4,11 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Annotated, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from shoal.casework.basis import Basis
+from shoal.detector.findings import Group
 from shoal.identity.names import as_shown
 from shoal.ledger.calls import MOST_KEYS
 from shoal.ledger.interface import Entry, Ledger
@@ -17,7 +20,7 @@ ALLOWLIST = "allowlist"
 VERDICTS = "verdict/"
 MOST_ALLOWLIST_BYTES = 1 << 20  # with the names taken off, this fits in one write to the ledger
 MOST_REMOVED_BYTES = 64 << 10
-MOST_RULINGS = 20  # each is under 8 kB, so a group's entry is under 160 kB
+MOST_RULINGS = 20  # each is under 13 kB, so a group's entry is under 260 kB
 
 Finding = Literal["coordinated", "benign", "watch"]
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=LONGEST_NAME)]
@@ -45,14 +48,28 @@ class NewVerdict(msgspec.Struct, forbid_unknown_fields=True):
             raise ValueError("a verdict needs a reason")
 
 
+class Reversal(msgspec.Struct):
+    by: str
+    at: int
+
+
 class Ruling(msgspec.Struct):
-    """A verdict, or with none, the undoing of one. `by` is the token's name, and `at` in epoch seconds."""
+    """A verdict, or with none, the withdrawal of one. `by` is the token's name, and `at` in epoch seconds.
+
+    One that was `restored` is an earlier verdict, which stands again because the one after it was taken back.
+    """
 
     verdict: Finding | None
     reason: str
     by: str
     at: int
     signed: str = ""
+    basis: Basis | UnsetType = UNSET
+    restored: Reversal | UnsetType = UNSET
+
+    def covers(self, group: Group, end: int) -> bool:
+        """Whether it holds for the group as it is in the range that ends then."""
+        return not (self.verdict == "benign" and self.basis and self.basis.is_departed_from(group, end))
 
 
 class Verdicts(msgspec.Struct):
@@ -70,6 +87,14 @@ class Verdicts(msgspec.Struct):
     @property
     def standing(self) -> Ruling | None:
         return self.rulings[-1] if self.rulings and self.rulings[-1].verdict else None
+
+    @property
+    def overruled(self) -> Ruling | None:
+        """The verdict that would stand if the standing one had never been given."""
+        stack = list[Ruling]()
+        for ruling in self.rulings:
+            stack = [*(stack[:-2] if ruling.restored else stack), ruling] if ruling.verdict else []
+        return stack[-2] if stack[1:] else None
 
 
 class _Stored(msgspec.Struct):
@@ -134,7 +159,7 @@ def _merged(group: str, same: SameGroups, entries: Mapping[str, Entry]) -> Verdi
     own = [entries[VERDICTS + id] for id in same.ids_of(group) if VERDICTS + id in entries]
     pasts = [msgspec.json.decode(entry.value, type=_Stored).rulings for entry in own]
     rulings: list[Ruling] = []
-    for past in sorted(pasts, key=lambda past: (bool(past[-1].verdict), past[-1].at, len(past))):
+    for past in sorted(pasts, key=lambda past: (bool(past[-1].verdict), (past[-1].restored or past[-1]).at, len(past))):
         rulings = [ruling for ruling in rulings if ruling not in past] + past
     revision = sum(entry.revision for entry in own)
     return Verdicts(group, rulings[-MOST_RULINGS:], revision=revision, current_id=same.current(group))
@@ -144,10 +169,14 @@ def _conflict(verdicts: Verdicts) -> Conflict:
     if not verdicts.rulings:
         return Conflict("nothing was changed: the group has no rulings, so its revision is 0")
     last = verdicts.rulings[-1]
-    deed = f"ruled it {last.verdict}" if last.verdict else "withdrew its verdict"
-    return Conflict(
-        f"nothing was changed: since you read it, {author(last) or 'somebody'} {deed}, at {moment(last.at)}"
-    )
+    who, at, deed = author(last), last.at, f"ruled it {last.verdict}" if last.verdict else "withdrew its verdict"
+    if last.restored:
+        who, at, deed = last.restored.by, last.restored.at, f"went back to the verdict {last.verdict}"
+    return Conflict(f"nothing was changed: since you read it, {who or 'somebody'} {deed}, at {moment(at)}")
+
+
+def _followed_by(old: Verdicts, ruling: Ruling | None) -> list[Ruling] | None:
+    return None if ruling is None else [*old.rulings, ruling][-MOST_RULINGS:]
 
 
 def _without(entries: Iterable[Allowance], names: set[str]) -> list[Allowance]:
@@ -178,24 +207,62 @@ class Decisions:
     async def verdicts_on(self, group: str) -> Verdicts:
         return _merged(group, *await self._stored(group))
 
-    async def rule(self, group: str, new: NewVerdict | None, by: str, seen: int | None = None) -> Verdicts:
-        """None undoes the standing verdict. Raises Conflict unless the revision is `seen`.
+    async def rule(
+        self, group: str, new: NewVerdict | None, by: str, seen: int | None = None, basis: Basis | None = None
+    ) -> Verdicts:
+        """None withdraws the standing verdict. Raises Conflict unless the revision is `seen`.
 
-        One write gives the whole past to the first of the group's ids that has any, and the new ruling to the rest.
+        Without a `basis`, the verdict has that of the last one.
         """
         now = int(self._wall())
-        ruling = Ruling(new.verdict, new.reason, by, now, new.by) if new else Ruling(None, "", by, now)
+
+        def next_ruling(old: Verdicts) -> Ruling | None:
+            if new is None:
+                return old.standing and Ruling(None, "", by, now)
+            standing, given = old.standing, basis or next((r.basis for r in old.rulings[::-1] if r.basis), UNSET)
+            if given and standing and standing.basis and standing.verdict == new.verdict == "benign":
+                given = given.after(standing.basis)
+            ruling = Ruling(new.verdict, new.reason, by, now, new.by, given)
+            return None if standing and replace(standing, at=now, restored=UNSET) == ruling else ruling
+
+        return await self._change(group, seen, lambda old: _followed_by(old, next_ruling(old)))
+
+    async def revert(self, group: str, by: str, seen: int) -> Verdicts:
+        """Takes back the standing verdict, so that the one which it overruled stands, if there was one."""
+        now = int(self._wall())
+
+        def reverted(old: Verdicts) -> list[Ruling] | None:
+            if not old.standing or (old.revision != seen and old.standing.restored and old.standing.restored.by == by):
+                return None  # a repeat of this call
+            earlier = old.overruled
+            ruling = replace(earlier, restored=Reversal(by, now)) if earlier else Ruling(None, "", by, now)
+            return _followed_by(old, ruling)
+
+        return await self._change(group, seen, reverted)
+
+    async def give_basis(self, group: str, ruling: Ruling, basis: Basis) -> None:
+        """For a standing verdict from a release that did not record one."""
+
+        def completed(old: Verdicts) -> list[Ruling] | None:
+            return [*old.rulings[:-1], replace(ruling, basis=basis)] if old.standing == ruling else None
+
+        await self._change(group, None, completed)
+
+    async def _change(
+        self, group: str, seen: int | None, change: Callable[[Verdicts], list[Ruling] | None]
+    ) -> Verdicts:
+        """One write gives the whole past to the first of the group's ids that has any, and its end to the rest."""
         while True:
             same, entries = await self._stored(group)
             old = _merged(group, same, entries)
-            if (old.standing and replace(old.standing, at=now)) == (new and ruling):
+            if (rulings := change(old)) is None:
                 return old
             if seen not in (None, old.revision):
                 raise _conflict(old)
             first, *rest = sorted(entries) or [VERDICTS + group]
             if len(rest) >= MOST_KEYS:
                 raise BadDecision(f"the group has verdicts under more than {MOST_KEYS} ids, too many to change")
-            pasts = {first: [*old.rulings, ruling][-MOST_RULINGS:]} | {key: [ruling] for key in rest}
+            pasts = {first: rulings} | dict.fromkeys(rest, rulings[-1:])
             values = {key: msgspec.json.encode(_Stored(key.removeprefix(VERDICTS), pasts[key])) for key in pasts}
             expected = entries[first].revision if entries else 0
             if revision := await self._ledger.swap(first, expected, values[first], values):

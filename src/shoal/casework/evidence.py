@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from shoal.casework.excerpts import is_of
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash, keywords
-from shoal.records.record import mixed, stable_hashes
+from shoal.records.record import fold, mixed, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result
 
@@ -38,6 +38,12 @@ class MemberEvidence(msgspec.Struct):
     keywords: list[str]
     keyword_bins: list[int]
     other_bins: list[int]
+
+    @property
+    def is_renamed(self) -> bool:
+        """`other_names` includes the nicks, and one nick beside a key that nobody sees is still one name."""
+        nicks = set(map(fold, self.nicks))
+        return len(nicks) > 1 or not nicks.issuperset(self.other_names)
 
 
 class KeywordEvidence(msgspec.Struct):

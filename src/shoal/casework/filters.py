@@ -31,16 +31,24 @@ class Filter(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fi
     min_growth: int | None = None
     sort: Order | None = None
 
-    def passed(self, result: Result, verdicts: Mapping[str, str | None], in_room: Set[str]) -> list[Group]:
-        """`verdicts` has each group's standing one, and `in_room` the ids of the groups that are in the room."""
+    def passed(
+        self, result: Result, verdicts: Mapping[str, str | None], in_room: Set[str], people: Set[str]
+    ) -> list[Group]:
+        """`verdicts` has each group's standing one, and `in_room` the ids of the groups that are in the room.
+
+        `people` are the members whom `user` stands for by an alias or a nick that the result does not know.
+        """
         keyword, user = Term("keyword", self.keyword or ""), Term("user", self.user or "").name
+
+        def is_user(member: str) -> bool:
+            return member in people or user in (member, *result.other_names.get(member, ()))
 
         def passes(group: Group) -> bool:
             track = result.tracking.get(group.id)
             return (
                 (not self.in_room or group.id in in_room)
                 and (not self.keyword or keyword.is_among(group.keywords))
-                and (not self.user or any(user in (name, *result.other_names.get(name, ())) for name in group.members))
+                and (not self.user or any(map(is_user, group.members)))
                 and self.status in (None, track and track.status)
                 and self.verdict in (None, verdicts.get(group.id) or "none")
                 and len(group.members) >= (self.min_size or 0)

@@ -4,10 +4,12 @@ from collections.abc import Sequence
 
 import msgspec
 
+from shoal.casework.case import KeptCase
 from shoal.casework.names import Names
 from shoal.casework.search import Search, Term
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
+from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Outage
 
@@ -60,6 +62,7 @@ class Matches(msgspec.Struct):
     """Newest first. `unreadable` lists the versions of this page that could not be searched just now.
 
     `people` have held a user's name as an alias or a nick, and were searched for too. Null if that is unknown.
+    The first page also has the kept `cases` that match, which may be older than every version.
     """
 
     matches: list[Match]
@@ -67,6 +70,7 @@ class Matches(msgspec.Struct):
     unreadable: list[int]
     next: int | None
     people: list[str] | None
+    cases: list[KeptCase] = []
 
 
 class History:
@@ -94,12 +98,23 @@ class History:
         shown = None if people is None else sorted({person.shown for person in people})
         return Matches(matches, len(page) - len(unreadable), unreadable, following, shown)
 
-    async def may_have(self, group: str) -> bool:
-        """False only if every retained version was searched in vain."""
-        found = await self.look_up(Term("group", group), limit=FIRST_PAGE_VERSIONS)
-        while not (found.matches or found.unreadable) and found.next:
-            found = await self.look_up(Term("group", group), found.next)
-        return bool(found.matches or found.unreadable)
+    async def appearances(self, group: str, by: float | None = None) -> list[Match]:
+        """The group's newest matches in ranges that had ended `by` then, or its oldest if it has none so early.
+
+        Raises Unavailable if it was found in none, and some version could not be searched.
+        """
+        term, later, is_whole = Term("group", group), list[Match](), True
+        found = await self.look_up(term, limit=FIRST_PAGE_VERSIONS)
+        while True:
+            if matches := [each for each in found.matches if by is None or each.result.end <= by]:
+                return matches
+            later, is_whole = found.matches[-1:] or later, is_whole and not found.unreadable
+            if not found.next:
+                break
+            found = await self.look_up(term, found.next)
+        if not later and not is_whole:
+            raise Unavailable("some versions cannot be searched just now")
+        return later
 
     async def _page(self, before: int | None, limit: int) -> tuple[list[tuple[Pointer, Version]], int | None]:
         head = await self._archive.fresh_head()

@@ -81,7 +81,7 @@ class Inquiry:
             keywords=tally.keywords(),
             members=members,
             samples=samples,
-            renamed=sum(bool(each.other_names) for each in members),
+            renamed=sum(each.is_renamed for each in members),
             missing=self._missing(result, group),
             silent=_silent(result, carriers),
         )

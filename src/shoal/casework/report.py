@@ -26,16 +26,18 @@ class Hidden(msgspec.Struct):
 class Report(Result, kw_only=True):
     """A result, less what `hidden` lists, with each group's standing verdict. These and `filter` may be absent.
 
+    A benign verdict is in `outdated`, and not in `verdicts`, if the group now says something else.
     A group's score, rates and timeline are as the detector found them, with any hidden members.
     """
 
     hidden: list[Hidden] | UnsetType = UNSET
     verdicts: dict[str, Ruling] | UnsetType = UNSET
+    outdated: dict[str, Ruling] | UnsetType = UNSET
     filter: Filtered | UnsetType = UNSET
 
 
 def report_of(result: Result, allowed: Set[str], verdicts: Iterable[Verdicts], only: str | None = None) -> Report:
-    """Of every group, or `only` the one with that id."""
+    """Of every group, or `only` the one with that id, and then it says nothing of other users."""
     groups, hidden, tracking = list[Group](), list[Hidden](), {}
     for group in (group for group in result.groups if only in (None, group.id)):
         shown = [name for name in group.members if name not in allowed]
@@ -49,11 +51,21 @@ def report_of(result: Result, allowed: Set[str], verdicts: Iterable[Verdicts], o
             joined, left = ([name for name in names if name not in allowed] for names in (track.joined, track.left))
             tracking[group.id] = replace(track, joined=joined, left=left)
     members = {name for group in groups for name in group.members}
-    ids = {group.id for group in groups} | {each.group for each in hidden}
     other_names = {name: others for name, others in result.other_names.items() if name in members}
     nicks = {name: shown for name, shown in result.nicks.items() if name in members}
-    return Report(
-        **asdict(replace(result, groups=groups, tracking=tracking, other_names=other_names, nicks=nicks)),
-        hidden=hidden or UNSET,
-        verdicts={each.group: each.standing for each in verdicts if each.standing and each.group in ids} or UNSET,
-    )
+    shown_of = replace(result, groups=groups, tracking=tracking, other_names=other_names, nicks=nicks)
+    if only:
+        loudest = [each for each in result.capped.loudest if each.user in members]
+        shown_of = replace(shown_of, rejected=[], capped=replace(result.capped, loudest=loudest))
+    report = Report(**asdict(shown_of), hidden=hidden or UNSET)
+    return with_verdicts(report, verdicts)
+
+
+def with_verdicts(report: Report, verdicts: Iterable[Verdicts]) -> Report:
+    groups, hidden = {group.id: group for group in report.groups}, {each.group for each in report.hidden or ()}
+    standing, outdated = dict[str, Ruling](), dict[str, Ruling]()
+    for each in verdicts:
+        if (ruling := each.standing) and (each.group in groups or each.group in hidden):
+            is_outdated = each.group in groups and not ruling.covers(groups[each.group], report.end)
+            (outdated if is_outdated else standing)[each.group] = ruling
+    return replace(report, verdicts=standing or UNSET, outdated=outdated or UNSET)

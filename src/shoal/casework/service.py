@@ -8,16 +8,18 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
-from shoal.casework.case import CaseFile, Origin
+from shoal.casework.case import CaseFile, KeptCase, Origin
+from shoal.casework.case_store import CaseCatalog, CaseStore
 from shoal.casework.decisions import AllowlistChange, ChangedAllowlist, Decisions
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
-from shoal.casework.history import History
+from shoal.casework.history import History, Matches
 from shoal.casework.inquiry import Inquiry
+from shoal.casework.keeping import Keeping
 from shoal.casework.names import Names
 from shoal.casework.nicks import Nicks
 from shoal.casework.report import Report, report_of
-from shoal.casework.search import Search
+from shoal.casework.search import Search, Term
 from shoal.casework.sightings import Sightings
 from shoal.identity.names import as_shown
 from shoal.refresh.queries import NotRetained
@@ -40,6 +42,10 @@ class Casework:
         self._names = Names(keeper.calendar, excerpts, self._nicks)
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
+        store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
+        self.keeping = Keeping(self.decisions, self.history, refresher.archive, store, self._case_of, self.query)
+        keeper.repair.catalogs.append(CaseCatalog(keeper.ledger))
+        self._name, self._calendar = keeper.name, keeper.calendar
         self.handlers: Handlers = (
             excerpts.handlers | self._search.handlers | self.sightings.handlers | self._nicks.handlers
         )
@@ -47,7 +53,8 @@ class Casework:
         self._answers = OrderedDict[Hashable, Result]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self.sightings.keep_writing(), self._search.keep_ready(), self._nicks.keep_ready()]
+        keep_up = self.keeping.keep_up(self._name, self._calendar, self._wall)
+        return [self.sightings.keep_writing(), self._search.keep_ready(), self._nicks.keep_ready(), keep_up]
 
     async def id_in(self, result: Result, group: str) -> str:
         """The id that this result has for the group, which differs if one of them is a stop-gap."""
@@ -69,8 +76,33 @@ class Casework:
                 in_room |= await self.inquiry.groups_in(report, by.in_room)
             except NotRetained:
                 has_expired = True
-        groups = by.passed(report, {id: ruling.verdict for id, ruling in (report.verdicts or {}).items()}, in_room)
+        verdicts = {id: ruling.verdict for id, ruling in (report.verdicts or {}).items()}
+        groups = by.passed(report, verdicts, in_room, await self._members_known_as(by.user, report.end))
         return replace(report, groups=groups, filter=Filtered(by, len(report.groups) - len(groups), has_expired))
+
+    async def _members_known_as(self, user: str | None, end: int) -> set[str]:
+        people = (await or_none(self._names.people_known_as(as_shown(user))) or ()) if user else ()
+        return {name for each in people for name in (each.shown, each.name) if each.is_member(name, end)}
+
+    async def look_up(self, term: Term, before: int | None, limit: int) -> Matches:
+        found = await self.history.look_up(term, before, limit)
+        return found if before else replace(found, cases=await self._kept_cases(term, found.people or []))
+
+    async def _kept_cases(self, term: Term, people: list[str]) -> list[KeptCase]:
+        cases = await self.keeping.listed(term.text if term.kind == "group" else None)
+        if term.kind == "keyword":
+            return [case for case in cases if term.is_among(case.keywords)]
+        if term.kind == "user" and cases:
+            archive, names = self._refresher.archive, {term.name, *people}
+            same, ruled = await archive.restored.read(), await archive.ruled.read()
+            ids = {id for each in ruled if not names.isdisjoint(each.members) for id in same.ids_of(each.id)}
+            return [case for case in cases if case.group in ids]
+        return cases
+
+    async def _case_of(self, result: Result, group: str, origin: Origin) -> CaseFile | None:
+        """None for a group that the allowlist hides."""
+        report = await self.report(result, group)
+        return await self.case(report, origin) if report.groups else None
 
     async def case(self, report: Report, origin: Origin) -> CaseFile:
         """Of a report's one group."""
@@ -82,13 +114,17 @@ class Casework:
             evidence, messages = None, None
         hidden = {name for each in report.hidden or () for name in each.members}
         entries = (await self.decisions.allowlist()).entries
+        track, user = report.tracking.get(group.id), as_shown(origin.filter.user or "")
+        if not any(user in (name, *report.other_names.get(name, ())) for name in group.members):
+            origin = replace(origin, filter=replace(origin.filter, user=None))
         return CaseFile(
             group=group.id,
             made_at=int(self._wall()),
             origin=origin,
             verdicts=await self.decisions.verdicts_on(group.id),
             allowlisted=[replace(e, users=users) for e in entries if (users := sorted(hidden.intersection(e.users)))],
-            report=report,
+            report=replace(report, tracking={group.id: replace(track, left=[])} if track else {}),
+            members_left=len(track.left) if track else 0,
             evidence=evidence,
             messages=messages,
         )

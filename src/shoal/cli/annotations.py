@@ -20,14 +20,26 @@ def ruling(group: str, result: Result) -> Ruling | None:
     return (result.verdicts or {}).get(group) if isinstance(result, Report) else None
 
 
+def outdated(group: str, result: Result) -> Ruling | None:
+    return (result.outdated or {}).get(group) if isinstance(result, Report) else None
+
+
+def verdict(group: str, result: Result) -> str:
+    standing = ruling(group, result)
+    return (standing and standing.verdict) or ("was benign" if outdated(group, result) else "")
+
+
 def about(group: str, result: Result) -> Iterator[str]:
     if track := result.tracking.get(group):
         yield f"{track.status.capitalize()}; first seen in the range that ends at {moment(track.first_seen)}."
+        earlier = f"version {track.compared_with}" if track.compared_with else "its verdict"
         for verb, names in (("joined", track.joined), ("left", track.left)):
             if names:
-                yield harmless(f"{len(names):,} {verb} since version {track.compared_with}: {some(names, 10)}")
+                yield harmless(f"{len(names):,} {verb} since {earlier}: {some(names, 10)}")
     if standing := ruling(group, result):
         yield harmless(f"Verdict: {standing.verdict} ({standing.reason})")
+    if old := outdated(group, result):
+        yield harmless(f"It was ruled benign ({old.reason}), but now says something else, and needs a new verdict.")
 
 
 def hidden_lines(result: Result) -> Iterator[str]:

@@ -28,6 +28,7 @@ COMMANDS = {
     "lookup": "find a user, a keyword or a group in the retained versions",
     "versions": "list the retained versions",
     "verdict": "give, undo or list verdicts on groups",
+    "cases": "list the case files that are kept with verdicts, or delete some",
     "allow": "change or list the allowlist of known bots",
     "export": "write a result or a group as JSON, CSV or GraphML",
     "webhook": "add, list or remove a URL that is told of new groups",

@@ -145,7 +145,7 @@ def _groups_table(result: Result) -> str:
             group.score,
             len(group.members),
             annotations.history(group.id, result),
-            ((ruling := annotations.ruling(group.id, result)) and ruling.verdict) or "",
+            annotations.verdict(group.id, result),
             some(group.keywords, 5),
             some(group.rooms, 2),
             some(group.members, 3),

@@ -10,14 +10,15 @@ from shoal.cli import options
 from shoal.client.cluster import Cluster, Params
 
 
-def add_arguments(parser: argparse.ArgumentParser) -> None:
+def add_arguments(parser: argparse.ArgumentParser, title: str = "which result (default: the latest version)") -> None:
     options.add_cluster(parser)
-    add = parser.add_argument_group("which result (default: the latest version)").add_argument
+    add = parser.add_argument_group(title).add_argument
     add("--version", type=options.positive, metavar="V", help="this version")
     add("--from", dest="start", type=options.epoch, metavar="TIME", help="with --to, a query of this range")
     add("--to", dest="end", type=options.epoch, metavar="TIME", help="epoch seconds or ISO 8601")
     add("--rooms", nargs="+", action="extend", metavar="ROOM", help="the query is inside these rooms only")
     add("--allow-missing", action="store_true", help="answer the query even if some windows are missing")
+    add("--kept", action="store_true", help="the case that was kept with the group's verdict")
 
 
 def add_filter(parser: argparse.ArgumentParser) -> None:
@@ -43,6 +44,7 @@ def parameters(arguments: argparse.Namespace, **more: str | None) -> Params:
         "to": arguments.end,
         "room": arguments.rooms,
         "allow_missing": "true" if arguments.allow_missing else None,
+        "kept": "true" if arguments.kept else None,
     }
     return {name: value for name, value in (given | more).items() if value is not None}
 

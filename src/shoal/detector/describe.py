@@ -18,6 +18,7 @@ from shoal.detector.index.bins import MAX_BINS
 from shoal.detector.index.spelling import Spellings, merged_spellings, shown_spellings, spellings
 from shoal.detector.index.tokens import Index, message_of
 from shoal.detector.judge.model import judge
+from shoal.detector.timing.shape import shown_pattern
 
 
 class _Part(NamedTuple):
@@ -110,15 +111,16 @@ def _group(index: Index, found: Found, part: _Part, reasons: list[str]) -> Group
         KeywordRate(text, _share(theirs[shown], theirs[-1]), _share(others[shown], others[-1]))
         for shown, text in shown_spellings(part.words).items()
     ]
+    timeline = _timeline(index, part.acts_by_bin)
     return Group(
         members=sorted(part.members),
         keywords=[rate.keyword for rate in rates],
         rooms=[text for _, text in sorted(part.rooms.items())],
         score=found.verdict.score,
-        pattern=found.verdict.pattern,
+        pattern=shown_pattern(found.verdict.pattern, timeline, len(part.members)),
         messages=int(part.acts_by_bin.sum()),
         rates=rates,
-        timeline=_timeline(index, part.acts_by_bin),
+        timeline=timeline,
         probability=round(found.verdict.probability, 3) if len(found.verdict.features) else None,
         reasons=reasons,
     )

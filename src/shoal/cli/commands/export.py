@@ -6,9 +6,11 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.casework.case import CaseFile
 from shoal.cli import sources
 from shoal.cli.render import print_json
 from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import moment, note
 
 FORMATS = ("json", "csv", "graphml")
 
@@ -30,6 +32,8 @@ def run(arguments: argparse.Namespace) -> int:
     path, form = ("/v1/case", None) if arguments.case else ("/v1/report", kind)
     asked = sources.parameters(arguments, group=arguments.group, format=form, **sources.filter_of(arguments))
     body = sources.ask(arguments.cluster, "GET", path, asked)
+    if arguments.case:
+        _remark_on(msgspec.json.decode(body, type=CaseFile))
     if arguments.out:
         arguments.out.write_bytes(body)
     elif kind == "json":
@@ -38,3 +42,10 @@ def run(arguments: argparse.Namespace) -> int:
         sys.stdout.buffer.write(body)
         sys.stdout.buffer.flush()
     return 0
+
+
+def _remark_on(case: CaseFile) -> None:
+    if case.is_kept:
+        note(f"this is the case that was kept at {moment(case.made_at)}, of the range to {moment(case.origin.end)}")
+    if case.messages is None:
+        note("warning: the messages have expired, so the case has none; a verdict keeps those of the range it is on")

@@ -5,12 +5,13 @@ import asyncio
 from collections.abc import Iterator
 from http import HTTPStatus
 
+from shoal.casework.case import KeptCase
 from shoal.casework.evidence import Evidence
 from shoal.casework.report import Report
 from shoal.cli import annotations, options, render, sources
 from shoal.client.cluster import Cluster, Refused
 from shoal.detector.findings import Group
-from shoal.runtime.terminal import counted, harmless, moment, some, table
+from shoal.runtime.terminal import counted, harmless, moment, note, some, table
 
 MOST_MEMBERS = 20
 
@@ -35,7 +36,7 @@ def run(arguments: argparse.Namespace) -> int:
 async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | None]:
     """There is no evidence once the messages have expired, or for a group that the allowlist hides."""
     async with Cluster.open(arguments.cluster) as cluster:
-        report = await cluster.get("/v1/report", Report, sources.parameters(arguments, group=arguments.group))
+        report = await _report(cluster, arguments)
         arguments.version = report.version
         asked = sources.parameters(arguments, group=arguments.group, member=arguments.member)
         try:
@@ -44,6 +45,20 @@ async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | None]
             if refusal.status != HTTPStatus.GONE:
                 raise
             return report, None
+
+
+async def _report(cluster: Cluster, arguments: argparse.Namespace) -> Report:
+    """A group that is not in the latest version is read from its kept case, if it has one."""
+    try:
+        return await cluster.get("/v1/report", Report, sources.parameters(arguments, group=arguments.group))
+    except Refused as refusal:
+        if refusal.status != HTTPStatus.NOT_FOUND or sources.parameters(arguments):
+            raise
+        if all(case.group != arguments.group for case in await cluster.get("/v1/cases", list[KeptCase])):
+            raise
+    note("the latest version does not have the group, so this is the case that was kept with its verdict")
+    arguments.kept = True
+    return await _report(cluster, arguments)
 
 
 def _describe(report: Report, evidence: Evidence | None, most_members: int | None) -> Iterator[str]:

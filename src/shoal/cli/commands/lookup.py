@@ -6,6 +6,7 @@ from pathlib import Path
 
 from shoal.casework.history import Match, Matches
 from shoal.cli import options
+from shoal.cli.commands.cases import cases_table
 from shoal.cli.commands.versions import remarks
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster, Params
@@ -35,6 +36,8 @@ def run(arguments: argparse.Namespace) -> int:
         if found.matches:
             header = ["VERSION", "TO", "GROUP", "HISTORY", "SCORE", "SIZE", "KEYWORDS", "REMARKS"]
             print(f"\n{table(header, list(map(_row, found.matches)))}")
+        if found.cases:
+            print(f"\nKept cases:\n{cases_table(found.cases)}")
     if found.unreadable:
         raise CommandError(f"these versions could not be searched: {some(list(map(str, found.unreadable)), 20)}")
     if found.people is None:
@@ -49,7 +52,7 @@ async def _search(directory: Path, asked: Params) -> Matches:
             page = await cluster.get("/v1/lookup", Matches, {**asked, "before": found.next})
             matches, unreadable = found.matches + page.matches, found.unreadable + page.unreadable
             people = None if page.people is None else found.people
-            found = Matches(matches, found.searched + page.searched, unreadable, page.next, people)
+            found = Matches(matches, found.searched + page.searched, unreadable, page.next, people, found.cases)
         return found
 
 

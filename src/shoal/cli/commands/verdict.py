@@ -7,7 +7,7 @@ from urllib.parse import quote
 import msgspec
 
 from shoal.casework.decisions import Finding, Ruling, Verdicts, author
-from shoal.cli import options
+from shoal.cli import options, sources
 from shoal.cli.render import print_json
 from shoal.cli.sources import ask
 from shoal.runtime.errors import CommandError
@@ -21,16 +21,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--reason", metavar="TEXT", help="why; a verdict needs one")
     add("--by", default="", metavar="NAME", help="who decided, if the token is shared")
     add("--undo", action="store_true", help="withdraw the group's verdict")
+    add("--revert", action="store_true", help="take the verdict back, so that the one it overruled stands again")
     add("--seen", type=int, metavar="N", help="change nothing unless this is still the verdicts' revision")
-    options.add_cluster(parser)
+    sources.add_arguments(parser, "where the group was seen (default: the newest version that has it)")
     options.add_json(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
     if bool(arguments.verdict) != bool(arguments.reason):
         raise CommandError("a verdict and its --reason go together")
-    if arguments.undo and (arguments.verdict or not arguments.group):
-        raise CommandError("--undo takes a group's id, and no verdict")
+    if arguments.undo and arguments.revert:
+        raise CommandError("give --undo or --revert, not both")
+    if (arguments.undo or arguments.revert) and (arguments.verdict or not arguments.group):
+        raise CommandError(f"--{'undo' if arguments.undo else 'revert'} takes a group's id, and no verdict")
     encoded = _call(arguments)
     if arguments.json:
         print_json(msgspec.Raw(encoded))
@@ -51,9 +54,13 @@ def _call(arguments: argparse.Namespace) -> bytes:
     seen = {} if arguments.seen is None else {"seen": arguments.seen}
     if arguments.verdict:
         new = {"verdict": arguments.verdict, "reason": arguments.reason, "by": arguments.by}
-        return ask(arguments.cluster, "PUT", path, seen, new)
+        return ask(arguments.cluster, "PUT", path, {**sources.parameters(arguments), **seen}, new)
+    if arguments.revert:
+        seen = seen or {"seen": msgspec.json.decode(ask(arguments.cluster, "GET", path), type=Verdicts).revision}
+        return ask(arguments.cluster, "DELETE", path, {**seen, "revert": "true"})
     return ask(arguments.cluster, "DELETE" if arguments.undo else "GET", path, seen)
 
 
 def _row(group: str, ruling: Ruling) -> list[str]:
-    return [group, ruling.verdict or "undone", moment(ruling.at), author(ruling), ruling.reason]
+    again = f" (restored by {ruling.restored.by} at {moment(ruling.restored.at)})" if ruling.restored else ""
+    return [group, ruling.verdict or "undone", moment(ruling.at), author(ruling), ruling.reason + again]

@@ -2,10 +2,18 @@
 
 import { el, search } from "./dom.js";
 
+/** The signature and whatever else the browser has kept belong to the token's holder, and go with the token. */
 export const token = {
   get: () => localStorage.getItem("token"),
-  set: (value) => localStorage.setItem("token", value),
-  forget: () => localStorage.removeItem("token"),
+  set(value) {
+    if (value !== token.get()) token.forget();
+    localStorage.setItem("token", value);
+  },
+  forget() {
+    localStorage.clear();
+    sessionStorage.clear();
+    dispatchEvent(new Event("forgotten"));
+  },
 };
 
 /** A `status` of 0 means that the node did not answer. */
@@ -21,7 +29,7 @@ function silent() {
 }
 
 async function call(method, path, body, signal) {
-  const headers = { Authorization: `Bearer ${token.get().replace(/[^ -~]/g, "?")}` };
+  const headers = { Authorization: `Bearer ${(token.get() ?? "").replace(/[^ -~]/g, "?")}` };
   const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body), signal }).catch(silent);
   if (response.ok) return response;
   const answer = await response.json().catch(() => ({}));

@@ -1,53 +1,90 @@
 // Verdicts and the allowlist.
 
 import { get, send } from "./api.js";
-import { action, badge, choice, el, field, fill, filtered, form, later, link, problem, said } from "./dom.js";
-import { section, table } from "./dom.js";
-import { moment } from "./format.js";
+import { action, askingAction, badge, choice, el, field, fill, filtered, form, later, link, problem, said } from "./dom.js";
+import { search, section, table } from "./dom.js";
+import { counted, moment } from "./format.js";
 import { userLink } from "./report.js";
 
 const VERDICTS = ["coordinated", "watch", "benign"];
+const READING_MS = 1500; // a key pressed sooner after a warning was not an answer to it
 
 /** The author is the token's name. Those who share a token may sign too. */
 function signature() {
-  const onchange = ({ target }) => localStorage.setItem("by", target.value);
-  const input = el("input", { name: "by", maxLength: 100, value: localStorage.getItem("by"), onchange });
+  const oninput = ({ target }) => localStorage.setItem("by", target.value);
+  const input = el("input", { name: "by", maxLength: 100, value: localStorage.getItem("by"), oninput });
   return field("Signed (optional)", input);
 }
 
 const reason = (value = "") => field("Reason", el("input", { name: "reason", required: true, maxLength: 1000, value }));
 
+function withReason(values) {
+  if (!values.reason.trim()) throw new Error("Give a reason, so that the next analyst knows why.");
+  return values;
+}
+
 const author = ({ by, signed }) => (signed ? `${by} (${signed})` : by);
 
 export const signed = (each) => el("small", each.by && [said(author(each)), ", "], `${moment(each.at)} UTC`);
 
-const line = (each) => [each.verdict ? badge(each.verdict) : "Undone", " ", said(each.reason), signed(each)];
+const restoredBy = ({ restored }) => restored && el("small", "Restored by ", said(restored.by), `, ${moment(restored.at)} UTC`);
+
+const line = (each) => [each.verdict ? badge(each.verdict) : "Undone", " ", said(each.reason), signed(each), restoredBy(each)];
+
+/** Whether an Undo would leave an earlier verdict standing. */
+function hasOverruled(rulings) {
+  const depth = rulings.reduce((n, each) => (each.verdict ? (each.restored ? Math.max(n - 1, 1) : n + 1) : 0), 0);
+  return depth > 1;
+}
 
 /** Shows a group's verdicts with `draw`. A change applies only to those shown; if there are newer, it shows them. */
-function ruler(shown, draw) {
+function ruler(shown, draw, onConflict = () => {}) {
   const [path, holder] = [`verdicts/${shown.group}`, el("div")];
-  async function rule(method, values) {
+  async function rule(method, parameters, values) {
     try {
-      shown = await send(method, `${path}?seen=${shown.revision}`, values);
-      sessionStorage.setItem(path, shown.revision);
+      shown = await send(method, path + search({ ...parameters, seen: shown.revision }), values);
+      if (!parameters.revert) sessionStorage.setItem(path, shown.revision);
       redraw();
+      return true;
     } catch (error) {
       if (error.status !== 409) throw error;
+      const [seen, warning] = [shown.revision, Object.assign(problem(error), { tabIndex: -1 })];
       shown = await get(path);
-      redraw(problem(error));
+      if (shown.revision === seen) throw error;
+      redraw(warning);
+      warning.focus();
+      onConflict();
     }
   }
   function redraw(conflict) {
     const isMine = sessionStorage.getItem(path) === String(shown.revision);
     const standing = shown.rulings.at(-1)?.verdict && shown.rulings.at(-1);
     const label = !standing || isMine ? "Undo" : ["Undo the verdict of ", said(author(standing) || "somebody")];
-    fill(holder, conflict, draw(shown.rulings, standing && action(label, () => rule("DELETE"), "button.plain")));
+    const undo = standing && [
+      action(label, () => rule("DELETE", { revert: true }), "button.plain"),
+      hasOverruled(shown.rulings) && action("Withdraw all", () => rule("DELETE", {}), "button.plain"),
+    ];
+    fill(holder, conflict, draw(shown.rulings, undo));
   }
   redraw();
   return [holder, rule];
 }
 
-export function verdictPanel(group) {
+/** After a colleague's ruling, a second Enter must not overrule her. That takes a click, an edit, or a pause. */
+function holdsEnter(entry) {
+  let warnedAt = null;
+  const button = entry.querySelector("button.primary");
+  entry.addEventListener("input", () => (warnedAt = null));
+  button.addEventListener("click", (event) => {
+    const isMeant = event.detail > 0 || (document.activeElement === button && Date.now() - warnedAt > READING_MS);
+    if (warnedAt && !isMeant) event.preventDefault();
+    else warnedAt = null;
+  });
+  return () => (warnedAt = Date.now());
+}
+
+/** `source` is the result on screen, whose evidence is kept with the verdict. `done` is called after each verdict. */
+export function verdictPanel(group, source, done) {
   function draw(rulings, undo) {
     const earlier = rulings.toReversed();
     return [
@@ -56,10 +93,12 @@ export function verdictPanel(group) {
     ];
   }
   function panel(verdicts) {
-    const [[holder, rule], last] = [ruler(verdicts, draw), verdicts.rulings.at(-1)];
+    const [[holder, rule], last] = [ruler(verdicts, draw, () => hold()), verdicts.rulings.at(-1)];
     const finding = Object.assign(choice("verdict", VERDICTS, last?.verdict, "Choose…"), { required: true });
     const fields = [field("Verdict", finding), signature(), reason(last?.reason)];
-    return el("div.verdict", holder, form("Save the verdict", fields, (values) => rule("PUT", values)));
+    const entry = form("Save the verdict", fields, async (values) => (await rule("PUT", source, withReason(values))) && done());
+    const hold = holdsEnter(entry);
+    return el("div.verdict", holder, entry);
   }
   return later(get(`verdicts/${group}`).then(panel));
 }
@@ -70,7 +109,8 @@ export function allowForm(done, users) {
   const typed = !users && field("Names, with commas or on lines of their own", box);
   return form("Add to the allowlist", [typed, reason(), signature()], async ({ names, ...values }) => {
     const add = users ?? names.split(/[,\n]/).map((name) => name.trim()).filter(Boolean);
-    await done(await send("PATCH", "allowlist", { add, ...values }));
+    if (!add.length) throw new Error("Give at least one name.");
+    await done(await send("PATCH", "allowlist", { add, ...withReason(values) }));
     box.value = "";
   });
 }
@@ -89,15 +129,15 @@ function verdictsTable(verdicts) {
 
 function allowlistParts(allowlist) {
   const [listed, takenOff] = [el("div"), el("div")];
-  const rowsOf = (entries) => entries.toReversed().flatMap((entry) => entry.users.map((user) => ({ ...entry, user })));
+  const rowsOf = (entries) => entries.toReversed().flatMap((entry) => entry.users.map((user) => ({ ...entry, entry, user })));
   const about = [["User", (each) => userLink(each.user)], ["Reason", (each) => [said(each.reason), signed(each)], "wide"]];
-  const names = (label, rows, columns) =>
-    rows.length > 0 && filtered(label, rows, (each) => [each.user, each.reason], (kept) => table(columns, kept));
+  const names = (label, rows, columnsOf, text) =>
+    rows.length > 0 && filtered(label, rows, (each) => [each.user, each.reason], (kept) => table(columnsOf(kept), kept), text);
   const remove = (users) => send("PATCH", "allowlist", { remove: users, by: localStorage.getItem("by") ?? "" });
 
   function drawTakenOff({ removed }) {
     const columns = [about[0], ["By", signed, "wide"]];
-    fill(takenOff, removed.length > 0 && section("Taken off", names("Find a name taken off", rowsOf(removed), columns)));
+    fill(takenOff, removed.length > 0 && section("Taken off", names("Find a name taken off", rowsOf(removed), () => columns)));
   }
   function removal(row) {
     const gone = el("span.note", "Taken off");
@@ -108,13 +148,21 @@ function allowlistParts(allowlist) {
     }
     return row.isGone ? gone : action("Remove", work, "button.plain");
   }
+  /** Of the names that were added together, it takes only those that the search has left in the table. */
+  function removalOfAll(kept) {
+    const together = Map.groupBy(kept, (row) => row.entry);
+    return ({ entry }) => {
+      const users = () => together.get(entry).filter((row) => !row.isGone).map((row) => row.user);
+      const question = () => `Take ${counted(users().length, "name")} off the allowlist?`;
+      return users().length > 1 && askingAction(() => `Remove all ${users().length}`, question, () => remove(users()).then(draw));
+    };
+  }
   function draw({ entries, removed, notes = {} }) {
-    const all = ({ users }) =>
-      users.length > 1 && action(`Remove all ${users.length}`, () => remove(users).then(draw), "button.plain");
+    const columnsOf = (kept) => [...about, ["", removal, "tight"], ["", removalOfAll(kept), "tight"]];
     fill(
       listed,
       Object.entries(notes).map(([name, why]) => el("p.callout.warn", { role: "alert" }, said(name), " ", said(why), ".")),
-      names("Find a name", rowsOf(entries), [...about, ["", removal, "tight"], ["", all, "tight"]]),
+      names("Find a name", rowsOf(entries), columnsOf, listed.querySelector(".filter")?.value),
     );
     drawTakenOff({ removed });
   }

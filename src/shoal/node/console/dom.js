@@ -88,14 +88,16 @@ export function table(offered, rows, page = 50) {
 }
 
 /** A search box, and a holder for what `show` makes of the rows whose `words` hold its text. */
-export function filtered(label, rows, words, show) {
-  const holder = el("div", show(rows));
+export function filtered(label, rows, words, show, value = "") {
+  const holder = el("div");
   const oninput = ({ target }) => {
     const text = target.value.trim().normalize("NFKC").toLowerCase();
     const kept = rows.filter((row) => words(row).some((word) => word?.toLowerCase().includes(text)));
     fill(holder, kept.length ? show(kept) : el("p.note", "Nothing matches."));
   };
-  return [el("input.filter", { type: "search", placeholder: label, ariaLabel: label, oninput }), holder];
+  const box = el("input.filter", { type: "search", placeholder: label, ariaLabel: label, value, oninput });
+  oninput({ target: box });
+  return [box, holder];
 }
 
 export const problem = (error) => el("p.callout.bad", { role: "alert" }, spelled(error.message));
@@ -134,8 +136,20 @@ function guarded(work) {
 
 export const action = (label, work, spec = "button") => el(spec, { type: "button", onclick: guarded(work) }, label);
 
+/** An action that first asks its question, in its own place. Cancel has the focus, so a second Enter does no harm. */
+export function askingAction(label, question, work) {
+  const first = () => action(label(), ask, "button.plain");
+  const holder = el("span", first());
+  function ask() {
+    const cancel = action("Cancel", () => fill(holder, first()).firstChild.focus());
+    fill(holder, el("span.question", { role: "alertdialog", ariaLabel: question() }, question(), " ", cancel, " ", action("Yes", work)));
+    cancel.focus();
+  }
+  return holder;
+}
+
 /** `work` is given the named fields' values. */
 export function form(label, fields, work) {
   const onsubmit = guarded((holder) => work(Object.fromEntries(new FormData(holder))));
-  return el("form", { onsubmit }, fields, el("button.primary", label));
+  return el("form", { onsubmit, autocomplete: "off" }, fields, el("button.primary", label));
 }

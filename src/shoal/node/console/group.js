@@ -6,7 +6,7 @@ import { badge, el, joined, later, link, said, section, some, table } from "./do
 import { keywordRates, memberCell, membersAndSamples, touches } from "./evidence.js";
 import { count, counted, moment, percent, span } from "./format.js";
 import { hiddenByAllowlist } from "./groups.js";
-import { matchesTable } from "./history.js";
+import { keptCases, matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
 import { exports, filterOf, readReport, titleOf, userLink } from "./report.js";
 import { PATTERNS, terms } from "./terms.js";
@@ -26,11 +26,14 @@ export async function groupPage(parameters, view) {
   const track = report.tracking[id];
   const facts = [counted(group.members.length, "member"), `score ${count(group.score)}`, group.pattern];
   const allow = el("details", el("summary", "Allowlist every member"), allowForm(view.reload, group.members));
+  const outdated = report.outdated[id] && saysSomethingElse(report.outdated[id]);
   return [
     back,
     el("div.title", el("h1", id), track && badge(track.status), exports(source)),
     el("p", joined([...facts, el("span", "busiest in ", some(group.rooms, 6))], " · ")),
     el(group.pattern === "conversation" ? "p.callout" : "p", PATTERNS[group.pattern]),
+    parameters.has("kept") && el("p.callout", "This is the case that was kept when the group was given a verdict."),
+    outdated,
     whyReported(group),
     changes(track),
     terms(),
@@ -38,19 +41,19 @@ export async function groupPage(parameters, view) {
     el(
       "div.columns",
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
-      section("Decide", report.version ? verdictPanel(id) : later(past.then(whereToRule)), allow),
+      section("Decide", verdictPanel(id, report.source, () => outdated?.remove()), allow),
     ),
     whenRead((found) => membersAndSamples(found, source, report), () => plainMembers(group, report)),
     hiddenByAllowlist(report),
     section("In retained versions", later(past.then((found) => matchesTable(found, 10)))),
+    later(past.then(keptCases)),
   ];
 }
 
-/** A query's group may be any part of a published one, so a verdict is given only where those members are shown. */
-function whereToRule({ matches: [match] }) {
-  const there = match && link("group", { version: match.result.version, group: match.group }, "the published group");
-  const instead = match ? ["You can rule on ", there, ` of ${counted(match.size, "member")}.`] : "Export its case file.";
-  return el("p.note", "A group that a query found takes no verdict. ", instead);
+function saysSomethingElse({ reason, basis }) {
+  const then = basis.keywords.length ? ["it said ", some(basis.keywords, 8)] : "it had no keywords";
+  const title = el("strong", "This group now says something else, and needs a new verdict. ");
+  return el("p.callout.bad", title, "It was ruled benign (", said(reason), ") when ", then, ".");
 }
 
 const overview = (found) => [touches(found), section("Members against time", totals(found), membersPlot(found))];
@@ -69,7 +72,8 @@ function changes(track) {
   if (!track || track.status === "new") return null;
   const { compared_with: version, joined: came, left } = track;
   const names = (who, verb) => who.length > 0 && [` ${count(who.length)} ${verb}: `, some(who, 8, userLink), "."];
-  const since = version && [" Since ", link("groups", { version }, `version ${version}`)];
+  const earlier = version ? link("groups", { version }, `version ${version}`) : track.status === "returning" && "its verdict";
+  const since = earlier && [" Since ", earlier];
   const isSame = !came.length && !left.length;
   const change = isSame ? " nobody joined or left." : [":", names(came, "joined"), names(left, "left")];
   return el("p", `First seen in the range ending ${moment(track.first_seen)}.`, since && [since, change]);

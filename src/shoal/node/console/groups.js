@@ -42,8 +42,15 @@ function nothingFound(report) {
 /** The address holds the filter and the version, so that going back finds the same list. */
 function filterable(first, filter) {
   const holder = el("div.ranking", { onkeydown: stepThroughRows }, ranking(first, filter));
-  const pin = () => history.replaceState(null, "", address("groups", { ...first.source, ...filter }));
+  const pin = () => history.replaceState(history.state, "", address("groups", { ...first.source, ...filter }));
   async function apply() {
+    const odd = [...controls.elements].find(({ type, validity }) => type === "number" && !validity.valid);
+    if (odd) {
+      filter = { ...filter }; // so that an answer which is on its way does not replace the sentence
+      const message = `${odd.labels[0].textContent} must be a whole number.`;
+      fill(holder, problem({ message })).ariaBusy = "false";
+      return;
+    }
     const typed = [...new FormData(controls)].map(([name, value]) => [name, value.trim()]);
     const mine = (filter = Object.fromEntries(typed));
     pin();
@@ -51,11 +58,17 @@ function filterable(first, filter) {
     const drawn = await readReport(place()[1], {}, mine).then((report) => ranking(report, mine), problem);
     if (mine === filter) fill(holder, drawn).ariaBusy = "false";
   }
+  function clearOnEscape({ key, target }) {
+    if (key !== "Escape" || !target.matches("input")) return;
+    target.value = "";
+    apply();
+  }
+  const applyIfCleared = ({ target }) => target.type === "search" && !target.value && apply();
   const input = (name, type = "search") => el("input", { name, type, value: filter[name] });
   const pick = (name, blank, ...options) => choice(name, options, filter[name], blank);
   const controls = el(
     "form.filters",
-    { onchange: apply, onsubmit: (event) => event.preventDefault() },
+    { onchange: apply, oninput: applyIfCleared, onkeydown: clearOnEscape, onsubmit: (event) => event.preventDefault() },
     field("Room", input("in_room")),
     field("Keyword", input("keyword")),
     field("Member", input("user")),
@@ -92,7 +105,7 @@ function ranking(report, filter) {
     ["Timeline", (group) => sparkline(group.timeline, report), "tight"],
     ["Keywords", (group) => first(group.keywords, 4, keywordLink), "wide"],
     ["Busiest rooms", (group) => first(group.rooms, 2, said), "half"],
-    ["Verdict", (group) => group.id in report.verdicts && badge(report.verdicts[group.id].verdict), "tight"],
+    ["Verdict", (group) => verdictOf(report, group.id), "tight"],
   ];
   const { left_out: leftOut, busiest_rooms_only: isPartial } = report.filter ?? {};
   return [
@@ -100,6 +113,11 @@ function ranking(report, filter) {
     leftOut > 0 && el("p.note", `The filter leaves out ${counted(leftOut, "group")}. Every match is exact.`),
     report.groups.length ? table(columns, report.groups, 100) : el("div.empty", el("p", "Nothing matches.")),
   ];
+}
+
+function verdictOf({ verdicts, outdated }, id) {
+  if (id in outdated) return [el("span.badge.bad", "changed"), el("small", "was benign")];
+  return id in verdicts && badge(verdicts[id].verdict);
 }
 
 const kindOf = ({ pattern }) =>

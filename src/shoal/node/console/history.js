@@ -2,7 +2,7 @@
 
 import { get, lookUp } from "./api.js";
 import { signed } from "./decisions.js";
-import { address, badge, choice, el, form, link, said, some, table } from "./dom.js";
+import { address, badge, choice, el, form, link, said, section, some, table } from "./dom.js";
 import { count, counted, span } from "./format.js";
 import { keywordLink, outages, userLink } from "./report.js";
 
@@ -32,6 +32,7 @@ export async function lookUpPage(parameters) {
     listing("On the allowlist: ", allowlist.entries),
     listing("Taken off the allowlist. ", allowlist.removed),
     el("section", matchesTable(found)),
+    keptCases(found),
   ];
 }
 
@@ -43,8 +44,20 @@ function remarks({ superseded_by: version, missing, failure }) {
   ];
 }
 
+export function keptCases({ cases }) {
+  const source = ({ version, from, to, rooms }) => (version ? { version } : { from, to, room: rooms });
+  const columns = [
+    ["Case", (each) => link("group", { ...source(each), kept: true, group: each.group }, `Case of ${each.group}`), "id"],
+    ["Range (UTC)", span, "tight"],
+    ["Members", (each) => count(each.size), "number"],
+    ["Messages", (each) => (each.messages === null ? "expired" : count(each.messages)), "number"],
+    ["Keywords", (each) => some(each.keywords, 5, keywordLink, " "), "wide"],
+  ];
+  return cases.length > 0 && section("Kept with verdicts", table(columns, cases));
+}
+
 export function matchesTable({ matches, unreadable, people }, page) {
-  const nothing = unreadable.length || !people ? "Unknown: not everything could be searched." : "In no group.";
+  const nothing = unreadable.length || !people ? "Unknown: not everything could be searched." : "In no group of a retained version.";
   const columns = [
     ["Version", ({ result: { version } }) => link("groups", { version }, String(version)), "number"],
     ["Range (UTC)", ({ result }) => [span(result), el("small", remarks(result))], "tight"],

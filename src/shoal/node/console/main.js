@@ -9,6 +9,7 @@ import { groupPage } from "./group.js";
 import { groupsPage } from "./groups.js";
 import { lookUpPage, searchForm, versionsPage } from "./history.js";
 import { elsewhere, notices, nowViewing } from "./notices.js";
+import { arrive, leave, restore } from "./places.js";
 import { queryPage } from "./query.js";
 import { live, poll, redrawLive } from "./status.js";
 
@@ -24,7 +25,6 @@ const PAGES = new Map([
 const TABS = ["Groups", "Coverage", "Versions", "Query", "Decisions"];
 
 const [main, nav, aside, skip] = ["main", "nav", "aside", ".skip"].map((tag) => document.querySelector(tag));
-const left = new Map(); // for each address, how far it was scrolled and which link had the focus
 let turn = 0;
 
 function route() {
@@ -32,10 +32,12 @@ function route() {
   if (parameters.has("token")) {
     token.set(parameters.get("token"));
     parameters.delete("token");
-    history.replaceState(null, "", `#/${page}${parameters.size ? `?${parameters}` : ""}`);
+    history.replaceState(history.state, "", `#/${page}${parameters.size ? `?${parameters}` : ""}`);
   }
   return [PAGES.has(page) ? page : "groups", parameters];
 }
+
+let shown = {}; // the view of the page on screen
 
 async function show() {
   const [[page, parameters], mine] = [route(), ++turn];
@@ -46,20 +48,18 @@ async function show() {
   const view = { reload: show };
   const content = await PAGES.get(page)(parameters, view).catch((error) => error);
   if (mine !== turn) return;
-  if ([401, 403].includes(content.status)) return signIn("That is not an analyst's or an admin's token.");
+  if ([401, 403].includes(content.status)) return signIn(whyRefused(content));
   fill(main, content instanceof Error ? failed(content) : content);
-  nowViewing(view.version);
+  nowViewing((shown = view).version);
   main.ariaBusy = "false";
   document.title = `${main.querySelector("h1").textContent} · Shoal`;
   redrawLive();
   return true;
 }
 
-function goBackTo({ top = 0, href } = {}) {
-  const find = () => href && main.querySelector(`a[href="${CSS.escape(href)}"]`);
-  for (let more; href && !find() && (more = main.querySelector(".more:not([hidden])")); ) more.click();
-  (find() || main).focus({ preventScroll: true });
-  scrollTo(0, top);
+function whyRefused({ status, message }) {
+  if (status === 403) return "That is not an analyst's or an admin's token.";
+  return /revoked/.test(message) ? `${message} Ask an admin for a new one.` : "The cluster does not know that token.";
 }
 
 function drawNav(page) {
@@ -102,8 +102,11 @@ function failed(error) {
 history.scrollRestoration = "manual";
 skip.onclick = () => main.focus();
 addEventListener("hashchange", async ({ oldURL }) => {
-  const href = main.contains(document.activeElement) && document.activeElement.getAttribute("href");
-  left.set(new URL(oldURL).hash, { top: scrollY, href });
-  if (await show()) goBackTo(left.get(location.hash));
+  leave(main, new URL(oldURL).hash, shown.version);
+  const before = arrive();
+  if (await show()) restore(main, before);
 });
+addEventListener("leaving", () => signIn());
+addEventListener("storage", () => token.get() || nav.hidden || signIn()); // she has signed out in another tab
+arrive();
 show();

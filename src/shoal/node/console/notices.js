@@ -16,11 +16,17 @@ export function nowViewing(version) {
 export const notices = () =>
   live("div", (status, failure) => (failure ? lostTouch(status, failure) : status && news(status)), true);
 
-/** Any other node can show the same page. */
+/** Any other node can show the same page. The token moves there, since a sign-out there could not remove it here. */
 export function elsewhere() {
   const [page, parameters] = place();
-  const there = new URLSearchParams([...parameters, ["token", token.get()]]);
-  const links = otherNodes().map(({ name, url }) => el("a", { href: `${url}/#/${page}?${there}` }, name));
+  const at = (url, ...more) => `${url}/#/${page}?${new URLSearchParams([...parameters, ...more])}`;
+  const moveTo = (url) => (event) => {
+    event.preventDefault();
+    const there = at(url, ["token", token.get()]);
+    dispatchEvent(new Event("leaving"));
+    location.assign(there);
+  };
+  const links = otherNodes().map(({ name, url }) => el("a", { href: at(url), onclick: moveTo(url) }, name));
   return links.length > 0 && ["Open this page on ", joined(links, ", "), "."];
 }
 

@@ -10,7 +10,7 @@ export async function queryPage() {
   const fields = [
     field("From (UTC)", time("from", Math.max(closed - settings.horizon_s, 0))),
     field("To (UTC)", time("to", closed)),
-    field("Rooms, one on each line; none means all", el("textarea", { name: "rooms", rows: 3 })),
+    field("Rooms, with commas or on lines of their own; none means all", el("textarea", { name: "rooms", rows: 3 })),
     el("label.check", el("input", { name: "missing", type: "checkbox" }), "Answer even if windows are missing"),
   ];
   const kept = duration(settings.retain_s);
@@ -18,10 +18,16 @@ export async function queryPage() {
   return [el("h1", "Query"), el("p.note", limits), el("section.narrow", form("Run the query", fields, run))];
 }
 
+/** A name that holds a comma goes in double quotes. */
+function roomsIn(text) {
+  const pieces = text.match(/[ \t]*"[^"\n]+"|[^,\n]+/g)?.map((piece) => piece.trim()) ?? [];
+  return pieces.flatMap((piece) => (/^".+"$/.test(piece) ? piece.slice(1, -1) : piece.split(/(?<=^#.*\S)\s+(?=#)/)));
+}
+
 /** It is asked here first, so that a refusal leaves the form as it was. The node keeps the answer. */
 async function run({ from, to, rooms, missing }) {
   const epoch = (text) => Date.parse(`${text}Z`) / 1000;
-  const room = rooms.split("\n").map((line) => line.trim());
+  const room = roomsIn(rooms);
   const source = { from: epoch(from), to: epoch(to), room, allow_missing: Boolean(missing) };
   await get("report", source);
   location.hash = address("groups", source);

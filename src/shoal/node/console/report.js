@@ -11,14 +11,14 @@ export const filterOf = (parameters) => Object.fromEntries(FILTERS.map((name) =>
 
 /** The report that the address names, with the `source` that names it for good. Null before the first result. */
 export async function readReport(parameters, view, more = {}) {
-  const names = ["version", "from", "to", "room", "allow_missing"];
+  const names = ["version", "from", "to", "room", "allow_missing", "kept"];
   const asked = Object.fromEntries(names.map((name) => [name, parameters.getAll(name)]));
   const isLatest = !parameters.has("version") && !parameters.has("from");
   try {
     const report = await get("report", { ...asked, ...more });
-    const source = report.version ? { version: report.version } : asked;
+    const source = report.version ? { version: report.version, kept: parameters.get("kept") } : asked;
     view.version = report.version;
-    return { hidden: [], verdicts: {}, ...report, source };
+    return { hidden: [], verdicts: {}, outdated: {}, ...report, source };
   } catch (error) {
     if (error.status === 404 && isLatest && !more.group) return null;
     throw error;

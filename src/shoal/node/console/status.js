@@ -31,7 +31,7 @@ async function read() {
   const signal = AbortSignal.timeout(PATIENCE_MS);
   const [answer, { versions }] = await Promise.all([get("status", {}, signal), get("results", { limit: 1 }, signal)]);
   const others = answer.nodes.filter((node) => node.state === "up" && node.url !== location.origin);
-  localStorage.setItem("nodes", JSON.stringify(others.slice(0, 5).map(({ name, url }) => ({ name, url }))));
+  if (token.get()) localStorage.setItem("nodes", JSON.stringify(others.slice(0, 5).map(({ name, url }) => ({ name, url }))));
   return { ...answer, newest: versions[0] };
 }
 

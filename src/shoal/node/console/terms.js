@@ -4,8 +4,8 @@ import { el } from "./dom.js";
 
 export const PATTERNS = {
   lockstep: "The members say the same things at the same moments, time after time.",
-  steady: "The members keep saying the same things, at no shared moments.",
-  flood: "Many accounts say the same thing in one short stretch.",
+  steady: "The members keep saying the same things, over a long stretch.",
+  flood: "Many accounts say the same thing, in one short stretch or once each.",
   timing: "The members speak at the same moments, with no words in common.",
   conversation: "People who talk with each other about one subject. This is not an accusation.",
 };
@@ -15,6 +15,7 @@ const TERMS = {
   Keywords: "Words, links and emoji that the members use far more than everyone else.",
   ...PATTERNS,
   "new, continuing, returning": "In no earlier result; in the one before; or back after a gap.",
+  changed: "The group was ruled benign, but now has mostly other keywords or links to another site. It needs a new verdict.",
   Growth: "Members who joined, less those who left, since the group was last seen. A new group has grown by its size.",
   Version: "One published result. A reissue is a later version of the same range, with records that came late.",
   "Window, lane": "A window is one lane, an even share of the users, for one slot of time. Once sealed, it never changes.",

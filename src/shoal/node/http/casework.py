@@ -1,18 +1,21 @@
 """The calls that analysts make: reports and exports, evidence, look-ups, verdicts and the allowlist."""
 
 import asyncio
-from collections.abc import Callable
-from typing import Annotated, Literal
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from aiohttp import web
-from msgspec.structs import asdict, replace
 
 from shoal.casework import exports
-from shoal.casework.case import Origin
+from shoal.casework.case import CaseFile, KeptCase, Origin
 from shoal.casework.decisions import AllowlistChange, BadDecision, Conflict, NewVerdict
+from shoal.casework.evidence import Evidence
 from shoal.casework.filters import Filter, Text
 from shoal.casework.history import PAGE_VERSIONS
+from shoal.casework.keeping import Found
 from shoal.casework.report import Report
 from shoal.casework.search import Term
 from shoal.identity.names import as_shown
@@ -20,7 +23,11 @@ from shoal.node.http.records import Epoch
 from shoal.node.http.results import Range, published
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
+from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
+from shoal.runtime.tasks import or_none
+
+T = TypeVar("T")
 
 GROUP_ID = "g-[0-9a-f]{1,32}"
 GroupId = Annotated[str, msgspec.Meta(pattern=f"^{GROUP_ID}$")]
@@ -36,13 +43,17 @@ routes = web.RouteTableDef()
 
 
 class Source(Filter, kw_only=True):
-    """A filter, and a version or a query of a range and maybe some rooms. With neither, the latest version."""
+    """A filter, and a version or a query of a range and maybe some rooms. With neither, the latest version.
+
+    With `kept`, one group is read from a case that was kept with its verdict: that of this source, or else its newest.
+    """
 
     version: Number | None = None
     start: Epoch | None = msgspec.field(name="from", default=None)
     end: Epoch | None = msgspec.field(name="to", default=None)
     room: tuple[str, ...] = ()
     allow_missing: bool = False
+    kept: bool = False
 
     def __post_init__(self) -> None:
         if (self.start is None) != (self.end is None) or (self.room and self.start is None):
@@ -53,6 +64,15 @@ class Source(Filter, kw_only=True):
     @property
     def range(self) -> Range | None:
         return None if self.start is None or self.end is None else Range(self.start, self.end)
+
+    @property
+    def is_named(self) -> bool:
+        return bool(self.version or self.range)
+
+    def holds(self, case: KeptCase) -> bool:
+        if span := self.range:
+            return (case.start, case.end, set(case.rooms)) == (*span.seconds, set(self.room))
+        return self.version in (None, case.version)
 
     @property
     def filter(self) -> Filter:
@@ -68,10 +88,24 @@ class CaseAsked(Source, kw_only=True):
     group: GroupId
 
 
-class Revision(msgspec.Struct, forbid_unknown_fields=True):
-    """With `seen`, the call is refused unless that is still the `revision` of the group's verdicts."""
+class VerdictAsked(Source, kw_only=True):
+    """The source is where the analyst saw the group. With none, it is the newest retained range that has the group.
+
+    With `seen`, the call is refused unless that is still the `revision` of the group's verdicts.
+    """
 
     seen: int | None = None
+
+
+class UndoAsked(msgspec.Struct, forbid_unknown_fields=True):
+    """It withdraws the verdict. With `revert`, which needs `seen`, the verdict that it overruled then stands again."""
+
+    seen: int | None = None
+    revert: bool = False
+
+    def __post_init__(self) -> None:
+        if self.revert and self.seen is None:
+            raise ValueError("`revert` needs `seen`, or a repeat of the call would go back twice")
 
 
 class EvidenceAsked(Source, kw_only=True):
@@ -100,24 +134,53 @@ class LookUp(Paging):
         return Term("keyword", self.keyword) if self.keyword else Term("group", self.group or "")
 
 
-async def _report(request: web.Request, source: Source, group: str | None) -> Report:
-    casework = parts_of(request).casework
+async def _result(request: web.Request, source: Source) -> Result:
     if span := source.range:
-        result = await casework.query(*span.seconds, source.room or None, source.allow_missing)
-    else:
-        result = msgspec.json.decode((await published(request, str(source.version or "latest"))).result, type=Result)
-    group = group and await casework.id_in(result, group)
-    if group and all(each.id != group for each in result.groups):
-        raise Refusal(404, f"{f'version {result.version}' if result.version else 'the query'} has no group {group}")
-    return await casework.filtered(await casework.report(result, group), source.filter)
+        return await parts_of(request).casework.query(*span.seconds, source.room or None, source.allow_missing)
+    return msgspec.json.decode((await published(request, str(source.version or "latest"))).result, type=Result)
 
 
-async def _of_one_group(request: web.Request, source: Source, group: str) -> Report:
-    """The filter is not applied: a ruling since may have taken the group out of the list in which it was found."""
-    report = await _report(request, replace(source, **asdict(Filter())), group)
+async def _found(request: web.Request, source: Source, id: str) -> Found:
+    result = await _result(request, source)
+    id = await parts_of(request).casework.id_in(result, id)
+    if (group := next((each for each in result.groups if each.id == id), None)) is None:
+        raise Refusal(404, f"{f'version {result.version}' if result.version else 'the query'} has no group {id}")
+    return result, group
+
+
+async def _of_one_group(request: web.Request, source: Source, id: str) -> Report:
+    result, group = await _found(request, source, id)
+    return await parts_of(request).casework.report(result, group.id)
+
+
+def _shown(report: Report, id: str) -> Report:
     if not report.groups:
-        raise Refusal(404, f"the allowlist hides {group}")
+        raise Refusal(404, f"the allowlist hides {id}")
     return report
+
+
+async def _kept(request: web.Request, source: Source, id: str) -> CaseFile | None:
+    return await parts_of(request).casework.keeping.read(id, source.holds)
+
+
+async def _or_kept(
+    request: web.Request, source: Source, id: str, read: Callable[[], Awaitable[T]], *, from_anywhere: bool = False
+) -> T | CaseFile:
+    """What `read` gives, or once that has expired, the case that was kept of the same source.
+
+    A call that names no source means the latest version, so an older case stands in only `from_anywhere`.
+    """
+    if source.kept:
+        if case := await _kept(request, source, id):
+            return case
+        raise Refusal(404, f"no such case of {id} is kept; one is kept when a group is given a verdict")
+    try:
+        return await read()
+    except (NotRetained, Refusal) as error:
+        is_gone = isinstance(error, NotRetained) or error.status == 404
+        if is_gone and (source.is_named or from_anywhere) and (case := await _kept(request, source, id)):
+            return case
+        raise
 
 
 def _file(report: Report, body: bytes, content_type: str, ending: str) -> web.Response:
@@ -130,7 +193,15 @@ def _file(report: Report, body: bytes, content_type: str, ending: str) -> web.Re
 @allow("analyst", "admin")
 async def read_report(request: web.Request) -> web.Response:
     asked = read_parameters(request, ReportAsked, repeated="room")
-    report, (content_type, write) = await _report(request, asked, asked.group), FORMATS[asked.format]
+    casework, (content_type, write) = parts_of(request).casework, FORMATS[asked.format]
+    if id := asked.group:
+        found = await _or_kept(request, asked, id, partial(_of_one_group, request, asked, id))
+        report = found.report if isinstance(found, CaseFile) else found
+    elif asked.kept:
+        raise Refusal(400, "`kept` needs a `group`")
+    else:
+        report = await casework.report(await _result(request, asked), None)
+    report = await casework.filtered(report, asked.filter)
     ending = f"{f'-{asked.group}' if asked.group else ''}.{asked.format}"
     return _file(report, await asyncio.to_thread(write, report), content_type, ending)
 
@@ -138,22 +209,56 @@ async def read_report(request: web.Request) -> web.Response:
 @routes.get("/v1/case")
 @allow("analyst", "admin")
 async def read_case(request: web.Request) -> web.Response:
+    """The filter is recorded, and not applied: a ruling since may have taken the group out of the filtered list."""
     asked = read_parameters(request, CaseAsked, repeated="room")
-    report = await _of_one_group(request, asked, asked.group)
-    origin = Origin(report.version, report.start, report.end, asked.room, asked.allow_missing, asked.filter)
-    case = await parts_of(request).casework.case(report, origin)
+
+    async def read() -> CaseFile:
+        report = _shown(await _of_one_group(request, asked, asked.group), asked.group)
+        origin = Origin(report.version, report.start, report.end, asked.room, asked.allow_missing, asked.filter)
+        case = await parts_of(request).casework.case(report, origin)
+        return case if case.evidence else await _kept(request, asked, asked.group) or case
+
+    case = await _or_kept(request, asked, asked.group, read, from_anywhere=True)
     body = await asyncio.to_thread(lambda: msgspec.json.format(msgspec.json.encode(case), indent=1))
-    return _file(report, body, "application/json", f"-{case.group}-case.json")
+    return _file(case.report, body, "application/json", f"-{case.group}-case.json")
 
 
 @routes.get("/v1/evidence")
 @allow("analyst", "admin")
 async def read_evidence(request: web.Request) -> web.Response:
     asked = read_parameters(request, EvidenceAsked, repeated="room")
-    report, member = await _of_one_group(request, asked, asked.group), asked.member and as_shown(asked.member)
-    if member and member not in report.groups[0].members:
-        raise Refusal(404, f"that user is not a member of {asked.group}")
-    return json(await parts_of(request).casework.inquiry.evidence(report, report.groups[0], asked.room or None, member))
+    member = asked.member and as_shown(asked.member)
+
+    def require_member(report: Report) -> None:
+        if member and member not in report.groups[0].members:
+            raise Refusal(404, f"that user is not a member of {asked.group}")
+
+    async def read() -> Evidence:
+        report = _shown(await _of_one_group(request, asked, asked.group), asked.group)
+        require_member(report)
+        return await parts_of(request).casework.inquiry.evidence(report, report.groups[0], asked.room or None, member)
+
+    if isinstance(found := await _or_kept(request, asked, asked.group, read), Evidence):
+        return json(found)
+    require_member(found.report)
+    if (evidence := found.evidence_of(member)) is None:
+        raise NotRetained("the messages had expired before the group was given its verdict")
+    return json(evidence)
+
+
+@routes.get("/v1/cases")
+@allow("analyst", "admin")
+async def list_cases(request: web.Request) -> web.Response:
+    return json(await parts_of(request).casework.keeping.listed())
+
+
+@routes.delete(f"/v1/cases/{{group:{GROUP_ID}}}")
+@allow("admin")
+async def forget_cases(request: web.Request) -> web.Response:
+    keeping = parts_of(request).casework.keeping
+    with _refusing():
+        await keeping.forget(request.match_info["group"])
+    return json(await keeping.listed())
 
 
 @routes.get("/v1/results")
@@ -167,7 +272,7 @@ async def list_versions(request: web.Request) -> web.Response:
 @allow("analyst", "admin")
 async def look_up(request: web.Request) -> web.Response:
     asked = read_parameters(request, LookUp)
-    return json(await parts_of(request).casework.history.look_up(asked.term, asked.before, asked.limit))
+    return json(await parts_of(request).casework.look_up(asked.term, asked.before, asked.limit))
 
 
 @routes.get("/v1/verdicts")
@@ -185,23 +290,36 @@ async def read_verdicts(request: web.Request) -> web.Response:
 @routes.put(f"/v1/verdicts/{{group:{GROUP_ID}}}")
 @allow("analyst", "admin")
 async def give_verdict(request: web.Request) -> web.Response:
-    casework, group = parts_of(request).casework, request.match_info["group"]
-    verdict = await read_json(request, NewVerdict)
-    if not (await casework.decisions.verdicts_on(group)).rulings and not await casework.history.may_have(group):
-        raise Refusal(404, f"no retained version has a group {group}; one that only a query found takes no verdict")
-    return await _rule(request, verdict)
+    casework, id = parts_of(request).casework, request.match_info["group"]
+    asked, verdict = read_parameters(request, VerdictAsked, repeated="room"), await read_json(request, NewVerdict)
+    found: Found | CaseFile | None
+    if asked.is_named or asked.kept:
+        found = await _or_kept(request, asked, id, partial(_found, request, asked, id))
+    elif (await casework.decisions.verdicts_on(id)).rulings:
+        found = await or_none(casework.keeping.newest(id))
+    elif (found := await casework.keeping.newest(id)) is None:
+        raise Refusal(404, f"no retained version has a group {id}; if a query found it, give that query's range")
+    if isinstance(found, CaseFile):
+        found = found.report, found.report.groups[0]
+    with _refusing():
+        return json(await casework.keeping.rule(id, verdict, found, caller(request), asked.seen))
 
 
 @routes.delete(f"/v1/verdicts/{{group:{GROUP_ID}}}")
 @allow("analyst", "admin")
 async def undo_verdict(request: web.Request) -> web.Response:
-    return await _rule(request, None)
+    decisions, id = parts_of(request).casework.decisions, request.match_info["group"]
+    asked = read_parameters(request, UndoAsked)
+    with _refusing():
+        if asked.revert and asked.seen is not None:
+            return json(await decisions.revert(id, caller(request), asked.seen))
+        return json(await decisions.rule(id, None, caller(request), asked.seen))
 
 
-async def _rule(request: web.Request, verdict: NewVerdict | None) -> web.Response:
-    decisions, seen = parts_of(request).casework.decisions, read_parameters(request, Revision).seen
+@contextlib.contextmanager
+def _refusing() -> Iterator[None]:
     try:
-        return json(await decisions.rule(request.match_info["group"], verdict, caller(request), seen))
+        yield
     except Conflict as error:
         raise Refusal(409, str(error)) from error
     except BadDecision as error:
@@ -218,7 +336,5 @@ async def read_allowlist(request: web.Request) -> web.Response:
 @allow("analyst", "admin")
 async def change_allowlist(request: web.Request) -> web.Response:
     asked = await read_json(request, AllowlistChange)
-    try:
+    with _refusing():
         return json(await parts_of(request).casework.change_allowlist(asked, caller(request)))
-    except BadDecision as error:
-        raise Refusal(400, str(error)) from error

@@ -7,14 +7,14 @@ import msgspec
 
 from shoal.access.audit import Event
 from shoal.access.calls import ListedToken, NewToken, Revocation
-from shoal.casework.case import CaseFile
+from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, NewVerdict, Verdicts
 from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.report import Report
 from shoal.casework.webhooks import Webhook
 from shoal.node.http.access import AuditAsked
-from shoal.node.http.casework import CaseAsked, EvidenceAsked, LookUp, Paging, ReportAsked, Revision
+from shoal.node.http.casework import CaseAsked, EvidenceAsked, LookUp, Paging, ReportAsked, UndoAsked, VerdictAsked
 from shoal.node.http.cluster import Newcomers
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
@@ -81,6 +81,10 @@ OPERATIONS = [
               READERS, Evidence, query=EvidenceAsked, errors=(404, 409, 410, 422)),
     Operation("readCase", "GET /v1/case", "Export one group's case file, with all its messages",
               READERS, CaseFile, query=CaseAsked, errors=(404, 409, 410, 422)),
+    Operation("listCases", "GET /v1/cases", "List the case files that are kept with verdicts",
+              READERS, list[KeptCase]),
+    Operation("forgetCases", "DELETE /v1/cases/{group}", "Delete the kept cases of a group that has no verdict",
+              ADMIN, list[KeptCase], errors=(404, 409)),
     Operation("lookUp", "GET /v1/lookup", "Find one of a user, a keyword or a group in the retained versions",
               READERS, Matches, query=LookUp),
     Operation("listVerdicts", "GET /v1/verdicts", "List every group's verdicts",
@@ -88,9 +92,9 @@ OPERATIONS = [
     Operation("readVerdicts", "GET /v1/verdicts/{group}", "Read a group's verdicts",
               READERS, Verdicts, errors=(404,)),
     Operation("giveVerdict", "PUT /v1/verdicts/{group}", "Give a group a verdict",
-              READERS, Verdicts, query=Revision, body=NewVerdict, errors=(404, 409)),
-    Operation("undoVerdict", "DELETE /v1/verdicts/{group}", "Undo a group's verdict",
-              READERS, Verdicts, query=Revision, errors=(404, 409)),
+              READERS, Verdicts, query=VerdictAsked, body=NewVerdict, errors=(404, 409, 410, 422)),
+    Operation("undoVerdict", "DELETE /v1/verdicts/{group}", "Withdraw a verdict, or go back to the one before",
+              READERS, Verdicts, query=UndoAsked, errors=(404, 409)),
     Operation("readAllowlist", "GET /v1/allowlist", "Read the allowlist",
               READERS, Allowlist),
     Operation("changeAllowlist", "PATCH /v1/allowlist", "Add names to the allowlist, or take them off",

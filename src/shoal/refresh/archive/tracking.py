@@ -17,7 +17,7 @@ MOST_DORMANT = 2_000
 
 
 class Appearance(NamedTuple):
-    """The newest version that had the group, of the range that ends at `end`."""
+    """The newest version that had the group, of the range that ends at `end`. It is 0 for a query."""
 
     end: int
     version: int
@@ -117,7 +117,7 @@ def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Tra
     return Track(
         "continuing" if last.end >= min(start, end - every_s) else "returning",
         known.first_seen,
-        last.version,
+        last.version or None,
         sorted(members - before),
         sorted(before - members),
     )

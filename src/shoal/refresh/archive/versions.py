@@ -13,6 +13,7 @@ from shoal.ledger.interface import Entry
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import RestoredIds
+from shoal.refresh.archive.ruled import RuledGroups
 from shoal.refresh.result import Result
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
@@ -40,6 +41,7 @@ class Archive:
     def __init__(self, keeper: Keeper) -> None:
         self.head, self.changed, self.restored = Head(), Signal(), RestoredIds(keeper.ledger)
         self._keeper, self._ledger, self._revision = keeper, keeper.ledger, 0
+        self.ruled = RuledGroups(keeper.ledger, self.restored)
         self._cache = OrderedDict[int, Published]()
         self._reading = Once[int, Published]()
 
@@ -126,7 +128,7 @@ class Archive:
 
         The ids that this restores are noted in the ledger first, so that no group is shown without its verdict.
         """
-        version, memory = await self._newest_memory(head, most_tried)
+        (version, memory), ruled = await asyncio.gather(self._newest_memory(head, most_tried), self.ruled.read())
         restored, unreadable = dict[str, str](), set[int]()
         while lacked := sorted(set(memory.unread) - unreadable, reverse=True):
             for earlier, found in zip(lacked, await together(map(self._memory_in, lacked)), strict=True):
@@ -137,7 +139,9 @@ class Archive:
                     restored |= ids
         await self.restored.note(head.version, restored)
         unread = [each for each in (*memory.unread, *range(version + 1, head.version + 1)) if each >= head.oldest]
-        return replace(memory, unread=unread[-MOST_UNREAD:])
+        remembered = {each.id for each in memory.groups}
+        groups = [*memory.groups, *(each for each in ruled if each.id not in remembered)]
+        return replace(memory, groups=groups, unread=unread[-MOST_UNREAD:])
 
     async def memory_to_build_on(self, head: Head) -> Memory:
         """For a lead. It goes without the newest version only after a wait, and if a mate cannot read it either."""

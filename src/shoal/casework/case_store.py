@@ -1,0 +1,152 @@
+"""Case files that outlast their messages. Each is an object on a lane's crew, and the ledger points at it.
+
+A pointer is written before its object, and is only ever marked as forgotten, never deleted. So repair can tell of any
+copy on a disk whether it is wanted.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable, Sequence
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from shoal.casework.case import CaseFile, KeptCase
+from shoal.ledger.interface import Ledger
+from shoal.runtime.network import Unavailable
+from shoal.runtime.tasks import together
+from shoal.windows.calendar import Calendar
+from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.seals import Stored
+from shoal.windows.store.interface import Copy
+from shoal.windows.store.objects import Objects
+
+CASES, COUNTER = "case/", "cases"
+KIND = "case"
+MOST_FOR_A_GROUP = 20
+UNFINISHED_S = 120  # a pointer that has had no holder for this long was left by a node that failed
+REREAD_S = 30.0
+
+
+class CasePointer(Stored, frozen=True, kw_only=True):
+    """It has no `case` once it is forgotten, and no holders until its object is stored."""
+
+    number: int
+    digest: str
+    case: KeptCase | None = None
+
+    @property
+    def key(self) -> str:
+        return f"{_lane_key(self.lane)}{self.number:012}"
+
+    @property
+    def serial(self) -> int:
+        return self.number
+
+    @property
+    def copies(self) -> list[Copy]:
+        return [Copy(KIND, self.lane, self.number, self.digest)]
+
+
+def _lane_key(lane: int) -> str:
+    return f"{CASES}{lane:05}/"
+
+
+async def _pointers(ledger: Ledger, prefix: str) -> list[CasePointer]:
+    entries = await ledger.scan(prefix, prefix + "~")
+    return [msgspec.json.decode(entry.value, type=CasePointer) for entry in entries.values()]
+
+
+class CaseStore:
+    def __init__(self, ledger: Ledger, calendar: Calendar, objects: Objects) -> None:
+        self._ledger, self._calendar, self._objects = ledger, calendar, objects
+
+    async def listed(self) -> list[tuple[CasePointer, KeptCase]]:
+        """The newest range first."""
+        kept = [(each, each.case) for each in await _pointers(self._ledger, CASES) if each.case and each.holders]
+        return sorted(kept, key=lambda pair: (pair[1].end, pair[0].number), reverse=True)
+
+    async def read(self, pointer: CasePointer) -> CaseFile:
+        blob = await self._objects.fetch(pointer.digest, pointer.holders, pointer.lane)
+        return await asyncio.to_thread(lambda: msgspec.json.decode(zstandard.decompress(blob), type=CaseFile))
+
+    async def add(self, case: CaseFile) -> None:
+        """Returns once two nodes have synced it. The group's oldest cases make way, but for its first."""
+        pointer = await self._reserve(case)
+        blob = await asyncio.to_thread(_packed, case, pointer.number)
+        if not await self._change(pointer, lambda now: replace(now, digest=digest_of(blob))):
+            raise Unavailable("the case was given up while it was being stored")
+        pointer = replace(pointer, digest=digest_of(blob))
+        holders = await self._objects.store([(pointer.copies[0], blob)], self._calendar.placement().crews[pointer.lane])
+        if not await self._change(pointer, lambda now: replace(now, holders=holders)):
+            raise Unavailable("the case was given up while it was being stored")
+        own = [each for each, kept in await self.listed() if kept.group == case.group]
+        await together(map(self._forget, own[MOST_FOR_A_GROUP - 1 : -1]))
+
+    async def forget(self, groups: Sequence[str]) -> None:
+        pointers = await _pointers(self._ledger, CASES)
+        await together(self._forget(each) for each in pointers if each.case and each.case.group in groups)
+
+    async def give_up_unfinished(self, now: float) -> None:
+        for each in await _pointers(self._ledger, CASES):
+            if each.case and not each.holders and now - each.case.kept_at > UNFINISHED_S:
+                await self._change(each, lambda stored: stored if stored.holders else replace(stored, case=None))
+
+    async def _reserve(self, case: CaseFile) -> CasePointer:
+        while True:
+            last = await self._ledger.get(COUNTER)
+            number = int(last.value) + 1 if last else 1
+            lane = number % self._calendar.settings.founding_lanes
+            pointer = CasePointer(lane=lane, holders=(), number=number, digest="", case=KeptCase.of(case))
+            also = {pointer.key: msgspec.json.encode(pointer)}
+            if await self._ledger.swap(COUNTER, last.revision if last else 0, b"%d" % number, also):
+                return pointer
+
+    async def _forget(self, pointer: CasePointer) -> None:
+        await self._change(pointer, lambda now: replace(now, case=None))
+
+    async def _change(self, pointer: CasePointer, change: Callable[[CasePointer], CasePointer]) -> bool:
+        """False if the case has been forgotten."""
+        while entry := await self._ledger.get(pointer.key):
+            if (stored := msgspec.json.decode(entry.value, type=CasePointer)).case is None:
+                break
+            if await self._ledger.swap(pointer.key, entry.revision, msgspec.json.encode(change(stored))):
+                return True
+        return False
+
+
+def _packed(case: CaseFile, number: int) -> bytes:
+    """The number makes its digest differ from that of the same case stored before, which may have been forgotten."""
+    return zstandard.compress(msgspec.json.encode({"number": number, **msgspec.to_builtins(case)}))
+
+
+class CaseCatalog:
+    """Implements `Catalog`, so that repair keeps cases as it keeps windows. Few change, so it reads them seldom."""
+
+    kinds: Sequence[str] = (KIND,)
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger, self._known = ledger, dict[int, CasePointer]()
+        self._lanes, self._read_at = set[int](), -math.inf
+
+    async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
+        now = asyncio.get_running_loop().time()
+        if afresh or now - self._read_at > REREAD_S or not self._lanes.issuperset(lanes):
+            found = await together(map(self._of_lane, lanes)) if await self._ledger.get(COUNTER) else []
+            self._known = {each.number: each for some in found for each in some}
+            self._lanes, self._read_at = set(lanes), now
+        return [each for _, each in sorted(self._known.items(), reverse=True) if each.holders and each.lane in lanes]
+
+    async def scan(self, lane: int) -> Sequence[Stored]:
+        return [each for each in await self._of_lane(lane) if each.case]
+
+    def has_expired(self, copy: Copy) -> bool:
+        return copy.serial in self._known and self._known[copy.serial].case is None
+
+    def learn(self, item: Stored) -> None:
+        assert isinstance(item, CasePointer)
+        self._known[item.number] = item
+
+    async def _of_lane(self, lane: int) -> list[CasePointer]:
+        return await _pointers(self._ledger, _lane_key(lane))
