@@ -41,8 +41,9 @@ def test_a_verdict_on_a_stop_gap_id_follows_the_group(tmp_path):
             }
 
         own = publish(cluster, START)
-        shoal("verdict", own, "watch", "--reason", "odd", *at)
         restart_with(cluster, hide)
+        # Ruled on any earlier, the group would be known by the members kept with its verdict, and need no stop-gap.
+        shoal("verdict", own, "watch", "--reason", "odd", *at)
         stop_gap = publish(cluster, END)
         assert stop_gap != own
         shoal("verdict", stop_gap, "coordinated", "--reason", "one text", *at)
@@ -67,7 +68,7 @@ def test_a_verdict_on_a_stop_gap_id_follows_the_group(tmp_path):
             page.goto(f"{cluster.url('n0')}/#/decisions?token={cluster.local.tokens['analyst']}")
             assert [row[0] for row in cells(page.locator("tbody tr"))] == [own]
             look_up(page, "group", stop_gap)
-            assert [row[2] for row in cells(page.locator("tbody tr"))] == [own] * 3
+            assert [row[2] for row in cells(page.locator("tbody").first.locator("tr"))] == [own] * 3
 
         shoal("verdict", stop_gap, "benign", "--reason", "from an old page", *at)
         assert reasons() == {own: "from an old page"}

@@ -25,7 +25,7 @@ from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_pa
 from shoal.node.parts import parts_of
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
-from shoal.runtime.tasks import or_none
+from shoal.runtime.network import Unavailable
 
 T = TypeVar("T")
 
@@ -287,6 +287,18 @@ async def read_verdicts(request: web.Request) -> web.Response:
     return json(await parts_of(request).casework.decisions.verdicts_on(request.match_info["group"]))
 
 
+async def _newest(request: web.Request, id: str) -> Found | None:
+    """None for a group that has expired since an earlier ruling, or that may be in a version which cannot be read."""
+    casework = parts_of(request).casework
+    try:
+        found = await casework.keeping.newest(id)
+    except Unavailable:
+        return None
+    if found is None and not (await casework.decisions.verdicts_on(id)).rulings:
+        raise Refusal(404, f"no retained version has a group {id}; if a query found it, give that query's range")
+    return found
+
+
 @routes.put(f"/v1/verdicts/{{group:{GROUP_ID}}}")
 @allow("analyst", "admin")
 async def give_verdict(request: web.Request) -> web.Response:
@@ -295,10 +307,8 @@ async def give_verdict(request: web.Request) -> web.Response:
     found: Found | CaseFile | None
     if asked.is_named or asked.kept:
         found = await _or_kept(request, asked, id, partial(_found, request, asked, id))
-    elif (await casework.decisions.verdicts_on(id)).rulings:
-        found = await or_none(casework.keeping.newest(id))
-    elif (found := await casework.keeping.newest(id)) is None:
-        raise Refusal(404, f"no retained version has a group {id}; if a query found it, give that query's range")
+    else:
+        found = await _newest(request, id)
     if isinstance(found, CaseFile):
         found = found.report, found.report.groups[0]
     with _refusing():
