@@ -23,7 +23,8 @@ from shoal.client.results import published, queried, reported
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.detector.findings import Group
 from shoal.node.status import Status
-from shoal.records.readers.files import BadFile, chunks
+from shoal.records.readers.files import BadFile, Inputs
+from shoal.records.readers.folders import files_in
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.times import epoch_seconds
 from shoal.records.workers import Workers
@@ -55,7 +56,7 @@ def analyze(source: Source, *, layout: Layout = OWN_LAYOUT, processes: int = 1) 
             named.append(f"{os.path.basename(file)}:{line}: {reason}")
 
     with _as_files(source) as paths:
-        result = central_result(paths, on_rejected, layout=layout, processes=processes)
+        result = central_result(files_in(paths, layout), on_rejected, layout=layout, processes=processes)
     if named:
         problem = "\n".join([f"{counted(next(counter), 'line')} rejected", *named])
         if not result.messages:
@@ -73,7 +74,7 @@ class Client:
     def send(self, source: Source, *, layout: Layout = OWN_LAYOUT, timeout_s: float = 3 * PATIENCE_S) -> Sent:
         """Returns once each line is saved, or named on standard error as rejected. Sending again is safe."""
         with _as_files(source) as paths:
-            every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES, layout))
+            every_chunk = Inputs(files_in(paths, layout), CHUNK_BYTES, layout)
             return self._call(lambda cluster: send_chunks(cluster, every_chunk, timeout_s))
 
     def result(self, version: int | None = None, *, wait_s: float = 0) -> Report:

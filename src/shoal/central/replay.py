@@ -16,12 +16,11 @@ from shoal.client.sender import CHUNK_BYTES, send_chunks
 from shoal.deploy.local import cluster as local
 from shoal.deploy.local.replay import drive, is_one_refresh, whole_result
 from shoal.deploy.settings import DEFAULT_NODES
-from shoal.records.readers.files import BadFile, Chunk, chunks
+from shoal.records.readers.files import Inputs
 from shoal.records.readers.layout import Layout
-from shoal.records.readers.rows import OnNote
+from shoal.records.readers.remarks import OnNote
 from shoal.records.workers import usable_cores
 from shoal.refresh.result import Result
-from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note, progress
 from shoal.windows.settings import LEAST_LANES
 
@@ -42,11 +41,14 @@ class _Input:
     path: str
     copy: IO[bytes] | None = None
 
-    def chunks(self, layout: Layout, on_note: OnNote) -> Iterator[Chunk]:
-        if self.copy:
-            os.lseek(self.copy.fileno(), 0, os.SEEK_SET)  # outside Linux, opening /dev/fd shares this position
-        read = chunks(self.path, CHUNK_BYTES, layout, lambda line: on_note(line.replace(self.path, self.name)))
-        return (dataclasses.replace(chunk, source=self.name) for chunk in read)
+
+def _chunks(inputs: Sequence[_Input], layout: Layout, on_note: OnNote) -> Inputs:
+    for each in inputs:
+        if each.copy:
+            os.lseek(each.copy.fileno(), 0, os.SEEK_SET)  # outside Linux, opening /dev/fd shares this position
+    return Inputs(
+        [each.path for each in inputs], CHUNK_BYTES, layout, on_note, {each.path: each.name for each in inputs}
+    )
 
 
 @contextlib.contextmanager
@@ -60,11 +62,7 @@ def _rereadable(path: str) -> Iterator[_Input]:
         with open(0 if path == "-" else path, "rb", closefd=path != "-") as pipe:
             shutil.copyfileobj(pipe, copy)
         copy.flush()
-        reopened = f"/dev/fd/{copy.fileno()}"
-        try:
-            yield _Input(name, reopened, copy)
-        except BadFile as error:
-            raise CommandError(str(error).replace(reopened, name)) from None
+        yield _Input(name, f"/dev/fd/{copy.fileno()}", copy)
 
 
 def fitting_nodes(sightings: int, cores: int) -> int:
@@ -75,7 +73,7 @@ def fitting_nodes(sightings: int, cores: int) -> int:
 
 def _on_cluster(inputs: Sequence[_Input], layout: Layout, nodes: int | None) -> tuple[Result, int]:
     with progress("finding the files' first and last times"):
-        counts = survey(chunk for each in inputs for chunk in each.chunks(layout, lambda _: None))
+        counts = survey(_chunks(inputs, layout, lambda _: None))
     settings, start, end = plan_for(counts)
     nodes = nodes or fitting_nodes(counts.total(), usable_cores())
     settings = msgspec.structs.replace(settings, lanes=max(settings.lanes, nodes))
@@ -84,7 +82,7 @@ def _on_cluster(inputs: Sequence[_Input], layout: Layout, nodes: int | None) -> 
         settings = msgspec.structs.replace(settings, every_s=2 * end)
 
     async def replay(cluster: Cluster) -> tuple[Result, int]:
-        sent = await send_chunks(cluster, (chunk for each in inputs for chunk in each.chunks(layout, note)))
+        sent = await send_chunks(cluster, _chunks(inputs, layout, note))
         return await whole_result(cluster, settings, start, end), sent.rejected
 
     with local.temporary(nodes, **msgspec.structs.asdict(settings)) as running:

@@ -8,7 +8,10 @@ from shoal.records.readers.layout import FIELDS, Layout
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
-        "files", nargs="+", metavar="FILE", help="JSON Lines, JSON or CSV, maybe gzipped; - is standard input"
+        "files",
+        nargs="+",
+        metavar="FILE",
+        help="JSON Lines, JSON or CSV, maybe gzipped, or an export's folder; - is standard input",
     )
     add = parser.add_argument_group("exports from other programs").add_argument
     add(
@@ -19,12 +22,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="FIELD=NAME,...",
         help=f"the column or JSON field that holds each of {', '.join(FIELDS)}, as in user=author.id,text=Content",
     )
-    add("--room", help="the room of rows that name none (default: empty)")
+    add("--room", help="the room of rows that name none (default: the one that the export gives, or empty)")
+    add("--room-from", choices=("file", "folder"), help="take the room of such rows from the name of this")
     add("--day-order", choices=("dmy", "mdy"), help="how to read 01/02/2026 (default: as the file's other dates show)")
 
 
 def layout(arguments: argparse.Namespace) -> Layout:
-    return Layout(dict(arguments.map), arguments.room, arguments.day_order)
+    return Layout(dict(arguments.map), arguments.room, arguments.day_order, arguments.room_from)
 
 
 def _pairs(text: str) -> list[tuple[str, str]]:

@@ -32,6 +32,7 @@ typedef struct {
     double latest_s;
     PyObject *epoch_seconds;
     Folding folding;
+    int refuses_padding;
 
     const uint8_t *end;
     uint8_t *spare;
@@ -140,11 +141,20 @@ static bool read_line(Parser *parser, const uint8_t **place) {
 
 /* ---- From its values to a record ---- */
 
+/* Whether the text starts or ends with white space or a no-break space. */
+static inline bool is_padded(Span text) {
+    if (!text.size) return false;
+    const uint8_t *last = text.at + text.size - 1;
+    return Py_ISSPACE(*text.at) || Py_ISSPACE(*last) ||
+           (text.size > 1 && (!memcmp(text.at, "\u00a0", 2) || !memcmp(last - 1, "\u00a0", 2)));
+}
+
 /* Leaves the field's string in its `text`. A data frame writes a column of integers that has gaps as whole floats. */
 static inline bool make_string(Parser *parser, int field, bool is_optional) {
     Value *value = &parser->values[field];
     switch (value->kind) {
-    case STRING: return true;
+    case STRING:
+        return !parser->refuses_padding || field == TEXT || !is_padded(value->text) || fails(parser, "padded", field);
     case ABSENT: value->text = (Span){(const uint8_t *)"", 0}; return is_optional || fails(parser, "missing", field);
     case INTEGER: return value->text.size <= (size_t)parser->longest_name || fails(parser, "digits", field);
     default:
@@ -343,9 +353,9 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     PyObject *body, *parsed = NULL;
     long long first_line;
     Parser parser = {0};
-    if (!PyArg_ParseTuple(args, "SL(nnndOOO)", &body, &first_line, &parser.longest_line, &parser.longest_name,
+    if (!PyArg_ParseTuple(args, "SL(nnndOOO)p", &body, &first_line, &parser.longest_line, &parser.longest_name,
                           &parser.longest_text, &parser.latest_s, &parser.epoch_seconds, &parser.folding.fold,
-                          &parser.folding.starts_piece))
+                          &parser.folding.starts_piece, &parser.refuses_padding))
         return NULL;
     const uint8_t *start = (const uint8_t *)PyBytes_AS_STRING(body); /* bytes always end in a zero */
     size_t size = PyBytes_GET_SIZE(body);

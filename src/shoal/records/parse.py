@@ -98,6 +98,7 @@ _REASONS = {
     "must": '"{field}" must be {rule}',
     "digits": f'"{{field}}" has more than {LONGEST_NAME:,} digits',
     "missing": '"{field}" is missing; a message needs id, ts, room, user and text, and an alias ts, user and same_as',
+    "padded": '"{field}" starts or ends with a space',
     "both": 'the line has both "same_as" and "text"; send the alias and the message as two records',
     "neither": '"{field}" must be {rule}; if this is a message, its "text" is missing',
 }
@@ -106,9 +107,9 @@ _SURROGATE = re.compile(rb"\\u[dD][89a-fA-F]")
 _check_syntax = msgspec.json.Decoder(msgspec.defstruct("_Line", [(name, Any, None) for name in _MUST_BE])).decode
 
 
-def parse(body: bytes, first_line: int = 1) -> Parsed:
-    """Blank lines are skipped, but numbered."""
-    blob, rows, relay_names, problems = lines.parse(body, first_line, _RULES)
+def parse(body: bytes, first_line: int = 1, *, refuses_padding: bool = False) -> Parsed:
+    """Blank lines are skipped, but numbered. A file's reader `refuses_padding` to find the names that it must trim."""
+    blob, rows, relay_names, problems = lines.parse(body, first_line, _RULES, refuses_padding)
     rejected = [RejectedLine(number, _reason(problem, detail)) for number, problem, detail in problems]
     return Parsed(blob, np.frombuffer(rows, ROW), relay_names, rejected)
 

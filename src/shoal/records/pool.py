@@ -18,7 +18,7 @@ from shoal.native import blobs
 from shoal.native.copies import distinct
 from shoal.records.parse import parse
 from shoal.records.periods import by_period
-from shoal.records.readers.files import Chunk, converted, converter_for
+from shoal.records.readers.files import Chunk, Inputs, converted
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.receipt import RejectedLine
@@ -105,20 +105,20 @@ def _every_chunk_dealt(
     workers: Workers, paths: Sequence[str], layout: Layout, deal: Callable[[tuple[int, Chunk]], _Dealt]
 ) -> Iterator[_Dealt]:
     """Parsing is left to the workers, so a rare line that needs converting comes back from one."""
-    converters = [converter_for(path, CHUNK_BYTES, layout) for path in paths]
-    by_source, numbers = {each.source: each for each in converters}, itertools.count()
-    every_chunk = (chunk for pair in zip(paths, converters, strict=True) for chunk in converted(*pair, samples=True))
+    inputs = Inputs(paths, CHUNK_BYTES, layout)
+    by_source, numbers = {each.source: each for each in inputs.converters.values()}, itertools.count()
+    every_chunk = (chunk for pair in inputs.converters.items() for chunk in converted(*pair, samples=True))
     for dealt in workers.map(deal, enumerate(every_chunk), lambda each: len(each[1].body)):
         yield dealt
         if dealt.unconverted:
             again = JsonLines(by_source[dealt.source]).converted(dealt.unconverted)
             yield from (deal((next(numbers), chunk)) for chunk in again)
-    yield from (deal((next(numbers), chunk)) for each in converters for chunk in each.finish())
+    yield from (deal((next(numbers), chunk)) for chunk in inputs.finish())
 
 
 def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
     number, chunk = numbered
-    parsed = parse(chunk.body)
+    parsed = parse(chunk.body, refuses_padding=chunk.is_sampled)
     hands = [list[bytes]() for _ in range(lanes)]
     dealt, sighted = parsed.deal((parsed.name_hash % np.uint64(lanes)).view(np.int64), parsed.spans(window_s))
     for (lane, _), blob in dealt:

@@ -8,6 +8,7 @@ import msgspec
 from shoal.cli import files, options, render
 from shoal.client.rejects import Rejects
 from shoal.deploy.settings import DEFAULT_NODES
+from shoal.records.readers.folders import files_in
 from shoal.records.readers.layout import Layout
 from shoal.refresh.result import Result
 from shoal.runtime.signals import stop_on_signals
@@ -32,12 +33,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
     layout = files.layout(arguments)
+    paths = files_in(arguments.files, layout)
     if arguments.central:
-        result, rejected = _centrally(arguments.files, layout)
+        result, rejected = _centrally(paths, layout)
     else:
         from shoal.central.replay import replayed_result  # as below, but for HTTP and certificates
 
-        result, rejected = replayed_result(arguments.files, layout, arguments.nodes)
+        result, rejected = replayed_result(paths, layout, arguments.nodes)
     if rejected:
         note(f"{counted(rejected, 'line')} rejected")
     if not result.messages:

@@ -13,7 +13,8 @@ from shoal.client.cluster import Cluster
 from shoal.client.feeds.delivery import run_feed, usual_spool
 from shoal.client.feeds.follow import follow
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
-from shoal.records.readers.files import chunks
+from shoal.records.readers.files import Inputs
+from shoal.records.readers.folders import files_in
 from shoal.runtime.errors import CommandError
 
 FIRST_CONTACT_S = 30.0
@@ -51,14 +52,14 @@ def print_sent(sent: Sent, arguments: argparse.Namespace) -> None:
 
 
 async def _send(arguments: argparse.Namespace) -> Sent:
-    for path in arguments.files:
-        if path != "-" and (os.path.isdir(path) or not os.access(path, os.R_OK)):
+    layout = files.layout(arguments)
+    paths = files_in(arguments.files, layout)
+    for path in paths:
+        if path != "-" and not os.access(path, os.R_OK):
             raise CommandError(f"{path} is not a file that can be read; nothing was sent")
     async with Cluster.open(arguments.cluster) as cluster:
         await cluster.save(b"", patience_s=min(arguments.timeout, FIRST_CONTACT_S))
-        layout = files.layout(arguments)
-        every_chunk = (chunk for path in arguments.files for chunk in chunks(path, CHUNK_BYTES, layout))
-        return await send_chunks(cluster, every_chunk, patience_s=arguments.timeout)
+        return await send_chunks(cluster, Inputs(paths, CHUNK_BYTES, layout), patience_s=arguments.timeout)
 
 
 async def _follow(arguments: argparse.Namespace) -> Sent:

@@ -16,6 +16,7 @@ from shoal.client.sender import CHUNK_BYTES
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
+from shoal.records.readers.remarks import Remarks
 from shoal.records.readers.rows import Converter
 from shoal.records.receipt import RejectedLine
 from shoal.runtime.errors import CommandError
@@ -55,7 +56,7 @@ class LogFollower:
         if path.suffix.lower() in (".csv", ".tsv", *PACKED_SUFFIXES):
             raise CommandError(f"--follow reads plain JSON Lines; send {path} without it")
         self._path, self._spool = path, spool
-        self._json_lines = JsonLines(Converter(str(path), layout, CHUNK_BYTES, note))
+        self._json_lines = JsonLines(Converter(str(path), layout, CHUNK_BYTES, Remarks(note)))
         self._rotated = rotated_names(path)
         self._files: dict[int, LogFile] = {}  # by inode
         self._live: LogFile | None = None

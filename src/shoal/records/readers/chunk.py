@@ -10,6 +10,10 @@ class BadFile(OSError):
     """A file that cannot be read, or not without guessing. The message names the file and the cause."""
 
 
+class NoMessages(BadFile):
+    """A sound file whose rows lack the fields of a message."""
+
+
 @dataclass(frozen=True)
 class Chunk:
     """Whole JSON Lines, perhaps none, and the lines of the file near them that could not become one.

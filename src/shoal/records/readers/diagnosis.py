@@ -3,9 +3,9 @@
 from collections.abc import Iterator
 
 from shoal.records.parse import parse
-from shoal.records.readers.chunk import BadFile, Chunk
+from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
 from shoal.records.readers.jsonlines import sample
-from shoal.records.readers.rows import OnNote
+from shoal.records.readers.remarks import Remarks
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import Message, decode
 
@@ -13,7 +13,7 @@ NAMED_SINGLY = 3  # so few bad lines are reported as in any other file
 HOPELESS_FILE, HOPELESS_PIPE = 100_000, 100  # bad lines before the first good one; a pipe may never end
 
 
-def diagnosed(source: str, chunks: Iterator[Chunk], hopeless: int, on_note: OnNote) -> Iterator[Chunk]:
+def diagnosed(source: str, chunks: Iterator[Chunk], hopeless: int, remarks: Remarks) -> Iterator[Chunk]:
     """The same chunks. From the first message with a text on, they cost nothing."""
     bad, held, readable, blank = list[RejectedLine](), list[Chunk](), False, False
     for chunk in chunks:
@@ -39,11 +39,16 @@ def diagnosed(source: str, chunks: Iterator[Chunk], hopeless: int, on_note: OnNo
         first = min(bad, key=lambda each: each.line)
         if all("not a JSON object; write" in each.reason or "UTF-8" in each.reason for each in bad[:HOPELESS_PIPE]):
             raise BadFile(f"{source} is not JSON Lines, JSON, or CSV with a header row, in UTF-8")
-        raise BadFile(
+        raise (NoMessages if all(map(is_no_message, bad)) else BadFile)(
             f"{source} has no line that can be read, of {len(bad):,} tried. Line {first.line}: {first.reason}"
         )
     if blank:
-        on_note(f"warning: every text in {source} is empty, so it can show no group; --map text=NAME names the texts")
+        remarks.without_text.append(source)
+
+
+def is_no_message(rejected: RejectedLine) -> bool:
+    """Whether the row is of some other kind, as opposed to a message with a fault."""
+    return any(words in rejected.reason for words in ("has no field named", "is missing", "item is not a JSON object"))
 
 
 def _has_text(records: list[bytes]) -> bool:

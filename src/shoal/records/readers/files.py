@@ -5,7 +5,7 @@ import io
 import os
 import select
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -16,11 +16,13 @@ from shoal.records.readers.chunk import BadFile, Chunk
 from shoal.records.readers.diagnosis import HOPELESS_FILE, HOPELESS_PIPE, diagnosed
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
-from shoal.records.readers.rows import Converter, OnNote
+from shoal.records.readers.overlaps import Overlaps
+from shoal.records.readers.remarks import OnNote, Remarks
+from shoal.records.readers.rows import Converter
 from shoal.records.receipt import RejectedLine
-from shoal.runtime.terminal import note
+from shoal.runtime.terminal import counted, note
 
-__all__ = ["GZIP_MARK", "BadFile", "Chunk", "chunks", "converted", "converter_for"]
+__all__ = ["GZIP_MARK", "BadFile", "Chunk", "Inputs", "chunks", "converted"]
 
 GZIP_MARK = b"\x1f\x8b"
 _GZIP_FORMAT = 16 + zlib.MAX_WBITS
@@ -34,24 +36,61 @@ _OTHER_FORMATS = {
 }
 
 
-def chunks(path: str, size_bytes: int, layout: Layout = OWN_LAYOUT, on_note: OnNote = note) -> Iterator[Chunk]:
-    """Bodies of at most `size_bytes`, but for a longer single line. A pipe yields whatever has arrived."""
-    return converted(path, converter_for(path, size_bytes, layout, on_note))
+class Inputs:
+    """Files that are read together. A chunk is at most `size_bytes`, but for a longer single line.
+
+    `names` says what to call a file that the user knows by another name than its path.
+    """
+
+    def __init__(
+        self,
+        paths: Sequence[str],
+        size_bytes: int,
+        layout: Layout = OWN_LAYOUT,
+        on_note: OnNote = note,
+        names: Mapping[str, str] | None = None,
+    ) -> None:
+        names, paths = {"-": "standard input", **(names or {})}, list(dict.fromkeys(paths))
+        self._remarks, self._size_bytes = Remarks(on_note), size_bytes
+        self._overlaps = Overlaps() if paths[1:] else None
+        self.converters = {
+            path: Converter(names.get(path, path), layout, size_bytes, self._remarks, self._overlaps) for path in paths
+        }
+
+    def __iter__(self) -> Generator[Chunk, None, None]:
+        for path, converter in self.converters.items():
+            yield from converted(path, converter)
+        yield from self.finish()
+
+    def finish(self) -> Iterator[Chunk]:
+        """What had to wait until every file had been read."""
+        for converter in self.converters.values():
+            yield from converter.finish()
+        self._remarks.sum_up()
+        if overlaps := self._overlaps:
+            yield from overlaps.further(self._size_bytes)
+            for count, outcome in ((overlaps.apart, "count apart, as in other rooms"), (overlaps.once, "count once")):
+                if count:
+                    rows = f"equal rows in several files {outcome} ({counted(count, 'row')})"
+                    self._remarks.on_note(f"{rows}; if each file is one room, give --room-from file")
 
 
-def converter_for(path: str, size_bytes: int, layout: Layout, on_note: OnNote = note) -> Converter:
-    return Converter("standard input" if path == "-" else path, layout, size_bytes, on_note)
+def chunks(
+    path: str, size_bytes: int, layout: Layout = OWN_LAYOUT, on_note: OnNote = note
+) -> Generator[Chunk, None, None]:
+    """One file's. A pipe yields whatever has arrived."""
+    return Inputs([path], size_bytes, layout, on_note).__iter__()
 
 
 def converted(path: str, converter: Converter, samples: bool = False) -> Iterator[Chunk]:
-    """The file's `chunks`. `samples` is as in `JsonLines`."""
-    source, on_note = converter.source, converter.on_note
+    """The file's own chunks. `samples` is as in `JsonLines`."""
+    source, remarks = converter.source, converter.remarks
     try:
         with open(0 if path == "-" else path, "rb", closefd=path != "-") as stream:
             os.set_blocking(stream.fileno(), True)  # or a quiet pipe would read as one that has ended
             read = _Unzipped(stream).read if stream.peek(2).startswith(GZIP_MARK) else partial(_arrived, stream)
             read_chunks = _as_json_lines(converter, read, samples)
-            yield from diagnosed(source, read_chunks, HOPELESS_FILE if stream.seekable() else HOPELESS_PIPE, on_note)
+            yield from diagnosed(source, read_chunks, HOPELESS_FILE if stream.seekable() else HOPELESS_PIPE, remarks)
     except BadFile:
         raise
     except (EOFError, zlib.error) as error:
@@ -114,6 +153,8 @@ def _as_json_lines(converter: Converter, read: Callable[[int], bytes], samples: 
     head = head.removeprefix(codecs.BOM_UTF8)
     if not head:
         return
+    if wrapping := documents.wrapping_of(head, converter.layout):
+        raise BadFile(f"{source} starts with {wrapping}, which JSON does not allow; remove it")
     named_csv = source.lower().removesuffix(".gz").endswith((".csv", ".tsv"))
     if documents.is_document(head, converter.layout):
         yield from documents.chunks(converter, head, read)

@@ -27,10 +27,10 @@ class JsonLines:
     def converted(self, chunk: Chunk, last: bool = False) -> Iterator[Chunk]:
         """`last` is as in `Converter.chunks`."""
         converter, sound = self._converter, set[int]()
-        if not converter.layout.names and converter.layout.room is None:
-            parsed = parse(sample(chunk.body)) if self._samples else None
+        if not converter.layout.names and not converter.layout.names_room:
+            parsed = parse(sample(chunk.body), refuses_padding=True) if self._samples else None
             if parsed is None or parsed.rejected or not len(parsed.rows):
-                parsed = parse(chunk.body)
+                parsed = parse(chunk.body, refuses_padding=True)
             if len(parsed.rows):
                 converter.has_ids = converter.has_rooms = True
             if not parsed.rejected:
@@ -43,7 +43,7 @@ class JsonLines:
             yield Chunk(chunk.source, b"", [], chunk.rejected)
         yield from converter.chunks(self._objects.rows(values), last)
         if last:
-            converter.tell_notices()
+            converter.remarks.sum_up()
 
 
 def sample(body: bytes) -> bytes:

@@ -5,17 +5,21 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
+from shoal.records.readers.paths import RoomFrom
+
 DayOrder = Literal["dmy", "mdy"]
 Places = dict[str, tuple[str, ...]]  # for each field, the names whose values are joined to give it
 
-# Best first, as Slack, Discord, Telegram, Twitch and YouTube exports name them. An id outlasts a name.
+# Best first, as Slack, Discord, Telegram, Twitch, YouTube, Matrix and Zulip exports name them.
+# An id outlasts a name.
 _SHOWN_NAMES = "username author.name author commenter.name from sender.name sender user.name"
 _USUAL_NAMES = {
-    "id": "id message_id msg_id comment_id",
-    "ts": "ts date_unixtime timestamp created_at created_utc published_at sent_at datetime date time",
+    "id": "id message_id msg_id comment_id event_id",
+    "ts": "ts date_unixtime timestamp origin_server_ts created_at created_utc published_at sent_at date_sent "
+    "datetime date time",
     "user": f"user user_id author.id author_channel_id commenter.id from_id sender_id {_SHOWN_NAMES} bot_id",
-    "text": "text content message.body message body comment",
-    "room": "room channel channel_name channel_id room_id chat_id",
+    "text": "text content content.body message.body message body comment",
+    "room": "room channel channel_name channel_id room_id chat_id recipient_name",
     "nick": f"nick {_SHOWN_NAMES} author.username",
     "relay": "relay",
     "same_as": "same_as",
@@ -30,12 +34,19 @@ class Layout:
     names: Mapping[str, str] = field(default_factory=dict)
     room: str | None = None
     day_order: DayOrder | None = None
+    room_from: RoomFrom | None = None
 
     def __post_init__(self) -> None:
         if unknown := sorted(self.names.keys() - FIELDS):
             raise ValueError(f"{unknown[0]!r} is not one of Shoal's fields: {', '.join(FIELDS)}")
         if self.day_order not in (None, "dmy", "mdy"):
             raise ValueError(f"the day order is dmy or mdy, not {self.day_order!r}")
+        if self.room_from not in (None, "file", "folder"):
+            raise ValueError(f"the room is from the file or the folder, not {self.room_from!r}")
+
+    @property
+    def names_room(self) -> bool:
+        return self.room is not None or self.room_from is not None
 
     def places(self, names: Collection[str]) -> Places:
         """Where a row with these names has each field. A field that it lacks is left out."""

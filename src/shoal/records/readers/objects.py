@@ -15,6 +15,7 @@ _NOTICES = {
     "type": ("service", "GuildMemberJoin", "ChannelPinnedMessage", "ThreadCreated", "RecipientAdd", "RecipientRemove"),
     "subtype": ("channel_join", "channel_leave", "group_join", "group_leave", "pinned_item"),
 }
+_MATRIX_MESSAGES = ("m.room.message", "m.sticker", "m.room.encrypted")
 
 
 class ObjectReader:
@@ -28,14 +29,15 @@ class ObjectReader:
         """Values that are bytes pass through. `room` is that of the document around the objects."""
         rows = [(number, self._row(number, value, room)) for number, value in numbered]
         self._converter.has_ids |= any(isinstance(row, dict) and row.get("id") is not None for _, row in rows)
-        self._converter.has_rooms |= any(isinstance(row, dict) and row.get("room") is not None for _, row in rows)
+        if not room:
+            self._converter.has_rooms |= any(isinstance(row, dict) and row.get("room") is not None for _, row in rows)
         return rows
 
     def _row(self, number: int, value: Any, room: str | None) -> Fields | RejectedLine | bytes:
         if not isinstance(value, dict):
             return value if isinstance(value, bytes) else RejectedLine(number, _NOT_AN_OBJECT)
-        if any(value.get(key) in kinds for key, kinds in _NOTICES.items()):
-            self._converter.notices += 1
+        if _is_notice(value):
+            self._converter.remarks.notices[self._converter.source] += 1
             return b""
         places = self._places.get(shape := tuple(value), {})
         fields = _fields(value, places)
@@ -47,7 +49,7 @@ class ObjectReader:
                 self._places[shape] = places
             self._converter.tell(places)
             fields = _fields(value, places)
-        if room and self._layout.room is None and fields.get("room") is None:
+        if room and not self._layout.names_room and fields.get("room") is None:
             fields["room"] = room
         return fields
 
@@ -58,6 +60,26 @@ class ObjectReader:
             if self._converter.has_ids or "id" in value:
                 return fields
         return RejectedLine(number, f"the record has {self._layout.advice(places, names, 'field')}")
+
+
+def _is_notice(value: dict[str, Any]) -> bool:
+    """In Matrix, that is any event but a message, and a message that has been redacted."""
+    if "origin_server_ts" in value and isinstance(kind := value.get("type"), str):
+        return kind not in _MATRIX_MESSAGES or value.get("content") == {}
+    return any(value.get(key) in kinds for key, kinds in _NOTICES.items())
+
+
+def is_chat(value: object, layout: Layout) -> bool:
+    return isinstance(value, dict) and (_is_notice(value) or is_message(value, layout))
+
+
+def has_room(value: object, layout: Layout) -> bool:
+    return isinstance(value, dict) and "room" in layout.places(list(_names(value, layout)))
+
+
+def advice_on(value: dict[str, Any], layout: Layout) -> str:
+    names = list(_names(value, layout))
+    return layout.advice(layout.places(names), names, "field")
 
 
 def is_message(value: object, layout: Layout) -> bool:

@@ -3,7 +3,7 @@
 import pickle
 import tempfile
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from decimal import Decimal
 from typing import IO, Any
 
@@ -14,15 +14,17 @@ from shoal.records.parse import NOT_UTF8
 from shoal.records.readers.cells import name_cell, time_cell
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.layout import DayOrder, Layout, Places, plain
+from shoal.records.readers.overlaps import Overlaps, made_id
+from shoal.records.readers.paths import room_in
+from shoal.records.readers.remarks import Remarks
 from shoal.records.receipt import RejectedLine
 from shoal.records.times import epoch_seconds
-from shoal.runtime.terminal import counted
 
 Fields = dict[str, Any]
 Row = tuple[int, Fields | RejectedLine | bytes]  # its number in the file; bytes are a line that needs no change
-OnNote = Callable[[str], object]
 
 REPEATS_WITHIN = 500_000  # rows; equal rows have equal times, so in an export they lie close together
+PADDING = " \t\n\v\f\r\u00a0"  # around a name, an id or a room, in any format; the parser looks for the same
 _NAMES = ("id", "user", "same_as", "room", "relay", "nick")
 
 
@@ -32,10 +34,12 @@ class Converter:
     Ids and rooms are supplied only for a file that has none, so in any other a row that lacks one is still rejected.
     """
 
-    def __init__(self, source: str, layout: Layout, size_bytes: int, on_note: OnNote) -> None:
-        self.source, self.layout, self.on_note = source, layout, on_note
+    def __init__(
+        self, source: str, layout: Layout, size_bytes: int, remarks: Remarks, overlaps: Overlaps | None = None
+    ) -> None:
+        self.source, self.layout, self.remarks, self._overlaps = source, layout, remarks, overlaps
         self.has_ids = self.has_rooms = False
-        self.notices = 0
+        self._room = room_in(source, layout.room_from) if layout.room is None else layout.room
         self.size_bytes = size_bytes
         self._orders: set[DayOrder] = set()
         self._undecided: IO[bytes] | None = None
@@ -48,13 +52,7 @@ class Converter:
         said = [f"{each} from {'+'.join(names)}" for each, names in guessed.items() if plain(names[0]) != plain(each)]
         if said and not self._told:
             self._told = True
-            self.on_note(f"{self.source}: reading {', '.join(said)}; --map changes that")
-
-    def tell_notices(self) -> None:
-        """Says how many were left out since it last did."""
-        if self.notices:
-            self.on_note(f"{self.source}: left out {counted(self.notices, 'notice')} of joins, leaves and pins")
-        self.notices = 0
+            self.remarks.reading(self.source, ", ".join(said))
 
     def chunks(self, rows: Iterable[Row], last: bool = False) -> Iterator[Chunk]:
         """Unless these are the `last` rows, one whose date reads in two ways is kept for `finish`."""
@@ -77,7 +75,6 @@ class Converter:
 
     def finish(self) -> Iterator[Chunk]:
         """The rows that waited for the whole file's day order."""
-        self.tell_notices()
         if file := self._undecided:
             self._undecided = None
             with file:
@@ -95,6 +92,9 @@ class Converter:
                     return b""
                 time = self._in_order(time, str(ts))
             fields["ts"] = time
+        for name in _NAMES:
+            if type(value := fields.get(name)) is str:
+                fields[name] = value.strip(PADDING)
         for name in _NAMES if Decimal in map(type, fields.values()) else ():
             if isinstance(value := fields.get(name), Decimal):
                 digits = name_cell(name, str(value))
@@ -102,10 +102,10 @@ class Converter:
         if not fields.get("same_as") and "text" in fields:
             if not isinstance(fields["text"], str):
                 fields["text"] = _flat_text(fields["text"])
-            if fields.get("room") in (None, "") and (self.layout.room is not None or not self.has_rooms):
-                fields["room"] = self.layout.room or ""
+            if fields.get("room") in (None, "") and (self.layout.names_room or not self.has_rooms):
+                fields["room"] = self._room
             if fields.get("id") in (None, "") and not self.has_ids and "ts" in fields:
-                fields["id"] = self._made_id(fields)
+                return self._with_made_id(number, fields)
         return _encode(fields) + b"\n"
 
     def _in_order(self, readings: Mapping[DayOrder, str], cell: str) -> str:
@@ -121,15 +121,19 @@ class Converter:
             raise ValueError(f'"ts" {cell:.40} is not a date in the order {order}')
         return readings[order]
 
-    def _made_id(self, fields: Fields) -> str:
-        """The same in any export that holds the row, and from any relay. A repeat of the row gets its own."""
-        said = [epoch_seconds(str(fields.get("ts"))), *(str(fields.get(name)) for name in ("room", "user", "text"))]
-        digest = xxhash.xxh3_64_intdigest(_encode(said))
+    def _with_made_id(self, number: int, fields: Fields) -> bytes:
+        """It is the same in any export that holds the row, and from any relay. A repeat of the row gets its own."""
+        ts = epoch_seconds(str(fields.get("ts")))
+        digest = xxhash.xxh3_64_intdigest(_encode([ts, *(str(fields.get(name)) for name in ("room", "user", "text"))]))
         key = hash((digest, str(fields.get("relay"))))
         if len(self._seen) >= REPEATS_WITHIN:
             self._seen_before, self._seen = self._seen, Counter()
         self._seen[key] = count = (self._seen[key] or self._seen_before[key]) + 1
-        return f"{digest:016x}-{count}"
+        fields["id"] = made_id(digest, count)
+        line = _encode(fields) + b"\n"
+        if self._overlaps and not fields.get("room") and not fields.get("relay"):
+            self._overlaps.note(self.source, number, digest, ts, str(fields["text"]), line)
+        return line
 
 
 _encode = msgspec.json.Encoder(decimal_format="number").encode

@@ -7,9 +7,9 @@ from dataclasses import dataclass
 
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
 from shoal.records.readers.cells import name_cell
-from shoal.records.readers.chunk import BadFile, Chunk
+from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
 from shoal.records.readers.layout import Layout, Places, joined, plain
-from shoal.records.readers.rows import Converter, Fields, Row
+from shoal.records.readers.rows import PADDING, Converter, Fields, Row
 from shoal.records.receipt import RejectedLine
 
 _DELIMITERS = ",;\t|"
@@ -112,7 +112,7 @@ def _find_header(source: str, lines: _Lines, layout: Layout) -> _Header:
             nearest = max(nearest, header, key=_Header.likeness)
     except csv.Error as error:
         raise BadFile(f"{source} has no header row: {error}") from error
-    raise BadFile(f"{source} has {layout.advice(nearest.places, nearest.names, 'column')}")
+    raise NoMessages(f"{source} has {layout.advice(nearest.places, nearest.names, 'column')}")
 
 
 def _rows(lines: _Lines, header: _Header) -> Iterator[Fields | RejectedLine | bytes]:
@@ -143,7 +143,7 @@ def _fields(cells: list[str], columns: dict[str, list[int]], names: list[str]) -
     for field, places in columns.items():
         if places[0] < len(cells):
             cell = cells[places[0]] if len(places) == 1 else joined([cells[at] for at in places if at < len(cells)])
-            fields[field] = cell if field == "text" else cell.strip()
+            fields[field] = cell if field == "text" else cell.strip(PADDING)
     if not any(map(str.strip, fields.values())):
         return None
     if "ts" in fields and cells[at := columns["ts"][0]].strip().lower() == names[at].lower():

@@ -1,0 +1,40 @@
+"""What the user is told about a set of files. Each thing is said once, however many files it is true of."""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+
+from shoal.runtime.terminal import counted
+
+OnNote = Callable[[str], object]
+
+MOST_READINGS = 3
+
+
+def some_files(sources: Collection[str]) -> str:
+    first, others = next(iter(sources)), len(sources) - 1
+    return f"{first} and {counted(others, 'other file')}" if others else first
+
+
+class Remarks:
+    def __init__(self, on_note: OnNote) -> None:
+        self.on_note = on_note
+        self.notices = Counter[str]()
+        self.without_text: list[str] = []
+        self._readings: set[str] = set()
+
+    def reading(self, source: str, columns: str) -> None:
+        if columns not in self._readings and len(self._readings) < MOST_READINGS:
+            self._readings.add(columns)
+            self.on_note(f"{source}: reading {columns}; --map changes that")
+
+    def sum_up(self) -> None:
+        """Says what has gathered since it last did."""
+        if self.notices:
+            count = counted(self.notices.total(), "notice")
+            self.on_note(f"{some_files(self.notices)}: left out {count} of joins, leaves and pins")
+        if self.without_text:
+            files = some_files(self.without_text)
+            self.on_note(
+                f"warning: every text in {files} is empty, so no words link its users; --map text=NAME names the texts"
+            )
+        self.notices, self.without_text = Counter(), []
