@@ -1,6 +1,6 @@
-"""Which of a version's groups a webhook should hear of, beyond those that are new."""
+"""Which alert a group is owed. Its key is the same each time that the same news is found, so each is sent once."""
 
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import xxhash
 
@@ -10,20 +10,17 @@ from shoal.detector.findings import Group
 AlertKind = Literal["group.new", "group.changed", "group.returned"]
 
 
-class Alert(NamedTuple):
-    """`key` is the same each time that the same news is found, so that it is told once."""
-
-    event: AlertKind
-    key: str
-
-
-def alert_about_known(report: Report, group: Group, oldest_version: int) -> Alert | None:
-    """A group ruled benign says something else, or one that only its verdict kept in memory is back."""
+def alert_key(report: Report, group: Group, oldest_version: int) -> str:
+    """The group's id, unless it was ruled benign and says something else, or only its verdict kept it known."""
     if (outdated := (report.outdated or {}).get(group.id)) and outdated.basis:
         news = f"{outdated.at} {outdated.basis.end} {outdated.basis.new_hosts(group)}"
-        return Alert("group.changed", f"{group.id}/{xxhash.xxh32_hexdigest(news.encode())}")
+        return f"{group.id}/changed/{xxhash.xxh32_hexdigest(news.encode())}"
     track, standing = report.tracking[group.id], (report.verdicts or {}).get(group.id)
-    is_forgotten = track.status == "returning" and (track.compared_with or 0) < oldest_version
-    if is_forgotten and standing and standing.verdict != "benign":
-        return Alert("group.returned", f"{group.id}/{report.end}")
-    return None
+    is_back = track.status == "returning" and (track.compared_with or 0) < oldest_version
+    if is_back and not (standing and standing.verdict == "benign"):
+        return f"{group.id}/returned/{report.end}"
+    return group.id
+
+
+def kind_of(key: str) -> AlertKind:
+    return "group.changed" if "/changed/" in key else "group.returned" if "/returned/" in key else "group.new"

@@ -15,7 +15,7 @@ from shoal.casework.filters import Filter
 from shoal.casework.history import History
 from shoal.detector.findings import Group
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.lead.casualties import CannotAnalyse
+from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result
 from shoal.refresh.work.tables import TooLarge

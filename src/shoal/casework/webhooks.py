@@ -10,6 +10,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from shoal.casework.alerts import AlertKind, alert_key, kind_of
 from shoal.casework.report import Report
 from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
@@ -65,7 +66,7 @@ class Progress(msgspec.Struct, frozen=True):
 class NewGroup(msgspec.Struct, kw_only=True):
     """The body of a call. `group` is as a report of that version shows it."""
 
-    event: Literal["group.new"] = "group.new"
+    event: AlertKind = "group.new"
     version: int
     start: int = msgspec.field(name="from")
     end: int = msgspec.field(name="to")
@@ -137,8 +138,7 @@ class Webhooks:
         known, waiting = dict.fromkeys(progress.known), {alert.key: alert for alert in progress.waiting}
         for group in report.groups:
             track = report.tracking[group.id]
-            if (key := _alert_key(report, group)) is None:
-                continue
+            key = alert_key(report, group, head.oldest)
             if key in known or (key == group.id and track.status != "new" and track.first_seen <= progress.since):
                 known.pop(key, None)
                 known[key] = None
@@ -180,16 +180,11 @@ class Webhooks:
         return await asyncio.to_thread(msgspec.json.decode, published.result, type=Result) if published else None
 
 
-def _alert_key(report: Report, group: Group) -> str | None:
-    """Names the alert that a group is owed, if any. Each is sent once."""
-    return group.id
-
-
 def _news(report: Report | None, alert: Alert) -> NewGroup | None:
     """None if its version has expired, or the allowlist now hides the group."""
     if report is None or not (shown := [group for group in report.groups if group.id == alert.group]):
         return None
-    return NewGroup(version=alert.version, start=report.start, end=report.end, group=shown[0])
+    return NewGroup(event=kind_of(alert.key), version=alert.version, start=report.start, end=report.end, group=shown[0])
 
 
 async def _post(session: aiohttp.ClientSession, url: str, key: str, news: NewGroup) -> str | None:

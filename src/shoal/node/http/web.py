@@ -4,6 +4,7 @@ import asyncio
 import gzip
 import io
 import logging
+import re
 import zlib
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
@@ -163,7 +164,7 @@ async def read_json(request: web.Request, shape: type[T]) -> T:
         request[BODY] = body = await read_body(request, MOST_JSON_BYTES)
         return msgspec.json.decode(body, type=shape)
     except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
-        raise Refusal(400, f"the body is not what this call takes: {error}") from error
+        raise Refusal(400, _own_words(error) or f"the body is not what this call takes: {error}") from error
 
 
 def read_parameters(request: web.Request, shape: type[T], repeated: str = "") -> T:
@@ -172,7 +173,14 @@ def read_parameters(request: web.Request, shape: type[T], repeated: str = "") ->
     try:
         return msgspec.convert(given, shape, strict=False)
     except msgspec.ValidationError as error:
-        raise Refusal(400, f"the parameters are not what this call takes: {error}") from error
+        if whole := re.match(r"Expected `int[^`]*`, got `str` - at `\$\.(\w+)`", str(error)):
+            raise Refusal(400, f"{whole[1]} must be a whole number, not {given[whole[1]]!r}") from error
+        raise Refusal(400, _own_words(error) or f"the parameters are not what this call takes: {error}") from error
+
+
+def _own_words(error: Exception) -> str | None:
+    """A shape's own check raises a ValueError that is already a plain sentence."""
+    return str(error.__cause__) if type(error.__cause__) is ValueError else None
 
 
 @web.middleware

@@ -23,12 +23,19 @@ class RuledGroups:
         self._revision, self._known = 0, list[Known]()
 
     async def read(self) -> list[Known]:
-        if (stamp := await self._ledger.get(STAMP)) and stamp.revision > self._revision:
-            entries, same = await asyncio.gather(self._ledger.scan(RULED, RULED + "~"), self._restored.read())
-            stored = (msgspec.json.decode(entry.value, type=Known) for entry in entries.values())
-            known = {(id := same.current(each.id)): replace(each, id=id) for each in stored}
-            if stamp.revision > self._revision:
-                self._revision, self._known = stamp.revision, list(known.values())
+        """Each under its current id."""
+        if (stamp := await self._ledger.get(STAMP)) is None:
+            return []
+        stored, same = await asyncio.gather(self._stored(stamp.revision), self._restored.read())
+        by_age = sorted(stored, key=lambda each: each.last_seen)
+        return list({(id := same.current(each.id)): replace(each, id=id) for each in by_age}.values())
+
+    async def _stored(self, revision: int) -> list[Known]:
+        if revision > self._revision:
+            entries = await self._ledger.scan(RULED, RULED + "~")
+            if revision > self._revision:
+                self._known = [msgspec.json.decode(entry.value, type=Known) for entry in entries.values()]
+                self._revision = revision
         return self._known
 
     async def note(self, result: Result, group: Group) -> None:

@@ -139,7 +139,7 @@ class Archive:
                     restored |= ids
         await self.restored.note(head.version, restored)
         unread = [each for each in (*memory.unread, *range(version + 1, head.version + 1)) if each >= head.oldest]
-        remembered = {each.id for each in memory.groups}
+        remembered = {*restored, *(each.id for each in memory.groups)}
         groups = [*memory.groups, *(each for each in ruled if each.id not in remembered)]
         return replace(memory, groups=groups, unread=unread[-MOST_UNREAD:])
 
