@@ -106,8 +106,8 @@ def _every_chunk_dealt(
 ) -> Iterator[_Dealt]:
     """Parsing is left to the workers, so a rare line that needs converting comes back from one."""
     inputs = Inputs(paths, CHUNK_BYTES, layout)
-    by_source, numbers = {each.source: each for each in inputs.converters.values()}, itertools.count()
-    every_chunk = (chunk for pair in inputs.converters.items() for chunk in converted(*pair, samples=True))
+    by_source, numbers = {each.source: each for _, each in inputs.converters}, itertools.count()
+    every_chunk = (chunk for pair in inputs.converters for chunk in converted(*pair, samples=True))
     for dealt in workers.map(deal, enumerate(every_chunk), lambda each: len(each[1].body)):
         yield dealt
         if dealt.unconverted:

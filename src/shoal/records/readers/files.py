@@ -50,21 +50,26 @@ class Inputs:
         on_note: OnNote = note,
         names: Mapping[str, str] | None = None,
     ) -> None:
-        names, paths = {"-": "standard input", **(names or {})}, list(dict.fromkeys(paths))
+        names = {"-": "standard input", **(names or {})}
         self._remarks, self._size_bytes = Remarks(on_note), size_bytes
-        self._overlaps = Overlaps() if paths[1:] else None
-        self.converters = {
-            path: Converter(names.get(path, path), layout, size_bytes, self._remarks, self._overlaps) for path in paths
-        }
+        self._overlaps = Overlaps() if len(set(paths)) > 1 else None
+        self.converters = list[tuple[str, Converter]]()
+        unread = set(paths)
+        for path in paths:
+            overlaps = self._overlaps if path in unread else None  # a file that is named twice adds nothing
+            unread.discard(path)
+            self.converters.append(
+                (path, Converter(names.get(path, path), layout, size_bytes, self._remarks, overlaps))
+            )
 
     def __iter__(self) -> Generator[Chunk, None, None]:
-        for path, converter in self.converters.items():
+        for path, converter in self.converters:
             yield from converted(path, converter)
         yield from self.finish()
 
     def finish(self) -> Iterator[Chunk]:
         """What had to wait until every file had been read."""
-        for converter in self.converters.values():
+        for _, converter in self.converters:
             yield from converter.finish()
         self._remarks.sum_up()
         if overlaps := self._overlaps:
