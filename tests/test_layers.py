@@ -20,6 +20,7 @@ LAYERS = [
     "node",
     "client",
     "deploy",
+    "backup",
     "central",
     "traffic",
     "cli",

@@ -45,6 +45,7 @@ def examples(cluster):
         "lookUp": (f"?group={group['id']}", None),
         "listMessages": (span, None),
         "listSeals": (span, None),
+        "readBackupSeals": (f"?lane=0&closed={END // 150}", None),
         "readObject": (f"?holders={','.join(window['holders'])}", None),
         "moveClock": ("", {"now": END + 903}),
         "addNode": ("", {"name": "n3", "url": cluster.url("n3")}),

@@ -6,7 +6,6 @@ import contextlib
 import heapq
 import io
 import math
-import os
 import random
 import ssl
 import time
@@ -19,7 +18,7 @@ import aiohttp
 import msgspec
 
 from shoal.access.revoked import refusing
-from shoal.client.manifest import read_manifest
+from shoal.client.manifest import read_manifest, token_in_use
 from shoal.client.revocations import Revocations
 from shoal.records.receipt import Receipt
 from shoal.runtime.errors import CommandError
@@ -85,7 +84,7 @@ class Cluster:
     async def open(cls, directory: str | Path) -> AsyncIterator["Cluster"]:
         """The cluster that `directory/cluster.json` describes. SHOAL_TOKEN overrides its token."""
         manifest = read_manifest(Path(directory))
-        token = os.environ.get("SHOAL_TOKEN", "").strip() or manifest.token
+        token = token_in_use(manifest)
         if not token or not token.isprintable():
             raise CommandError(f"no usable token: set SHOAL_TOKEN, or put one in {directory}/cluster.json")
         ca = None if manifest.ca is None else Path(directory) / manifest.ca

@@ -48,6 +48,10 @@ def read_manifest(directory: Path) -> Manifest:
     return manifest
 
 
+def token_in_use(manifest: Manifest) -> str:
+    return os.environ.get("SHOAL_TOKEN", "").strip() or manifest.token
+
+
 def write_private(path: Path, value: object) -> None:
     """Writes JSON that only its owner can read. A reader sees all of it or none."""
     draft = path.with_name(f".{path.name}.draft")

@@ -2,11 +2,11 @@
 
 import contextlib
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from shoal.access.table import first_secrets, first_tokens
+from shoal.access.table import Role, first_secrets, first_tokens
 from shoal.deploy.certificates import Authority
 from shoal.deploy.clients import write_clients
 from shoal.deploy.deployment import Deployment
@@ -28,11 +28,24 @@ class Placed(NamedTuple):
 def found(
     directory: Path, hosts: Sequence[Host], members: Sequence[Host], data: str, settings: Settings
 ) -> list[Placed]:
+    with drafting(directory) as draft:
+        return write_cluster(draft, hosts, members, data, settings, first_secrets(), Authority.create())
+
+
+def write_cluster(
+    draft: Path,
+    hosts: Sequence[Host],
+    members: Sequence[Host],
+    data: str,
+    settings: Settings,
+    secrets: Mapping[Role, str],
+    authority: Authority,
+) -> list[Placed]:
     """`members` are the hosts of etcd; with none, three are chosen. `data` is where each host keeps its data."""
     require_distinct(hosts)
     if not data or data.startswith("~"):
         raise CommandError("--data takes an absolute path, or one that starts at each host's folder")
-    etcd, secrets = _place_etcd(members or _spread(hosts), hosts), first_secrets()
+    etcd = _place_etcd(members or _spread(hosts), hosts)
     nodes = [Member(f"n{index}", host.url(), host.zone) for index, host in enumerate(hosts)]
     deployment = Deployment(
         data=data,
@@ -43,15 +56,13 @@ def found(
         nodes=nodes,
         names_used=len(nodes),
     )
-    with _drafting(directory) as draft:
-        authority = Authority.create()
-        authority.save(draft)
-        deployment.write(draft)
-        write_clients(draft, secrets, deployment.listed)
-        for node, host in zip(nodes, hosts, strict=True):
-            deployment.write_node(draft, node.name, host, authority)
-        for member, host in etcd:
-            deployment.write_member(draft, member.name, host, authority)
+    authority.save(draft)
+    deployment.write(draft)
+    write_clients(draft, secrets, deployment.listed)
+    for node, host in zip(nodes, hosts, strict=True):
+        deployment.write_node(draft, node.name, host, authority)
+    for member, host in etcd:
+        deployment.write_member(draft, member.name, host, authority)
     return etcd
 
 
@@ -93,12 +104,17 @@ def _home(wanted: Host, hosts: Sequence[Host]) -> Host:
 
 
 @contextlib.contextmanager
-def _drafting(directory: Path) -> Iterator[Path]:
+def drafting(directory: Path) -> Iterator[Path]:
     """All of it or none, and never over another cluster's keys."""
     if directory.exists() and any(directory.iterdir()):
         raise CommandError(f"{directory} is not empty; choose a new folder")
+    was_there = directory.exists()
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix=".draft-", dir=directory) as draft:
-        yield Path(draft)
-        for path in list(Path(draft).iterdir()):
-            path.rename(directory / path.name)
+    try:
+        with tempfile.TemporaryDirectory(prefix=".draft-", dir=directory) as draft:
+            yield Path(draft)
+            for path in list(Path(draft).iterdir()):
+                path.rename(directory / path.name)
+    finally:
+        if not was_there and not any(directory.iterdir()):
+            directory.rmdir()

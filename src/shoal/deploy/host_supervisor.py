@@ -12,7 +12,7 @@ from shoal.deploy.deployment import ETCD_FILE, NODE_FILE
 from shoal.deploy.etcd_config import etcd_program
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
-from shoal.runtime.heartbeat import DUMP_STACKS, Heartbeat
+from shoal.runtime.heartbeat import DUMP_STACKS, HeartbeatPipe
 from shoal.runtime.signals import Stopped, stop_on_signals
 from shoal.runtime.terminal import note
 
@@ -34,11 +34,11 @@ class Service:
     process: subprocess.Popen[bytes] | None = None
     start_at: float = 0.0
     pause_s: float = FIRST_PAUSE_S
-    heartbeat: Heartbeat | None = None
+    heartbeat: HeartbeatPipe | None = None
 
     def start(self, children: Children) -> None:
         argv = [sys.executable, "-P", "-m", "shoal", self.command, "--config", str(self.config), *self.once]
-        self.heartbeat = Heartbeat() if self.command == "node" else None
+        self.heartbeat = HeartbeatPipe() if self.command == "node" else None
         pipes = [self.heartbeat.pipe] if self.heartbeat else []
         self.process = children.start([*argv, *(f"--heartbeat={pipe}" for pipe in pipes)], None, pipes)
         self.start_at, self.once = time.monotonic(), ()

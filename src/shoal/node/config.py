@@ -26,6 +26,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     `settings`, `founders` and `first_tokens` make the cluster when the first node starts; then the ledger rules.
     A node that is not a founder needs its own `url`, and joins through `POST /v1/nodes`.
 
+    With a `seed`, the folder that `shoal restore` wrote for this node, the cluster is made from that instead.
+
     `peer_token` serves only without `tls`. Release 0.1.0 wrote `tokens`, in the clear, in place of `first_tokens`.
     """
 
@@ -43,6 +45,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     peer_token: str = ""
     settings: Settings
     founders: list[Member]
+    seed: str | msgspec.UnsetType = msgspec.UNSET
 
 
 def read_node_config(path: Path) -> NodeConfig:
@@ -55,6 +58,7 @@ def read_node_config(path: Path) -> NodeConfig:
     return replace(
         config,
         dir=located(config.dir),
+        seed=config.seed and located(config.seed),
         ledger=located(config.ledger) if isinstance(config.ledger, str) else config.ledger,
         tls=config.tls and Tls(*map(located, astuple(config.tls))),
         ledger_tls=config.ledger_tls and Tls(*map(located, astuple(config.ledger_tls))),

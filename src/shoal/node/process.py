@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import signal
+import ssl
 import time
 from pathlib import Path
 
@@ -19,11 +20,12 @@ from shoal.casework.service import Casework
 from shoal.casework.webhooks import Webhooks
 from shoal.ledger.interface import Ledger
 from shoal.ledger.opening import open_ledger
-from shoal.node import metrics, survey
+from shoal.node import metrics, seed, survey, upgrade
 from shoal.node.checkups import Checkups
 from shoal.node.config import NodeConfig
 from shoal.node.gauges import Gauges
 from shoal.node.http import access as api_access
+from shoal.node.http import backup as api_backup
 from shoal.node.http import casework as api_casework
 from shoal.node.http import cluster as api_cluster
 from shoal.node.http import console as api_console
@@ -44,10 +46,12 @@ from shoal.node.tls import client_context, serial_of, server_context
 from shoal.refresh.service import Refresher
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.tasks import first_done, keep_trying, together
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import KEY, Calendar
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import Member
 from shoal.windows.store.disk import Store
+
+OLDER_NODES_POLL_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -82,9 +86,19 @@ def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
     app = web.Application(middlewares=[errors_as_json])
     app[READINESS] = readiness
     app[api_peers.PEER_TOKEN] = config.peer_token
-    for api in (api_records, api_results, api_cluster, api_peers, api_access, api_casework, api_webhooks, api_console):
+    for api in (
+        api_records,
+        api_results,
+        api_cluster,
+        api_peers,
+        api_access,
+        api_casework,
+        api_webhooks,
+        api_backup,
+        api_console,
+    ):
         app.add_routes(api.routes)
-    app.on_response_prepare.extend([api_console.add_guards, audit_answer])
+    app.on_response_prepare.extend([api_console.add_guards, audit_answer, upgrade.tell_level])
     return app
 
 
@@ -98,7 +112,12 @@ async def _live(
     forker: Forker,
     readiness: Readiness,
 ) -> None:
-    calendar = Calendar(ledger)
+    calendar, tls = Calendar(ledger), client_context(config.tls) if config.tls else None
+    if config.seed:
+        readiness.waiting_for = f"{config.founders[0].name} to restore the ledger"
+        await seed.plant(Path(config.seed), ledger, store)
+    if await keep_trying(lambda: ledger.get(KEY), "read the ledger"):
+        await _outwait_older_nodes(calendar, tls, readiness)
     await keep_trying(lambda: calendar.join(config.settings, config.founders, time.time()), "read the ledger")
     while calendar.urls.get(me.name) != me.url:
         readiness.waiting_for = f"the roster to list {me.name} at {me.url}"
@@ -106,7 +125,7 @@ async def _live(
         await keep_trying(calendar.refresh, "read the ledger")
     await keep_trying(lambda: _open_gate(gate, config, me, ledger, calendar), "read the tokens")
 
-    dispatcher, tls = Dispatcher(), client_context(config.tls) if config.tls else None
+    dispatcher = Dispatcher()
     links = Links(
         lambda name: calendar.urls.get(name),
         dispatcher,
@@ -139,6 +158,16 @@ async def _live(
     )
     duties = *own_duties, *casework.duties(), *parts.access.duties(), *keeper.duties(), *refresher.duties()
     await first_done(keeper.until_retired(), together(duties))
+
+
+async def _outwait_older_nodes(calendar: Calendar, tls: ssl.SSLContext | None, readiness: Readiness) -> None:
+    while (await keep_trying(calendar.refresh, "read the ledger")).level < upgrade.FIRST_ROLLING_LEVEL:
+        if (name := await upgrade.older_node(calendar.urls, tls)) is None:
+            return
+        if readiness.waiting_for != (reason := f"{name} to stop, since it runs release 0.2.0 or earlier"):
+            readiness.waiting_for = reason
+            log.warning("This node is waiting for %s.", reason)
+        await asyncio.sleep(OLDER_NODES_POLL_S)
 
 
 async def _open_gate(gate: Gate, config: NodeConfig, me: Member, ledger: Ledger, calendar: Calendar) -> None:

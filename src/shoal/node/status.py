@@ -38,6 +38,7 @@ class Trouble(msgspec.Struct, frozen=True):
 class NodeStatus(msgspec.Struct, kw_only=True):
     """Counts are since the node started, and `memory_bytes` is its peak. `rejections` counts lines by reason.
 
+    `level` is the newest format level that its release can write.
     `refresh_failure` says why the node's last try at leading failed, until a version has been published since.
     `slow` says why the node is set aside: it keeps its copies, but has no seat or turn until it recovers.
     `untimely_relays` counts each relay's lines that were refused for their time, until five minutes pass with none.
@@ -47,6 +48,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     url: str
     state: Literal["up", "down", "draining"]
     release: str | None = None
+    level: int | None = None
     refresh_failure: str | None = None
     disk_full: bool = False
     shedding: bool = False

@@ -15,6 +15,7 @@ from shoal.refresh.lead import schedule
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import together
+from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.settings import Window
 
 MOST_SLOTS = 24
@@ -41,6 +42,7 @@ def own_status(parts: Parts) -> NodeStatus:
         url=keeper.me.url,
         state="draining" if keeper.name in keeper.calendar.placement().roster.draining else "up",
         release=__version__,
+        level=NEWEST_LEVEL,
         refresh_failure=parts.refresher.lead.setback,
         disk_full=keeper.disk.is_full(),
         shedding=keeper.backlog_queue.is_slowing,

@@ -50,7 +50,7 @@ class Queries:
         page = await self._keeper.calendar.refresh()
         settings = page.settings
         slots, closed_through = settings.slots(start, end), (page.closed + 1) * settings.window_s
-        kept_from = max(page.floor, page.closed + 1 - len(settings.slots(0, settings.retain_s)))
+        kept_from = max(page.floor, page.lost_before, page.closed + 1 - len(settings.slots(0, settings.retain_s)))
         if slots[-1] > page.closed:
             closes_at = slots.stop * settings.window_s + settings.grace_s
             wait_s = math.ceil(closes_at - self._keeper.liveness.now()) if settings.clock is None else 1

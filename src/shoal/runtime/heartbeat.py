@@ -6,7 +6,7 @@ import faulthandler
 import os
 import signal
 
-BEAT_EVERY_S = 1.0
+WRITE_EVERY_S = 1.0
 DUMP_STACKS = signal.SIGUSR1
 
 
@@ -17,10 +17,10 @@ async def keep_beating(pipe: int) -> None:
     while True:
         with contextlib.suppress(BlockingIOError, BrokenPipeError):  # the supervisor is paused, or gone
             os.write(pipe, b".")
-        await asyncio.sleep(BEAT_EVERY_S)
+        await asyncio.sleep(WRITE_EVERY_S)
 
 
-class Heartbeat:
+class HeartbeatPipe:
     """The supervisor's end. Silence is counted in its own looks, so a pause of the whole machine does not count."""
 
     def __init__(self) -> None:

@@ -73,6 +73,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     outages: tuple[Outage, ...] = ()
     slow: tuple[str, ...] = ()
     level: int = NEWEST_LEVEL
+    lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
 
     @property
     def avoided(self) -> frozenset[str]:
@@ -113,8 +114,9 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         settings = self.settings
         oldest = max(now, (self.closed + 1) * settings.window_s) - settings.retain_s
         end = settings.last_range_with(oldest)
-        if end is not None and not self.retains(end):
-            return end - settings.horizon_s + settings.every_s  # an earlier release kept up to a period less
+        if settings.slot(oldest) < self.range_floor if end is None else not self.retains(end):
+            first_end = self.range_floor * settings.window_s + settings.horizon_s  # after a restore, or release 0.1.0
+            return -(-first_end // settings.every_s) * settings.every_s - settings.horizon_s
         return oldest
 
     def open_to_late_records(self) -> tuple[int, ...]:
@@ -217,7 +219,7 @@ def _encode_roster(roster: Roster, before: Roster | None = None) -> bytes:
     return value
 
 
-def _roster_key(number: int) -> str:
+def roster_key(number: int) -> str:
     return f"roster/{number:08}"
 
 
@@ -243,7 +245,7 @@ class Calendar:
             floor = settings.floor_at(first * settings.window_s)
             page = Page(settings=settings, first=first, closed=first - 1, floor=floor, clock=settings.clock)
             roster = _encode_roster(Roster.founded(founders, settings.lanes))
-            await self._ledger.swap(KEY, 0, encode_page(page), {_roster_key(0): roster})
+            await self._ledger.swap(KEY, 0, encode_page(page), {roster_key(0): roster})
         await self.refresh()
         if self.roster.arrivals and self.roster.with_a_lane_each() != self.roster:
             await self.update_roster(Roster.with_a_lane_each)  # release 0.1.0 added nodes, but no lanes
@@ -345,7 +347,7 @@ class Calendar:
         """Also deletes the rosters that no slot uses. A node that needs one for an old page reads a newer page."""
         page = await self.update(lambda page: page.forgetting_below(floor))
         if page.oldest_roster:
-            await self._ledger.delete(_roster_key(0), _roster_key(page.oldest_roster))
+            await self._ledger.delete(roster_key(0), roster_key(page.oldest_roster))
 
     async def update_roster(self, change: Callable[[Roster], Roster]) -> None:
         while True:
@@ -356,7 +358,7 @@ class Calendar:
             away, slow = (tuple(name for name in some if name in names) for some in (page.away, page.slow))
             changed = replace(page, roster=page.roster + 1, away=away, slow=slow)
             value = _encode_roster(roster, self._rosters[page.roster])
-            if await self._swap(changed.with_lanes(len(roster.homes)), {_roster_key(changed.roster): value}):
+            if await self._swap(changed.with_lanes(len(roster.homes)), {roster_key(changed.roster): value}):
                 return
 
     async def _swap(self, page: Page, also: dict[str, bytes]) -> bool:
@@ -371,7 +373,7 @@ class Calendar:
         page = decode_page(entry.value)
         in_use = {(page.roster, page.away), *((span.roster, span.away) for span in page.opened)}
         for number in sorted({number for number, _ in in_use} - self._rosters.keys()):
-            roster = await self._ledger.get(_roster_key(number))
+            roster = await self._ledger.get(roster_key(number))
             if roster is None:
                 raise Unavailable(f"the ledger has no roster {number}")
             self._rosters[number] = msgspec.json.decode(roster.value, type=Roster)

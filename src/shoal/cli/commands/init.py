@@ -1,11 +1,12 @@
 """`shoal init`: the folders that run a cluster on real machines."""
 
 import argparse
+from collections.abc import Sequence
 from pathlib import Path
 
 from shoal.cli import options
-from shoal.deploy.founding import found
-from shoal.deploy.hosts import NODE_PORT, parse_host, read_hosts
+from shoal.deploy.founding import Placed, found
+from shoal.deploy.hosts import NODE_PORT, Host, parse_host, read_hosts
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, note, table
 from shoal.windows.settings import CREW_SIZE
@@ -30,13 +31,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     hosts = [*map(parse_host, arguments.host), *(read_hosts(arguments.hosts) if arguments.hosts else [])]
+    require_hosts(hosts)
+    members, settings = [*map(parse_host, arguments.etcd or [])], options.settings_from(arguments, len(hosts))
+    say_next_steps(arguments.dir, len(hosts), found(arguments.dir, hosts, members, arguments.data, settings))
+    return 0
+
+
+def require_hosts(hosts: Sequence[Host]) -> None:
     if not CREW_SIZE <= len(hosts) <= options.MOST_NODES:
         raise CommandError(f"a cluster takes {CREW_SIZE} to {options.MOST_NODES:,} hosts, not {len(hosts):,}")
-    members, settings = [*map(parse_host, arguments.etcd or [])], options.settings_from(arguments, len(hosts))
-    etcd = found(arguments.dir, hosts, members, arguments.data, settings)
-    note(f"Wrote {counted(len(hosts), 'node')} and {counted(len(etcd), 'etcd member')} to {arguments.dir}.")
+
+
+def say_next_steps(directory: Path, nodes: int, etcd: Sequence[Placed]) -> None:
+    note(f"Wrote {counted(nodes, 'node')} and {counted(len(etcd), 'etcd member')} to {directory}.")
     rows = [(member.name, f"hosts/{host.folder}", member.client_url, member.peer_url) for member, host in etcd]
     print(table(("member", "folder", "clients", "peers"), rows))
-    note(f"Copy each folder in {arguments.dir / 'hosts'} to its host, and there run: shoal host FOLDER")
-    note(f"Then check the cluster with: shoal status --cluster {arguments.dir}")
-    return 0
+    note(f"Copy each folder in {directory / 'hosts'} to its host, and there run: shoal host FOLDER")
+    note(f"Then check the cluster with: shoal status --cluster {directory}")

@@ -12,6 +12,7 @@ from shoal.cli import options
 from shoal.cli.render import outage_lines, print_json
 from shoal.client.cluster import Cluster
 from shoal.node.status import NodeStatus, Status
+from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, moment, size, table
 
 PATIENCE_S = 8.0
@@ -27,7 +28,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     encoded = asyncio.run(_read(arguments.cluster))
-    status = msgspec.json.decode(encoded, type=Status)
+    try:
+        status = msgspec.json.decode(encoded, type=Status)
+    except msgspec.ValidationError as error:
+        raise CommandError(f"the cluster runs another release; use that release's command ({error})") from None
     if arguments.json:
         print_json(msgspec.Raw(encoded))
     else:

@@ -21,6 +21,7 @@ from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, note, progress
+from shoal.windows.settings import Settings
 
 STOP_GRACE_S = 5.0
 ROSTER_POLL_S = 2.0
@@ -129,7 +130,8 @@ def running(
             layout.take_tokens_from(configs)
             configs = layout.read()
         else:
-            configs, members = _make(layout, nodes or DEFAULT_NODES, given, etcd, ports)
+            nodes = nodes or DEFAULT_NODES
+            configs, members = make(layout, nodes, settings_for(nodes, **given), etcd, ports)
         manifest = layout.directory / FILE_NAME  # left alone until now, for nodes that were started from it
         manifest.unlink(missing_ok=True)
         stack.callback(manifest.unlink, missing_ok=True)
@@ -162,10 +164,9 @@ def _require_same(configs: list[NodeConfig], nodes: int | None, given: Mapping[s
         )
 
 
-def _make(
-    layout: LocalFolder, nodes: int, given: Mapping[str, Any], etcd: bool, ports: Ports
+def make(
+    layout: LocalFolder, nodes: int, settings: Settings, etcd: bool, ports: Ports
 ) -> tuple[list[NodeConfig], list[LocalMember]]:
-    settings = settings_for(nodes, **given)
     members = local_members(layout.etcd, ports.take_free(PORTS_NEEDED)) if etcd else []
     return layout.create(ports.take_free(nodes), settings, [member.url for member in members]), members
 

@@ -16,7 +16,7 @@ UNAUDITED = {
     "/metrics",
     "/v1/results",
 }
-EXPORTS = ("/v1/messages", "/v1/objects", "/v1/case")
+EXPORTS = ("/v1/messages", "/v1/objects", "/v1/case", "/v1/backup")
 REFUSED = (401, 403)
 
 
@@ -37,7 +37,9 @@ def note_call(request: web.Request, status: int | None) -> Event | None:
     route, is_read = resource.canonical if resource else request.path, action in ("read", "export")
     if status not in REFUSED and (route in UNAUDITED or (is_read and (status or 0) >= 400)):
         return None
-    in_bulk = status in REFUSED or route.startswith("/v1/objects")  # so that they are counted, and not listed
+    in_bulk = status in REFUSED or route.startswith(
+        ("/v1/objects", "/v1/backup/seals")
+    )  # so that they are counted, and not listed
     parts = parts_of(request)
     event = Event(
         at=round(time.time(), 6),

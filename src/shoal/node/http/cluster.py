@@ -5,9 +5,11 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
+from shoal.node import upgrade
 from shoal.node.http.web import Refusal, allow, json, read_json
 from shoal.node.listeners import ListenerReport
 from shoal.node.metrics import scrape
@@ -55,6 +57,25 @@ async def status(request: web.Request) -> web.Response:
 async def report_hearing(request: web.Request) -> web.Response:
     parts_of(request).listeners.note(report := await read_json(request, ListenerReport))
     return json(report)
+
+
+@routes.get("/v1/upgrade")
+@allow("admin")
+async def show_upgrade(request: web.Request) -> web.Response:
+    nodes = (await cluster_status(parts := parts_of(request))).nodes
+    return json(upgrade.described(parts.keeper.calendar.page.level, nodes))
+
+
+@routes.post("/v1/upgrade")
+@allow("admin")
+async def finish_upgrade(request: web.Request) -> web.Response:
+    nodes = (await cluster_status(parts := parts_of(request))).nodes
+    try:
+        level = upgrade.level_for_all(nodes)
+    except ValueError as error:
+        raise Refusal(409, f"the upgrade cannot be finished: {error}") from error
+    page = await parts.keeper.calendar.update(lambda page: replace(page, level=max(page.level, level)))
+    return json(upgrade.described(page.level, nodes))
 
 
 @routes.post("/v1/nodes")

@@ -14,13 +14,24 @@ from shoal.casework.history import Matches, Versions
 from shoal.casework.report import Report
 from shoal.casework.webhooks import Webhook
 from shoal.node.http.access import AuditAsked
-from shoal.node.http.casework import CaseAsked, EvidenceAsked, LookUp, Paging, ReportAsked, UndoAsked, VerdictAsked
+from shoal.node.http.backup import LaneAsked
+from shoal.node.http.casework import (
+    CaseAsked,
+    EvidenceAsked,
+    LookUp,
+    Paging,
+    ReportAsked,
+    UndoAsked,
+    VerdictAsked,
+)
 from shoal.node.http.cluster import Newcomers
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
 from shoal.node.http.webhooks import NewWebhook
 from shoal.node.listeners import ListenerReport
+from shoal.node.snapshot import Snapshot
 from shoal.node.status import Status
+from shoal.node.upgrade import Upgrade
 from shoal.records.receipt import Receipt
 from shoal.refresh.result import Result
 from shoal.windows.placement import Roster
@@ -115,6 +126,14 @@ OPERATIONS = [
               ADMIN, Roster, body=Newcomers),
     Operation("drainNode", "DELETE /v1/nodes/{name}", "Drain a node",
               ADMIN, Roster, errors=(400, 404)),
+    Operation("readUpgrade", "GET /v1/upgrade", "Read each node's release, and the cluster's format level",
+              ADMIN, Upgrade),
+    Operation("finishUpgrade", "POST /v1/upgrade", "Let the cluster write the formats that every node now has",
+              ADMIN, Upgrade, errors=(409,)),
+    Operation("readBackup", "GET /v1/backup", "Read the ledger but for its seals, with the objects that it points at",
+              ADMIN, Snapshot),
+    Operation("readBackupSeals", "GET /v1/backup/seals", "Read the same for one lane's retained windows",
+              ADMIN, Snapshot, query=LaneAsked),
     Operation("listTokens", "GET /v1/tokens", "List the tokens that work",
               ADMIN, list[ListedToken]),
     Operation("addToken", "PUT /v1/tokens/{token}", "Add a token, by the SHA-256 of a random secret",

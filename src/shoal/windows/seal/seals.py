@@ -14,6 +14,7 @@ from shoal.windows.seal.contents import digest_of, pack
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
 
+SEALS = "seal/"
 MOST_LATE_RUNS = 64
 LATE_PARTS_LEVEL = 3  # the format level from which a seal may have parts
 
@@ -124,7 +125,7 @@ def as_runs(slots: Sequence[int]) -> tuple[int | tuple[int, int], ...]:
 
 
 def _key(lane: int, slot: int) -> str:
-    return f"seal/{lane:05}/{max(slot, 0):012}"
+    return f"{SEALS}{lane:05}/{max(slot, 0):012}"
 
 
 async def change_holders(ledger: Ledger, item: S, change: Callable[[tuple[str, ...]], Sequence[str]]) -> S | None:

@@ -1,0 +1,74 @@
+"""Turns a backup's entries into the ledger of a new cluster, whose nodes may differ in number and address. No I/O."""
+
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.access import leavers
+from shoal.access.table import TABLE, AccessTable
+from shoal.backup.folder import Backup
+from shoal.refresh.archive.entries import HEAD, Head
+from shoal.windows.calendar import KEY, Outage, Page, Span, encode_page, roster_key
+from shoal.windows.placement import Placement, Roster
+from shoal.windows.settings import Member
+
+
+def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
+    return Placement(Roster.founded(nodes, backup.page.settings.lanes), ())
+
+
+def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
+    old = backup.snapshot.entries
+    entries = {key: value for key, value in old.items() if not key.startswith(("roster/", leavers.PREFIX))}
+    for holding in backup.snapshot.holdings:
+        holders = {"holders": placement.crews[holding.lane]}
+        entries[holding.key] = msgspec.json.encode(msgspec.json.decode(old[holding.key]) | holders)
+    head = msgspec.json.decode(old[HEAD], type=Head) if HEAD in old else Head()
+    return entries | {
+        KEY: encode_page(_page(backup, head)),
+        roster_key(0): msgspec.json.encode(placement.roster),
+        HEAD: msgspec.json.encode(_head(head, backup.has_messages)),
+        TABLE: msgspec.json.encode(access_table(backup)),
+    }
+
+
+def access_table(backup: Backup) -> AccessTable:
+    """Every old host is revoked, so that one which comes back cannot join the new cluster, or be taken for its node."""
+    entries = backup.snapshot.entries
+    table = msgspec.json.decode(entries[TABLE], type=AccessTable)
+    uses = (value for key, value in entries.items() if key.startswith(leavers.PREFIX))
+    serials = [*(msgspec.json.decode(use, type=leavers.Use).serial for use in uses), *table.members.values()]
+    return replace(table.barring_everywhere(serials), retired_members=())
+
+
+def _head(head: Head, has_messages: bool) -> Head:
+    """Without messages no range can be made again, so nothing is left to do."""
+    if has_messages:
+        return replace(head, lead="", claimed_for=0)
+    done = head.done
+    return Head(version=head.version, oldest=head.oldest, latest=head.latest, done=done, reviewed=done, rechecked=done)
+
+
+def _page(backup: Backup, head: Head) -> Page:
+    """Windows that the backup lacks must never read as sealed and empty.
+
+    So those before the next range expire, and the rest are shown as an outage. No query may start in either.
+    """
+    page = backup.page.forgetting_below(backup.snapshot.floor)
+    settings, kept_through = page.settings, page.closed
+    if not backup.has_messages:
+        if head.done:
+            page = page.forgetting_below(settings.slot(head.done + settings.every_s - 2 * settings.horizon_s))
+        page, kept_through = replace(page, lost_before=page.closed + 1), page.alias_floor - 1
+    outages, lost = (
+        page.outages,
+        list(page.opened_in(max(kept_through + 1, page.floor), settings.slot(backup.snapshot.now) + 1)),
+    )
+    if lost:
+        start, end = lost[0] * settings.window_s, int(backup.snapshot.now) + 1
+        start = min([start, *(each.start for each in outages if each.end >= start)])
+        outages = (*(each for each in outages if each.end < start), Outage(start, end))
+    kept = (span for span in page.opened if span.first <= kept_through) if backup.has_messages else ()
+    opened = tuple(Span(span.first, min(span.last, kept_through), 0, ()) for span in kept)
+    return replace(page, roster=0, away=(), slow=(), opened=opened, outages=outages)

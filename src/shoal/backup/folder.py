@@ -1,0 +1,105 @@
+"""A backup's folder: one file that describes it, written last, and a file for each stored object."""
+
+import os
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import zstandard
+
+from shoal.access.table import Role
+from shoal.node.seed import OBJECTS, file_name
+from shoal.node.snapshot import Snapshot
+from shoal.runtime.errors import CommandError
+from shoal.windows.calendar import KEY, Page, decode_page, roster_key
+from shoal.windows.levels import ReleaseTooOld
+from shoal.windows.placement import Roster
+from shoal.windows.store.interface import Copy
+
+FILE_NAME = "backup.json.zst"
+DRAFT = ".draft"
+
+
+class Backup(msgspec.Struct, kw_only=True):
+    """`secrets` are the operator's tokens, and `files` her authority and deployment, if her folder had them.
+
+    `lacking` has the digests of the objects that no node could give.
+    """
+
+    format: Literal[1] = 1
+    release: str
+    has_messages: bool
+    is_on_etcd: bool
+    secrets: dict[Role, str]
+    files: dict[str, bytes]
+    snapshot: Snapshot
+    lacking: list[str]
+
+    @property
+    def page(self) -> Page:
+        return decode_page(self.snapshot.entries[KEY])
+
+    @property
+    def roster(self) -> Roster:
+        return msgspec.json.decode(self.snapshot.entries[roster_key(self.page.roster)], type=Roster)
+
+
+class BackupFolder:
+    def __init__(self, path: Path) -> None:
+        self.path, self.file, self._objects = path, path / FILE_NAME, path / OBJECTS
+
+    def prepare(self, may_update: bool) -> None:
+        """A backup that was cut short goes on where it was."""
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if self.file.exists() and not may_update:
+            raise CommandError(f"{self.path} already holds a backup; choose a new folder, or give --update")
+        if {each.name for each in self.path.iterdir()} - {FILE_NAME, OBJECTS, DRAFT}:
+            raise CommandError(f"{self.path} holds other files; choose a new folder")
+        self._objects.mkdir(mode=0o700, exist_ok=True)
+
+    def path_of(self, copy: Copy) -> Path:
+        if not (copy.kind.isalpha() and copy.digest.isalnum()):
+            raise CommandError(f"{file_name(copy)!r} is not the name of an object")
+        return self._objects / file_name(copy)
+
+    def put(self, copy: Copy, blob: bytes) -> None:
+        _write(self.path_of(copy), self.path_of(copy).with_suffix(DRAFT), blob)
+
+    def finish(self, backup: Backup) -> int:
+        """Until now the folder's earlier backup was whole. Returns the folder's size in bytes."""
+        _sync(self._objects)
+        packed = zstandard.ZstdCompressor(write_checksum=True).compress(msgspec.json.encode(backup))
+        _write(self.file, self.path / DRAFT, packed)
+        _sync(self.path)
+        wanted = {self.path_of(copy) for each in backup.snapshot.holdings for copy in each.copies}
+        for path in set(self._objects.glob("*-*-*-*")) - wanted:
+            path.unlink()
+        return len(packed) + sum(path.stat().st_size for path in self._objects.iterdir())
+
+    def read(self) -> Backup:
+        try:
+            backup = msgspec.json.decode(zstandard.decompress(self.file.read_bytes()), type=Backup)
+            decode_page(backup.snapshot.entries[KEY])
+        except (FileNotFoundError, NotADirectoryError):
+            raise CommandError(f"{self.path} holds no finished backup: it has no {FILE_NAME}") from None
+        except (zstandard.ZstdError, msgspec.DecodeError) as error:
+            raise CommandError(f"{self.file} is damaged, or from a later release: {error}") from None
+        except ReleaseTooOld as error:
+            raise CommandError(f"this backup is from a later release: {error}") from None
+        return backup
+
+
+def _write(path: Path, draft: Path, content: bytes) -> None:
+    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+
+
+def _sync(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

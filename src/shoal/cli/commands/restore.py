@@ -1,0 +1,46 @@
+"""`shoal restore`: the folder of a new cluster that starts as a backup ended."""
+
+import argparse
+from pathlib import Path
+
+from shoal.backup.folder import BackupFolder
+from shoal.backup.restoring import old_hosts, restore_here, restore_on_hosts
+from shoal.cli import options
+from shoal.cli.commands.init import require_hosts, say_next_steps
+from shoal.deploy.hosts import parse_host, read_hosts
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import counted, moment, note
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("folder", type=Path, metavar="FOLDER", help="what `shoal backup` wrote")
+    parser.add_argument("--dir", type=Path, required=True, metavar="D", help="a new folder for the cluster")
+    add = parser.add_argument_group("where it runs (default: as the old cluster did)").add_argument
+    add("--nodes", type=options.node_count, metavar="N", help="on this machine, with this many nodes")
+    add("--host", action="append", default=[], metavar="HOST", help="on this host; give it for each")
+    add("--hosts", type=Path, metavar="FILE", help="on these hosts, one a line")
+    add("--etcd", action="append", default=[], metavar="HOST", help="a host that runs an etcd member; give 1, 3 or 5")
+    add("--data", default="", metavar="PATH", help="where hosts keep their data")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    backup = (folder := BackupFolder(arguments.folder)).read()
+    hosts = [*map(parse_host, arguments.host), *(read_hosts(arguments.hosts) if arguments.hosts else [])]
+    if not arguments.nodes:
+        hosts = hosts or old_hosts(backup)
+    if (arguments.nodes and hosts) or (not hosts and (arguments.etcd or arguments.data)):
+        raise CommandError("give --nodes for a cluster on this machine, or hosts with any --etcd and --data; not both")
+    restored = f"Restored the cluster as of {moment(backup.snapshot.now)}"
+    if hosts:
+        require_hosts(hosts)
+        members = [*map(parse_host, arguments.etcd)]
+        etcd = restore_on_hosts(backup, folder, arguments.dir, hosts, members, arguments.data)
+        note(f"{restored}. Each host must start with an empty data folder.")
+        say_next_steps(arguments.dir, len(hosts), etcd)
+    else:
+        nodes = arguments.nodes or len(backup.roster.members)
+        restore_here(backup, folder, arguments.dir, nodes, backup.is_on_etcd and not old_hosts(backup))
+        note(f"{restored}, with {counted(nodes, 'node')}. Start it with: shoal up --dir {arguments.dir}")
+    if backup.lacking:
+        note(f"The backup lacks {counted(len(backup.lacking), 'object')}, which the cluster will show as missing.")
+    return 0

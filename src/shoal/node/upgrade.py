@@ -1,0 +1,93 @@
+"""A cluster in the middle of an upgrade: which release each node runs, and when a newer node may take part."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import Sequence
+from typing import Literal
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from shoal.node.status import NodeStatus
+from shoal.runtime.terminal import some
+from shoal.windows.levels import NEWEST_LEVEL
+
+LEVEL_HEADER = "Shoal-Level"
+FIRST_ROLLING_LEVEL = 3  # nodes from before it cannot link with later ones
+PROBES_AT_ONCE = 16
+PROBE_S = 3.0
+MOST_NAMED = 5
+
+
+class NodeRelease(msgspec.Struct):
+    """`level` is the newest format level that the node can write. A node that is down has neither it nor `release`."""
+
+    name: str
+    release: str | None
+    level: int | None
+
+
+class Upgrade(msgspec.Struct):
+    """The cluster writes the formats of `level`. While `unfinished`, it can go back to the release before."""
+
+    level: int
+    state: Literal["finished", "unfinished"]
+    summary: str
+    nodes: list[NodeRelease]
+
+
+def level_for_all(nodes: Sequence[NodeStatus]) -> int:
+    """The newest level that every node can write. Raises ValueError with the reason if the nodes are not ready."""
+    if down := [node.name for node in nodes if node.level is None]:
+        raise ValueError(
+            f"the release of {some(down, MOST_NAMED)} is not known; start or drain the nodes that are down"
+        )
+    newest = max(node.level or 0 for node in nodes)
+    if behind := [node.name for node in nodes if node.level != newest]:
+        raise ValueError(f"the new release is not yet on {some(behind, MOST_NAMED)}")
+    return newest
+
+
+def described(level: int, nodes: Sequence[NodeStatus]) -> Upgrade:
+    listed = [NodeRelease(node.name, node.release, node.level) for node in nodes]
+    if all((node.level or level) == level for node in nodes):
+        return Upgrade(
+            level, "finished", f"The cluster writes format level {level}. Nothing is left to finish.", listed
+        )
+    try:
+        step = f"Run `shoal upgrade --finish` to raise it to {level_for_all(nodes)}."
+    except ValueError as reason:
+        step = f"It cannot be finished yet: {reason}."
+    summary = f"The cluster still writes format level {level}, so it can go back to the last release. {step}"
+    return Upgrade(level, "unfinished", summary, listed)
+
+
+async def tell_level(request: web.Request, response: web.StreamResponse) -> None:
+    if request.path == "/healthz":
+        response.headers[LEVEL_HEADER] = str(NEWEST_LEVEL)
+
+
+async def older_node(urls: dict[str, str], tls: ssl.SSLContext | None) -> str | None:
+    """The name of a running node that this one could not link with, unless it first finds a newer one at work.
+
+    Each side would take the other for dead. So the newer nodes wait, and write nothing, until the older have stopped.
+    """
+
+    async def probe(name: str) -> Literal["older", "at work"] | None:
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with session.get(urls[name] + "/healthz") as answer:
+                return "older" if LEVEL_HEADER not in answer.headers else "at work" if answer.ok else None
+        return None
+
+    names, connector = list(urls), aiohttp.TCPConnector(ssl=tls or True, force_close=True)
+    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=PROBE_S)) as session:
+        for first in range(0, len(names), PROBES_AT_ONCE):
+            asked = names[first : first + PROBES_AT_ONCE]
+            found = dict(zip(await asyncio.gather(*map(probe, asked)), asked, strict=True))
+            if "at work" in found:
+                return None
+            if "older" in found:
+                return found["older"]
+    return None
