@@ -24,7 +24,8 @@ pass the ledger's 1.5 MB. Now the first id gets the past, and the rest only the 
 Ids are matched by half of the members, or by keywords and half of the smaller group. So 11 members seen in one room took
 the id, and the verdict, of all 120. Letting a verdict apply to the 11 would need a stored query behind each such id, so it
 is refused: a room's group takes a published id only with equal members. Queries of whole ranges keep the loose match,
-since following a group through time is their purpose, but their pages send the analyst to the published group to rule.
+since following a group through time is their purpose. A verdict now [stores its query](cases-that-last.md), so the 11 can be
+ruled on under an id of their own.
 
 ## Filtering by room
 

@@ -66,6 +66,9 @@ def test_a_released_cluster_opens_whole(tmp_path, released, flags):
             assert holds(answer(new, "GET", path, token=tokens["analyst"]).json(), said), path
         evidence = answer(new, "GET", f"/v1/evidence?version=1&group={group}", token=tokens["admin"]).json()
         assert evidence["samples"]
+        (case,) = wait_for(lambda: answer(new, "GET", "/v1/cases").json(), "the old verdict's case")
+        assert (case["group"], case["version"], case["messages"]) == (group, 1, 90)
+        assert answer(new, "GET", f"/v1/verdicts/{group}").json()["rulings"][0]["basis"]["keywords"] == case["keywords"]
         answer(new, "POST", "/v1/records", json_lines([sighting("new", END + 20)]).encode(), token=tokens["relay"])
         answer(new, "POST", "/v1/clock", {"now": later + 2})
 

@@ -14,10 +14,11 @@ from shoal.ledger.calls import MOST_KEYS
 from shoal.ledger.interface import Entry, Ledger
 from shoal.records.parse import LONGEST_NAME
 from shoal.refresh.archive.restored import RestoredIds, SameGroups
+from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
 
 ALLOWLIST = "allowlist"
-VERDICTS = "verdict/"
+VERDICTS, BASES = "verdict/", "basis/"
 MOST_ALLOWLIST_BYTES = 1 << 20  # with the names taken off, this fits in one write to the ledger
 MOST_REMOVED_BYTES = 64 << 10
 MOST_RULINGS = 20  # each is under 13 kB, so a group's entry is under 260 kB
@@ -103,6 +104,13 @@ class _Stored(msgspec.Struct):
     format: Literal[1] = 1
 
 
+class _LaterBasis(msgspec.Struct):
+    """Found afterwards for the ruling given `at` this time. It is kept apart, so the verdicts' revision stays."""
+
+    at: int
+    basis: Basis
+
+
 class AllowlistChange(msgspec.Struct, forbid_unknown_fields=True):
     """Names to add, with the reason, and names to take off."""
 
@@ -161,6 +169,9 @@ def _merged(group: str, same: SameGroups, entries: Mapping[str, Entry]) -> Verdi
     rulings: list[Ruling] = []
     for past in sorted(pasts, key=lambda past: (bool(past[-1].verdict), (past[-1].restored or past[-1]).at, len(past))):
         rulings = [ruling for ruling in rulings if ruling not in past] + past
+    found = (entries[BASES + id].value for id in same.ids_of(group) if BASES + id in entries)
+    bases = {each.at: each.basis for each in (msgspec.json.decode(value, type=_LaterBasis) for value in found)}
+    rulings = [replace(r, basis=bases[r.at]) if r.verdict and not r.basis and r.at in bases else r for r in rulings]
     revision = sum(entry.revision for entry in own)
     return Verdicts(group, rulings[-MOST_RULINGS:], revision=revision, current_id=same.current(group))
 
@@ -200,8 +211,10 @@ class Decisions:
         self._ledger, self._restored, self._wall = ledger, restored, wall
 
     async def verdicts(self) -> list[Verdicts]:
-        entries, same = await self._ledger.scan(VERDICTS, VERDICTS + "~"), await self._restored.read()
+        entries, bases = await together(self._ledger.scan(prefix, prefix + "~") for prefix in (VERDICTS, BASES))
+        same = await self._restored.read()
         groups = sorted({id for key in entries for id in same.ids_of(key.removeprefix(VERDICTS))})
+        entries |= bases
         return [_merged(group, same, entries) for group in groups]
 
     async def verdicts_on(self, group: str) -> Verdicts:
@@ -241,12 +254,9 @@ class Decisions:
         return await self._change(group, seen, reverted)
 
     async def give_basis(self, group: str, ruling: Ruling, basis: Basis) -> None:
-        """For a standing verdict from a release that did not record one."""
-
-        def completed(old: Verdicts) -> list[Ruling] | None:
-            return [*old.rulings[:-1], replace(ruling, basis=basis)] if old.standing == ruling else None
-
-        await self._change(group, None, completed)
+        """For a verdict from an earlier release, or one that was given while its version could not be read."""
+        entry, value = await self._ledger.get(BASES + group), msgspec.json.encode(_LaterBasis(ruling.at, basis))
+        await self._ledger.swap(BASES + group, entry.revision if entry else 0, value)
 
     async def _change(
         self, group: str, seen: int | None, change: Callable[[Verdicts], list[Ruling] | None]
@@ -259,21 +269,23 @@ class Decisions:
                 return old
             if seen not in (None, old.revision):
                 raise _conflict(old)
-            first, *rest = sorted(entries) or [VERDICTS + group]
+            first, *rest = sorted(key for key in entries if key.startswith(VERDICTS)) or [VERDICTS + group]
             if len(rest) >= MOST_KEYS:
                 raise BadDecision(f"the group has verdicts under more than {MOST_KEYS} ids, too many to change")
             pasts = {first: rulings} | dict.fromkeys(rest, rulings[-1:])
             values = {key: msgspec.json.encode(_Stored(key.removeprefix(VERDICTS), pasts[key])) for key in pasts}
-            expected = entries[first].revision if entries else 0
+            expected = entries[first].revision if first in entries else 0
             if revision := await self._ledger.swap(first, expected, values[first], values):
                 return _merged(group, same, {key: Entry(value, revision) for key, value in values.items()})
 
     async def _stored(self, group: str) -> tuple[SameGroups, dict[str, Entry]]:
         """What each of the group's ids holds at one moment."""
         same = await self._restored.read()
-        keys = [VERDICTS + id for id in same.ids_of(group)]
-        entries = await self._ledger.scan(keys[0], keys[-1] + " ")
-        return same, {key: entries[key] for key in keys if key in entries}
+        ids = same.ids_of(group)
+        scans = await together(
+            self._ledger.scan(prefix + ids[0], f"{prefix}{ids[-1]} ") for prefix in (VERDICTS, BASES)
+        )
+        return same, {key: entry for scan in scans for key, entry in scan.items() if key.partition("/")[2] in ids}
 
     async def allowlist(self) -> Allowlist:
         return (await self._allowlist())[0]
