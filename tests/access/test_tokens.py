@@ -82,7 +82,7 @@ def test_a_node_that_is_cut_off_from_the_ledger_stops_taking_tokens():
 def test_a_metrics_token_shows_no_user(cluster, tmp_path):
     token = add(cluster, "prometheus", "metrics", "--dir", tmp_path / "client")
     assert statuses(cluster, token, "/metrics") == {200}
-    assert {each.path for each in OPERATIONS if "metrics" in each.roles} == {"/metrics", "/v1/status"}
+    assert {each.path for each in OPERATIONS if "metrics" in each.roles} == {"/metrics", "/v1/status", "/v1/nodes"}
     assert "HTTP 403" in shoal("versions", "--cluster", tmp_path / "client", status=1).stderr
 
 

@@ -101,5 +101,5 @@ def test_no_data_without_a_token_and_no_reading_for_relays():
 
     public = {path for (_, path), each in OPERATIONS.items() if not each["security"]}
     assert public == {"/", "/console/{file}", "/healthz", "/revoked", "/openapi.json"}
-    assert open_to("relay") == {("POST", "/v1/records"), ("POST", "/v1/listeners")}
+    assert open_to("relay") == {("POST", "/v1/records"), ("POST", "/v1/listeners"), ("GET", "/v1/nodes")}
     assert not {path for _, path in open_to("analyst")} & {"/v1/messages", "/v1/objects/{digest}"}

@@ -20,6 +20,8 @@ import msgspec
 from shoal.access.revoked import refusing
 from shoal.client.manifest import read_manifest, token_in_use
 from shoal.client.revocations import Revocations
+from shoal.client.roster import KnownNodes, Routes
+from shoal.node.addresses import Addresses
 from shoal.records.receipt import Receipt
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, note
@@ -77,6 +79,7 @@ class Cluster:
         self._session = session
         self._headers = {"Authorization": f"Bearer {token}"}
         self._nodes = [_Node(url.rstrip("/")) for url in urls]
+        self._spares: list[_Node] = []
         self._warned_at = -math.inf
 
     @classmethod
@@ -89,7 +92,14 @@ class Cluster:
             raise CommandError(f"no usable token: set SHOAL_TOKEN, or put one in {directory}/cluster.json")
         ca = None if manifest.ca is None else Path(directory) / manifest.ca
         async with cls.connect([node.url for node in manifest.nodes], token, ca, manifest.revoked) as cluster:
-            yield cluster
+            known = KnownNodes(Path(directory), manifest)
+            cluster._use(known.routes)
+            following = asyncio.create_task(known.follow(cluster._addresses, cluster._use))
+            try:
+                yield cluster
+            finally:
+                following.cancel()
+                await asyncio.wait([following])
 
     @classmethod
     @contextlib.asynccontextmanager
@@ -105,7 +115,7 @@ class Cluster:
                 yield cluster
             finally:
                 revocations.close()
-                for node in cluster._nodes:
+                for node in (*cluster._nodes, *cluster._spares):
                     if node.probe:
                         node.probe.cancel()
 
@@ -167,6 +177,21 @@ class Cluster:
                 trouble = str(error) or "it does not answer"
             self._note_failure(time.monotonic() - started, patience_s, f"{node.url}: {trouble}")
 
+    async def _addresses(self, unless: str) -> Addresses:
+        answer = await self.request("GET", "/v1/nodes", params={"unless": unless}, patience_s=QUIET_S)
+        return msgspec.json.decode(answer, type=Addresses)
+
+    def _use(self, routes: Routes) -> None:
+        known = {node.url: node for node in (*self._nodes, *self._spares)}
+
+        def nodes_at(urls: list[str]) -> list[_Node]:
+            return [known.get(url.rstrip("/")) or _Node(url.rstrip("/")) for url in urls]
+
+        self._nodes, self._spares = nodes_at(routes.usual), nodes_at(routes.spare)
+        self.urls = routes.usual
+        if self._revocations:
+            self._revocations.urls = [*routes.usual, *routes.spare]
+
     def _choose(self, first: int, tried: set[str]) -> _Node:
         """Leaves for last those that have failed lately.
 
@@ -175,6 +200,8 @@ class Cluster:
         now, (lap, seat) = time.monotonic(), divmod(first, len(self._nodes))
         across = (seat + len(self._nodes) // 2 + lap) % len(self._nodes)
         ring = [self._nodes[seat], *self._nodes[across:], *self._nodes[:across]]
+        turn = first % (len(self._spares) or 1)
+        ring += (*self._spares[turn:], *self._spares[:turn])
         return min(ring, key=lambda node: (node.url in tried, node.shunned_until > now))
 
     def _note_failure(self, waited_s: float, patience_s: float, trouble: str) -> None:

@@ -24,7 +24,7 @@ class Revocations:
     """A revoked host may itself be asked, and lie. So a certificate is refused if half of the answers list it."""
 
     def __init__(self, urls: Sequence[str], listed: Sequence[str]) -> None:
-        self._urls, self._known, self._doubted = urls, set(listed), set[str]()
+        self.urls, self._known, self._doubted = urls, set(listed), set[str]()
         self._learnt_at = -math.inf
         self._learning: asyncio.Task[None] | None = None
 
@@ -48,7 +48,7 @@ class Revocations:
         answers: list[set[str]] = []
         asked = [
             asyncio.create_task(_ask(session, url))
-            for url in random.sample(self._urls, min(NODES_ASKED, len(self._urls)))
+            for url in random.sample(self.urls, min(NODES_ASKED, len(self.urls)))
         ]
         try:
             for answer in asyncio.as_completed(asked):

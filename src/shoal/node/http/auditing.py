@@ -35,7 +35,8 @@ def note_call(request: web.Request, status: int | None) -> Event | None:
     request[NOTED] = True
     action, resource = _action(request), request.match_info.route.resource
     route, is_read = resource.canonical if resource else request.path, action in ("read", "export")
-    if status not in REFUSED and (route in UNAUDITED or (is_read and (status or 0) >= 400)):
+    shows_nothing = is_read and (route == "/v1/nodes" or (status or 0) >= 400)
+    if status not in REFUSED and (route in UNAUDITED or shows_nothing):
         return None
     in_bulk = status in REFUSED or route.startswith(
         ("/v1/objects", "/v1/backup/seals")
@@ -57,5 +58,6 @@ def note_call(request: web.Request, status: int | None) -> Event | None:
 
 def _action(request: web.Request) -> Action:
     if request.method in ("GET", "HEAD") or request.path == "/v1/queries":
-        return "export" if request.path.startswith(EXPORTS) or "format" in request.query else "read"
+        is_export = request.path.startswith(EXPORTS) and request.path != "/v1/cases"
+        return "export" if is_export or "format" in request.query else "read"
     return "ruling" if request.path.startswith("/v1/verdicts") else "change"

@@ -4,13 +4,15 @@ from collections.abc import Callable
 from typing import Any
 from urllib.parse import urlsplit
 
+import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
 from shoal.node import upgrade
-from shoal.node.http.web import Refusal, allow, json, read_json
+from shoal.node.addresses import Addresses
+from shoal.node.http.web import Refusal, allow, json, read_json, read_parameters
 from shoal.node.listeners import ListenerReport
 from shoal.node.metrics import scrape
 from shoal.node.parts import parts_of
@@ -76,6 +78,16 @@ async def finish_upgrade(request: web.Request) -> web.Response:
         raise Refusal(409, f"the upgrade cannot be finished: {error}") from error
     page = await parts.keeper.calendar.update(lambda page: replace(page, level=max(page.level, level)))
     return json(upgrade.described(page.level, nodes))
+
+
+class Unless(msgspec.Struct, forbid_unknown_fields=True):
+    unless: str = ""
+
+
+@routes.get("/v1/nodes")
+@allow("relay", "metrics", "analyst", "admin")
+async def list_nodes(request: web.Request) -> web.Response:
+    return json(Addresses.of(parts_of(request).keeper.calendar.roster, read_parameters(request, Unless).unless))
 
 
 @routes.post("/v1/nodes")

@@ -13,6 +13,7 @@ from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.report import Report
 from shoal.casework.webhooks import Webhook
+from shoal.node.addresses import Addresses
 from shoal.node.http.access import AuditAsked
 from shoal.node.http.backup import LaneAsked
 from shoal.node.http.casework import (
@@ -24,7 +25,7 @@ from shoal.node.http.casework import (
     UndoAsked,
     VerdictAsked,
 )
-from shoal.node.http.cluster import Newcomers
+from shoal.node.http.cluster import Newcomers, Unless
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
 from shoal.node.http.webhooks import NewWebhook
@@ -122,6 +123,8 @@ OPERATIONS = [
               ADMIN, "application/octet-stream", query=Holders, errors=(404,)),
     Operation("moveClock", "POST /v1/clock", "Move a replay clock forward",
               ADMIN, Clock, body=Clock),
+    Operation("listNodes", "GET /v1/nodes", "List the nodes' addresses, unless they still have this digest",
+              ("relay", *MONITORS), Addresses, query=Unless),
     Operation("addNode", "POST /v1/nodes", "Add nodes, or move a node's name to a new address",
               ADMIN, Roster, body=Newcomers),
     Operation("drainNode", "DELETE /v1/nodes/{name}", "Drain a node",
