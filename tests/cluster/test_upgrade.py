@@ -1,4 +1,4 @@
-"""A cluster that the last release made opens whole. That release is taken from the repository's history."""
+"""A cluster that an earlier release made opens whole. The releases are taken from the repository's history."""
 
 import asyncio
 import json
@@ -9,7 +9,7 @@ from shoal.client.cluster import Refused
 from shoal.deploy.local.ports import Ports
 from tests.support import site as sites
 from tests.support.cluster import call, json_lines, shoal, shoal_json, up, wait_for
-from tests.support.release import release_environment, require_release
+from tests.support.release import RELEASE_0_2, release_environment, require_release
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 
 
@@ -142,3 +142,56 @@ def test_a_node_that_the_release_added_gets_a_lane(tmp_path, released):
             *range(middle, END, 150)
         ]
         assert shoal_json("verify", "--cluster", folder)["ok"]
+
+
+@pytest.fixture(scope="module")
+def second_release(tmp_path_factory):
+    require_release(RELEASE_0_2)
+    return release_environment(tmp_path_factory.mktemp("second"), RELEASE_0_2)
+
+
+@pytest.mark.parametrize("flags", [[], ["--etcd"]], ids=["sqlite", "etcd"])
+def test_late_records_of_the_second_release_count_once_beside_newer_ones(tmp_path, second_release, flags):
+    """They are sealed by it, left unsealed by it, saved before the upgrade is finished, and saved after."""
+    folder, ends = tmp_path / "site", [END + 900 * period for period in range(5)]
+    punctual = [*chatter(100), *bots(1)]
+    late = [[sighting(f"late{turn}-{n}", START + 100 * n, f"late{turn}") for n in range(9)] for turn in range(4)]
+    rename = {"ts": START, "user": "late0", "same_as": "user7"}
+
+    def send(manifest, period, records):
+        live = chatter(20, ends[period - 1], ends[period])
+        answer(manifest, "POST", "/v1/records", json_lines([*live, *records, *punctual[:50]]).encode())
+
+    def reissued(manifest, period, messages):
+        def look():
+            versions = range(1, answer(manifest, "GET", "/v1/status").json()["version"] + 1)
+            results = (answer(manifest, "GET", f"/v1/results/{version}").json() for version in versions)
+            return next((each for each in results if (each["to"], each["messages"]) == (END, messages)), None)
+
+        answer(manifest, "POST", "/v1/clock", {"now": ends[period] + 2})
+        return wait_for(look, "the first range")
+
+    with up(folder, "--nodes", 3, "--clock", START, *flags, env=second_release) as (_, old):
+        answer(old, "POST", "/v1/records", json_lines(punctual).encode())
+        reissued(old, 0, len(punctual))
+        send(old, 1, [*late[0], rename])
+        before = reissued(old, 1, len(punctual) + 9)
+        send(old, 2, [*late[0], *late[1]])
+
+    with up(folder) as (_, new):
+        assert holds(answer(new, "GET", f"/v1/results/{before['version']}").json(), before)
+        assert shoal_json("verify", "--cluster", folder, "--version", before["version"])["ok"]
+        send(new, 2, [*late[1], *late[2]])
+        reissued(new, 2, len(punctual) + 27)
+        seals = f"/v1/seals?from={START}&to={ends[3]}"
+        assert not any(seal["parts"] for seal in answer(new, "GET", seals).json()), "the release can still read them"
+        shoal("upgrade", "--finish", "--cluster", folder)
+        send(new, 3, [record for some in late for record in some])
+        last = reissued(new, 3, len(punctual) + 36)
+        assert any(seal["parts"] for seal in answer(new, "GET", seals).json())
+        assert (last["users"], member_lists(last)) == (100 + 15 + 3, [bot_names(0)])
+        assert shoal_json("verify", "--cluster", folder, "--version", last["version"])["ok"]
+        listed = answer(new, "GET", f"/v1/messages?from={START}&to={END}").body.splitlines()
+        assert len(listed) == last["messages"]
+        evidence = f"/v1/evidence?version={last['version']}&group={last['groups'][0]['id']}"
+        assert answer(new, "GET", evidence).json()["samples"]

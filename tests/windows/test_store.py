@@ -48,6 +48,16 @@ async def read(store, window):
     return batches, is_whole
 
 
+async def test_a_large_window_is_read_in_pages_and_damage_in_any_shows_on_the_last(restart):
+    store, batches = restart(), [bytes([number]) * (1 << 20) for number in range(10)]
+    for batch in batches:
+        await asyncio.gather(store.append(WINDOW, batch), store.append(OTHER, b"between"))
+    assert len((await store.read(WINDOW)).batches) == 4
+    assert (await read(store, WINDOW), restart().size(WINDOW)) == ((batches, True), 10 << 20)
+    store = restart(run_sql("UPDATE batches SET checksum = x'00' WHERE rowid = 1"))
+    assert await read(store, WINDOW) == (batches[1:], False)
+
+
 def run_sql(statement):
     def change(path):
         with (database := sqlite3.connect(path)):

@@ -11,7 +11,7 @@ from shoal.runtime.network import Handlers, Network, Unavailable
 from shoal.windows.calendar import Calendar
 from shoal.windows.leaving import Leaving
 from shoal.windows.liveness import Liveness
-from shoal.windows.outages import Heartbeat
+from shoal.windows.outages import OutageWatch
 from shoal.windows.save.backlog import BacklogQueue
 from shoal.windows.save.crew import CrewMember
 from shoal.windows.save.intake import Intake
@@ -49,7 +49,7 @@ class Keeper:
         self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
         self.liveness = Liveness(me.name, calendar, network, wall)
-        self._heartbeat = Heartbeat(me.name, calendar, ledger, self.liveness.checked_now)
+        self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.checked_now)
         self.live_relays = LiveRelays(self.liveness.now)
         self.owner = Owner(calendar, network, Tallies(calendar, self.seals, self.objects), self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
@@ -111,8 +111,8 @@ class Keeper:
             self.calendar.follow(),
             liveness.watch_mates(),
             liveness.mark_absences(),
-            liveness.close_slots(self._heartbeat),
-            self._heartbeat.run(),
+            liveness.close_slots(self._outage_watch),
+            self._outage_watch.run(),
             liveness.open_ahead(),
             self.router.look_ahead(),
             self.sealer.run(),

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.tasks import PASSING, Once, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
-from shoal.windows.outages import Heartbeat
+from shoal.windows.outages import OutageWatch
 
 PROBE_EVERY_S = 1.0
 AWAY_AFTER_S = 5.0
@@ -134,7 +134,7 @@ class Liveness:
         away = tuple(sorted({*page.away, *silent} - {self._name}))
         return replace(page, away=away, slow=tuple(name for name in page.slow if name not in away))
 
-    async def close_slots(self, heartbeat: Heartbeat) -> None:
+    async def close_slots(self, outage_watch: OutageWatch) -> None:
         """Nodes take turns to close a slot, each a little later than the last, so that they seldom race."""
         settings = self._calendar.settings
         if settings.clock is not None:
@@ -152,13 +152,13 @@ class Liveness:
             elif not self.has_company:
                 await asyncio.sleep(PROBE_EVERY_S / 5)
             else:
-                await keep_trying(partial(self._close, slot, heartbeat, is_first=not delay_s), f"close slot {slot}")
+                await keep_trying(partial(self._close, slot, outage_watch, is_first=not delay_s), f"close slot {slot}")
 
-    async def _close(self, slot: int, heartbeat: Heartbeat, *, is_first: bool) -> None:
+    async def _close(self, slot: int, outage_watch: OutageWatch, *, is_first: bool) -> None:
         """An outage is noted before its slots close, so that their results show it."""
         settings = self._calendar.settings
-        if not heartbeat.has_beaten or self.now() > (slot + 1) * settings.window_s + settings.grace_s + OVERDUE_S:
-            await heartbeat.beat()
+        if not outage_watch.has_beaten or self.now() > (slot + 1) * settings.window_s + settings.grace_s + OVERDUE_S:
+            await outage_watch.beat()
         await self._calendar.update(lambda page: page.closing_at(self.now()), is_first=is_first)
 
     async def open_ahead(self) -> None:

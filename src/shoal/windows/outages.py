@@ -17,7 +17,7 @@ STAND_INS, STAND_IN_DELAY_S = 8, 0.5  # each of the first nodes looks well withi
 _RETRY_S = 0.5
 
 
-class Heartbeat:
+class OutageWatch:
     def __init__(self, name: str, calendar: Calendar, ledger: Ledger, now: Callable[[], float | None]) -> None:
         """`now` is None while this node has no mate to check its clock against."""
         self.has_beaten = False

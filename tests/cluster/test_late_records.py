@@ -1,0 +1,74 @@
+"""Late records are stored, charged and expired by their own time, and their copies are saved once."""
+
+import json
+
+import zstandard
+
+from tests.support.cluster import json_lines, rig, shoal_json, wait_for
+from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
+
+HOUR = 3600
+
+
+def seals(cluster, start, end):
+    return json.loads(cluster.request("GET", f"/v1/seals?from={start}&to={end}"))
+
+
+def is_on_disk(cluster, text):
+    files = [*cluster.directory.glob("n*/objects/*"), *cluster.directory.glob("n*/appends-1.db*")]
+    for file in files:
+        try:
+            stored = file.read_bytes()
+        except FileNotFoundError:
+            continue
+        if text.encode() in (zstandard.decompress(stored) if file.parent.name == "objects" else stored):
+            return True
+    return False
+
+
+def test_a_late_record_leaves_the_disk_by_its_own_time_and_its_window_stays():
+    now = START + 3 * HOUR
+    with rig(3, lanes=1, clock=now, retain_s=4 * HOUR) as cluster:
+        said = {"oldest words": START + 10, "later words": START + 2 * HOUR, "punctual words": now + 1}
+        assert cluster.save([sighting(text, ts, text=text) for text, ts in said.items()])["late"] == 2
+        cluster.close_through(now + 900)
+        wait_for(lambda: cluster.status()["version"] == 3, "a version for each")
+        assert all(is_on_disk(cluster, text) for text in said)
+        cluster.save([sighting("next", START + 4 * HOUR + 1700)])
+        cluster.close_through(START + 4 * HOUR + 1800)
+        wait_for(lambda: not is_on_disk(cluster, "oldest words"), "the oldest to expire")
+        kept = cluster.messages(START + HOUR, now + 900)
+        assert {each["text"] for each in kept} == {"later words", "punctual words"}
+        assert shoal_json("verify", "--cluster", cluster.directory, "--version", 1)["ok"]
+        wait_for(lambda: cluster.status()["healthy"], "repair to want no expired object")
+
+
+def test_a_backlog_that_comes_in_many_windows_is_stored_once_and_names_every_relay():
+    backlog = [*chatter(300), *bots(1)]
+    with rig(3, lanes=2, clock=END + HOUR) as cluster:
+        for turn in range(6):
+            receipt = cluster.save([each | {"relay": f"r{turn}"} for each in backlog])
+            assert (receipt["saved"], receipt["late"]) == (len(backlog),) * 2
+            cluster.close_through(closed := END + HOUR + 150 * (turn + 1))
+            wait_for(lambda: len(seals(cluster, closed - 150, closed)) == 2, "the window's seals")
+        result = cluster.latest(lambda each: each["to"] == END)
+        assert (result["messages"], member_lists(result)) == (len(backlog), [bot_names(0)])
+        assert {len(each["heard"]) for each in result["coverage"]["relays"]} == {6}
+        assert sum(window["records"] for window in result["coverage"]["windows"]) == len(backlog)
+        assert shoal_json("verify", "--cluster", cluster.directory)["ok"]
+
+
+def test_a_late_record_counts_against_the_quota_of_its_own_time():
+    def pastes(ts, numbers):
+        return [sighting(f"p{ts}-{n}", ts, "loud") | {"text": "word " * 20_000} for n in numbers]
+
+    with rig(3, lanes=1, clock=START + 100, window_s=10) as cluster:  # 4 MiB, which the 42nd paste passes
+        for ts in (START, START + 10, START + 20):
+            assert cluster.save(pastes(ts, range(42)))["saved"] == 42, "one window takes the quota of each slot"
+        for end in (START + 110, START + 120, START + 130):  # each has another owner
+            cluster.close_through(end)
+            wait_for(lambda: seals(cluster, START + 100, START + 110), "the seal")
+            cluster.query(START, START + 10)
+            again = [*pastes(START, [0, 42]), *pastes(START + 30, [end])]
+            receipt = cluster.call("POST", "/v1/records", json_lines(again).encode()).json()
+            assert (receipt["saved"], [each["line"] for each in receipt["rejected"]]) == (2, [2])

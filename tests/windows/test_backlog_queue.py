@@ -1,0 +1,62 @@
+import asyncio
+import contextlib
+import gzip
+import json
+
+import pytest
+
+from shoal.node.http.records import _newest_time
+from shoal.runtime.network import Unavailable
+from shoal.windows.save import backlog
+from tests.support.cluster import json_lines
+from tests.support.scripted import START, sighting
+
+
+async def test_backlog_goes_in_turn_and_gives_way_without_stopping(monkeypatch):
+    is_refreshing, started, finish = [True], [], [asyncio.Event() for _ in range(6)]
+    queue = backlog.BacklogQueue(lambda: is_refreshing[0])
+
+    async def send(number):
+        async with queue.turn(8 << 20):
+            started.append(number)
+            await finish[number].wait()
+
+    sending = [asyncio.create_task(send(number)) for number in range(6)]
+    await asyncio.sleep(0.01)
+    assert (started, queue.is_slowing) == ([0], True)
+    sending[1].cancel()
+    await asyncio.sleep(0.01)
+    is_refreshing[0] = False
+    finish[0].set()
+    await asyncio.sleep(0.01)
+    assert started == [0, 2, 3, 4]
+    monkeypatch.setattr(backlog, "LONGEST_WAIT_S", 0.01)
+    with pytest.raises(Unavailable, match="again shortly"):
+        await send(0)
+    for each in finish:
+        each.set()
+    await asyncio.wait(sending)
+    assert (started, queue.is_slowing) == ([0, 2, 3, 4, 5], False)
+
+
+async def test_a_turn_that_is_ended_early_lets_the_next_in_once():
+    queue = backlog.BacklogQueue(lambda: True)
+    async with contextlib.AsyncExitStack() as stack:
+        async with queue.turn(8 << 20) as end:
+            end()
+            await stack.enter_async_context(queue.turn(8 << 20))
+        waiting = asyncio.create_task(stack.enter_async_context(queue.turn(8 << 20)))
+        await asyncio.sleep(0.01)
+        assert queue.is_slowing
+        waiting.cancel()
+
+
+@pytest.mark.parametrize(
+    "encode",
+    [json_lines, json.dumps, lambda records: json.dumps(records, indent=1)],
+    ids=["lines", "array", "indented"],
+)
+@pytest.mark.parametrize("wrap", [bytes, gzip.compress])
+def test_a_body_is_dated_by_its_first_records(encode, wrap):
+    records = [sighting(str(n), START + (n == 3) * 50 + (n > 200) * 900) for n in range(1000)]
+    assert _newest_time(wrap(encode(records).encode())[:4000]) == START + 50

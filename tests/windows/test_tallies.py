@@ -1,0 +1,77 @@
+"""An owner's filter of copies, its quotas, and what it puts off."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from shoal.native import blobs
+from shoal.records.record import Message, encode
+from shoal.windows.calendar import Page
+from shoal.windows.save import tallies
+from shoal.windows.settings import Settings, Window
+
+SETTINGS = Settings(lanes=1)
+FIRST, LAST = Window(0, 600), Window(0, 605)  # of a period
+
+
+def said(slot, names, each=1, size=100, tag=""):
+    return b"".join(
+        encode(Message(name, f"{tag}{n}", slot * 150.0, "#a", "x" * size)) for name in names for n in range(each)
+    )
+
+
+@pytest.fixture
+def owner(monkeypatch):
+    """Saves records on a node with so much memory, and gives how many were new and the limits that were met."""
+
+    def start(memory):
+        monkeypatch.setattr(tallies, "memory_limit", lambda: memory)
+        page = replace(Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None), level=3)
+        calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""})
+        kept = tallies.Tallies(calendar, SimpleNamespace(known={}), None)
+
+        async def save(window, records, succeeds=True):
+            fresh, refused = await kept.admit(window, records)
+            for tally, blob in fresh.items() if succeeds else ():
+                tally.saved.add(blob)
+            return blobs.count(fresh.values()), set(refused.values())
+
+        return save
+
+    return start
+
+
+async def test_many_loud_names_leave_half_of_the_lane_to_ordinary_users(owner):
+    save = owner(600 << 20)  # 100 MiB for a slot, and a paste of 100 kB counts four times
+    pasted = [await save(FIRST, said(600, [f"guest{n}"], 10, 100_000)) for n in range(40)]
+    assert pasted == [(10, set())] * 13 + [(0, {"crowded"})] * 27
+    crowds = [await save(FIRST, said(600, [f"user{turn}-{n}" for n in range(1000)], 10)) for turn in range(8)]
+    assert crowds == [(10_000, set())] * 6 + [(0, {"lane"})] * 2
+    assert await save(FIRST, said(599, ["guest0"], 10, 100_000)) == (10, set()), "another slot has its own"
+
+
+async def test_copies_are_charged_once_even_while_their_save_fails(owner):
+    save, records = owner(2 << 30), said(500, ["ann"], 100, 100_000)
+    assert [await save(FIRST, records, succeeds=False) for _ in range(20)] == [(100, set())] * 20
+    assert [await save(FIRST, records) for _ in range(2)] == [(100, set()), (0, set())]
+
+
+async def test_a_backlog_larger_than_the_filter_keeps_most_of_it_and_is_never_refused(owner):
+    save, names = owner(24 << 20), [f"u{n}" for n in range(100)]  # room for about 60 of these slots
+    turns = [[await save(FIRST, said(slot, names, 20)) for slot in range(500, 580)] for _ in range(3)]
+    assert not any(limits for turn in turns for _, limits in turn)
+    assert [sum(new for new, _ in turn) <= 25 * 2000 for turn in turns] == [False, True, True]
+
+
+async def test_only_a_periods_last_window_puts_backlog_off(owner, monkeypatch):
+    monkeypatch.setattr(tallies, "LAST_WINDOW_BYTES_A_SECOND", 1)
+    monkeypatch.setattr(tallies, "LEAST_LAST_WINDOW_BYTES", 1000)
+    save = owner(2 << 30)
+    assert [await save(FIRST, said(slot, ["ann"], 10)) for slot in (1, 2)] == [(10, set())] * 2
+    assert [await save(LAST, said(slot, ["ann"], 10)) for slot in (3, 4, 3)] == [
+        (10, set()),
+        (0, {"later"}),
+        (0, set()),
+    ]
+    assert await save(LAST, said(4, ["ann"]) + said(604, ["ann"]) + said(605, ["ann"])) == (2, {"later"})
