@@ -4,7 +4,7 @@ import json
 
 import zstandard
 
-from tests.support.cluster import json_lines, rig, shoal_json, wait_for
+from tests.support.cluster import rig, shoal_json, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 
 HOUR = 3600
@@ -12,6 +12,11 @@ HOUR = 3600
 
 def seals(cluster, start, end):
     return json.loads(cluster.request("GET", f"/v1/seals?from={start}&to={end}"))
+
+
+def version(cluster, number):
+    wait_for(lambda: cluster.call("GET", f"/v1/results/{number}").status == 200, f"version {number}")
+    return cluster.call("GET", f"/v1/results/{number}").json()
 
 
 def is_on_disk(cluster, text):
@@ -32,7 +37,7 @@ def test_a_late_record_leaves_the_disk_by_its_own_time_and_its_window_stays():
         said = {"oldest words": START + 10, "later words": START + 2 * HOUR, "punctual words": now + 1}
         assert cluster.save([sighting(text, ts, text=text) for text, ts in said.items()])["late"] == 2
         cluster.close_through(now + 900)
-        wait_for(lambda: cluster.status()["version"] == 3, "a version for each")
+        version(cluster, 3)
         assert all(is_on_disk(cluster, text) for text in said)
         cluster.save([sighting("next", START + 4 * HOUR + 1700)])
         cluster.close_through(START + 4 * HOUR + 1800)
@@ -51,11 +56,11 @@ def test_a_backlog_that_comes_in_many_windows_is_stored_once_and_names_every_rel
             assert (receipt["saved"], receipt["late"]) == (len(backlog),) * 2
             cluster.close_through(closed := END + HOUR + 150 * (turn + 1))
             wait_for(lambda: len(seals(cluster, closed - 150, closed)) == 2, "the window's seals")
-        result = cluster.latest(lambda each: each["to"] == END)
+        result = version(cluster, 2)
         assert (result["messages"], member_lists(result)) == (len(backlog), [bot_names(0)])
         assert {len(each["heard"]) for each in result["coverage"]["relays"]} == {6}
         assert sum(window["records"] for window in result["coverage"]["windows"]) == len(backlog)
-        assert shoal_json("verify", "--cluster", cluster.directory)["ok"]
+        assert shoal_json("verify", "--cluster", cluster.directory, "--version", 2)["ok"]
 
 
 def test_a_late_record_counts_against_the_quota_of_its_own_time():
@@ -68,7 +73,7 @@ def test_a_late_record_counts_against_the_quota_of_its_own_time():
         for end in (START + 110, START + 120, START + 130):  # each has another owner
             cluster.close_through(end)
             wait_for(lambda: seals(cluster, START + 100, START + 110), "the seal")
-            cluster.query(START, START + 10)
-            again = [*pastes(START, [0, 42]), *pastes(START + 30, [end])]
-            receipt = cluster.call("POST", "/v1/records", json_lines(again).encode()).json()
-            assert (receipt["saved"], [each["line"] for each in receipt["rejected"]]) == (2, [2])
+            assert cluster.save(pastes(START, [0]))["saved"] == 1, "sending again is safe"
+            assert cluster.query(START, START + 10)["messages"] == 42
+            receipt = cluster.save([*pastes(START, [42]), *pastes(START + 30, [end])])
+            assert (receipt["saved"], [each["line"] for each in receipt["rejected"]]) == (1, [1])

@@ -1,6 +1,7 @@
 """A cluster that an earlier release made opens whole. The releases are taken from the repository's history."""
 
 import asyncio
+import itertools
 import json
 
 import pytest
@@ -163,13 +164,9 @@ def test_late_records_of_the_second_release_count_once_beside_newer_ones(tmp_pat
         answer(manifest, "POST", "/v1/records", json_lines([*live, *records, *punctual[:50]]).encode())
 
     def reissued(manifest, period, messages):
-        def look():
-            versions = range(1, answer(manifest, "GET", "/v1/status").json()["version"] + 1)
-            results = (answer(manifest, "GET", f"/v1/results/{version}").json() for version in versions)
-            return next((each for each in results if (each["to"], each["messages"]) == (END, messages)), None)
-
         answer(manifest, "POST", "/v1/clock", {"now": ends[period] + 2})
-        return wait_for(look, "the first range")
+        results = (answer(manifest, "GET", f"/v1/results/{version}").json() for version in itertools.count(1))
+        return next(each for each in results if (each["to"], each["messages"]) == (END, messages))
 
     with up(folder, "--nodes", 3, "--clock", START, *flags, env=second_release) as (_, old):
         answer(old, "POST", "/v1/records", json_lines(punctual).encode())

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.native import blobs
-from shoal.records.record import Message, encode
+from shoal.records.record import Alias, Message, encode
 from shoal.windows.calendar import Page
 from shoal.windows.save import tallies
 from shoal.windows.settings import Settings, Window
@@ -25,11 +25,11 @@ def said(slot, names, each=1, size=100, tag=""):
 def owner(monkeypatch):
     """Saves records on a node with so much memory, and gives how many were new and the limits that were met."""
 
-    def start(memory):
+    def start(memory, known=()):
         monkeypatch.setattr(tallies, "memory_limit", lambda: memory)
         page = replace(Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None), level=3)
         calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""})
-        kept = tallies.Tallies(calendar, SimpleNamespace(known={}), None)
+        kept = tallies.Tallies(calendar, SimpleNamespace(known=dict(enumerate(known))), None)
 
         async def save(window, records, succeeds=True):
             fresh, refused = await kept.admit(window, records)
@@ -75,3 +75,14 @@ async def test_only_a_periods_last_window_puts_backlog_off(owner, monkeypatch):
         (0, set()),
     ]
     assert await save(LAST, said(4, ["ann"]) + said(604, ["ann"]) + said(605, ["ann"])) == (2, {"later"})
+
+
+@pytest.mark.parametrize(("sealed_mib", "taken"), [(0, 15), (4, 8), (8, 1)])
+async def test_a_window_takes_half_of_the_room_that_is_left_for_aliases(owner, sealed_mib, taken):
+    save = owner(64 << 20, [SimpleNamespace(lane=0, alias_bytes=sealed_mib << 20)])  # 8 MiB, and 282 bytes for each
+
+    def renames(turn):
+        return b"".join(encode(Alias(f"new{turn:02}-{n:03}", 600 * 150.0, "old")) for n in range(1000))
+
+    answers = [await save(FIRST, renames(turn)) for turn in range(16)]
+    assert answers == [(1000, set())] * taken + [(0, {"aliases"})] * (16 - taken)

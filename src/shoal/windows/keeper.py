@@ -60,9 +60,7 @@ class Keeper:
         self.second_opinion = SecondOpinion(
             calendar, network, self.liveness, self.sealer, self.objects, self.open_windows
         )
-        self.repair = Repair(
-            me.name, calendar, ledger, network, disk, self.objects, self.seals, lambda: self.is_refreshing
-        )
+        self.repair = Repair(me.name, calendar, ledger, network, disk, self.objects, self.seals, self._is_busy)
         self._leaving = Leaving(me.name, calendar, disk, self.seals, self.repair.catalogs)
         roles = (
             self.member,
@@ -77,6 +75,10 @@ class Keeper:
         self.handlers: Handlers = {
             call: partial(self._while_listed, handler) for role in roles for call, handler in role.handlers.items()
         }
+
+    def _is_busy(self) -> bool:
+        """Live records and the newest result come first, then backlog, then repair."""
+        return self.is_refreshing or self.backlog_queue.is_slowing
 
     def _gap_s(self) -> float:
         """A batch costs a call for each peer. Small clusters answer at once, and large ones save their cores."""

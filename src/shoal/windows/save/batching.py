@@ -11,7 +11,7 @@ from shoal.runtime.tasks import spawn
 from shoal.windows.settings import Window
 
 Parcels = dict[Window, bytes]  # a blob of records for each
-Limit = Literal["name", "crowded", "lane", "later"]  # see quota.py
+Limit = Literal["name", "crowded", "lane", "aliases", "later"]  # see quota.py
 Fate = Literal["closed", "unknown"] | dict[int, Limit]  # or saved, but for the records of these accounts
 Unsaved = dict[Window, Fate]
 

@@ -7,6 +7,9 @@
 | is full | at once | lane |
 
 So loud senders, under however many names, take only half of a lane, and ordinary users keep the rest.
+
+Aliases stay in memory for their whole life, so a window may also take only half of the room that its lane's earlier
+windows have left for them.
 """
 
 import numpy as np
@@ -14,6 +17,7 @@ from numpy.typing import NDArray
 
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 from shoal.windows.save.batching import Limit
+from shoal.windows.seal.contents import DECODED_ALIAS_BYTES
 from shoal.windows.settings import Settings
 
 BYTES_A_HORIZON = 256 << 20  # a node keeps three horizons in memory, and the smallest node has 2 GiB
@@ -22,6 +26,8 @@ FAIR_BYTES = 32 << 10  # about 50 ordinary messages
 ROW_BYTES = 512  # what the analysis needs for a record, beyond the record itself
 TIMES_HELD = 4  # a record's bytes are in memory for three horizons, and once more in the analysis
 SLOT_SHARE = 1 / 6  # of a node's memory, since a horizon usually has six slots
+ALIAS_SHARE = 1 / 8  # of a node's memory
+LEAST_ALIAS_BYTES = 256 << 10  # a window takes about 800 aliases, however little room is left
 
 _SLOT_MIXER = np.uint64(0x9E3779B97F4A7C15)
 
@@ -38,6 +44,8 @@ def reason_for(limit: Limit, settings: Settings) -> str:
         )
     if limit == "crowded":
         return f"this user's lane is over half full, so one name may save only {FAIR_BYTES >> 10} KiB {span}"
+    if limit == "aliases":
+        return "this user's lane has taken all the aliases that it can in this window; send this one in a later window"
     return f"this user's lane has saved all that its nodes have memory {span}; add nodes or memory"
 
 
@@ -56,10 +64,13 @@ class Bill:
         tags = tags_of(blob, self._rows)
         self._charged = np.flatnonzero((tags == MESSAGE_TAG) | (tags == ALIAS_TAG))
         sizes, names = self._rows["size"][self._charged], self._rows["name_hash"][self._charged]
-        accounts = accounts_of(names, tags[self._charged] == ALIAS_TAG, np.array([slot], np.int64))
+        is_alias = tags[self._charged] == ALIAS_TAG
+        accounts = accounts_of(names, is_alias, np.array([slot], np.int64))
         self.accounts, self._places = np.unique(accounts, return_inverse=True)
         self.bytes = np.bincount(self._places, sizes + ROW_BYTES).astype(np.int64)
         self.lane_bytes = TIMES_HELD * int(sizes.sum()) + ROW_BYTES * len(sizes)
+        self.of_aliases = self._places[is_alias]  # places among the accounts
+        self.alias_bytes = int(sizes[is_alias].sum()) + DECODED_ALIAS_BYTES * len(self.of_aliases)
 
     def without(self, is_refused: NDArray[np.bool_]) -> bytes:
         """The blob, less the records of some accounts."""

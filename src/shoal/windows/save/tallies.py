@@ -17,7 +17,7 @@ from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
 from shoal.windows.rows import by_slot
 from shoal.windows.save.batching import Limit
-from shoal.windows.save.quota import SLOT_SHARE, Bill, Quota, name_bytes
+from shoal.windows.save.quota import ALIAS_SHARE, LEAST_ALIAS_BYTES, SLOT_SHARE, Bill, Quota, name_bytes
 from shoal.windows.seal.contents import records_in
 from shoal.windows.seal.seals import LATE_PARTS_LEVEL, Seals
 from shoal.windows.seal.sources import Source, sources_in
@@ -35,29 +35,34 @@ class Tally:
 
     def __init__(self, slot: int, quota: Quota) -> None:
         self.slot, self.quota, self.saved = slot, quota, RecordSet()
-        self.offered = self.sources_read = 0
+        self.offered = self.sources_read = self.alias_bytes = 0
 
     @property
     def nbytes(self) -> int:
         return self.saved.nbytes + self.quota.nbytes
 
-    def admit(self, records: bytes, is_put_off: bool) -> tuple[bytes, dict[int, Limit]]:
+    def admit(self, records: bytes, is_put_off: bool, has_alias_room: bool) -> tuple[bytes, dict[int, Limit]]:
         """The records that are to be saved, and the accounts that are refused."""
         if not (fresh := self.saved.lacking(records)):
             return b"", {}
         is_refused, limit = self.quota.refusals(bill := Bill(fresh, self.slot))
         if is_put_off:
             is_refused, limit = np.ones_like(is_refused), "later"
-        admitted = bill.without(is_refused) if is_refused.any() else fresh
+        refused = dict.fromkeys(bill.accounts[is_refused].tolist(), limit)
+        if not (has_alias_room or is_put_off):
+            is_refused[bill.of_aliases] = True
+            refused.update((account, "aliases") for account in bill.accounts[bill.of_aliases].tolist())
+        admitted = bill.without(is_refused) if refused else fresh
         if new := self.saved.meet(admitted):  # the others are under way already, or were in a save that failed
-            self.quota.charge(bill if len(new) == len(fresh) else Bill(new, self.slot))
-        return admitted, dict.fromkeys(bill.accounts[is_refused].tolist(), limit)
+            self.quota.charge(bill := bill if len(new) == len(fresh) else Bill(new, self.slot))
+            self.alias_bytes += bill.alias_bytes
+        return admitted, refused
 
 
 class _OpenWindow:
     def __init__(self) -> None:
         self.tallies: dict[int, Tally] = {}
-        self.backlog_bytes = 0
+        self.backlog_bytes = self.alias_bytes = 0
         self.sealed = defaultdict[int, list[Source]](list)  # by the slots that they have records of
         self.slots_seen, self.seals_seen = set[int](), 0
 
@@ -79,9 +84,11 @@ class Tallies:
             if behind := [tally for tally, blob in late.items() if self._is_worth_reading(state, tally, blob)]:
                 await asyncio.wait([spawn(self._read_sealed(state, behind))], timeout=READ_WAIT_S)
         fresh, refused, is_full = dict[Tally, bytes](), dict[int, Limit](), self._is_full(window, state)
+        has_alias_room = self._has_alias_room(window, state)
         for tally, blob in offers.items():
-            is_backlog, before = tally.slot < window.slot - 1, tally.nbytes
-            admitted, its_refused = tally.admit(blob, is_put_off=is_backlog and is_full)
+            is_backlog, before, aliases_before = tally.slot < window.slot - 1, tally.nbytes, tally.alias_bytes
+            admitted, its_refused = tally.admit(blob, is_backlog and is_full, has_alias_room)
+            state.alias_bytes += tally.alias_bytes - aliases_before
             fresh |= {tally: admitted} if admitted else {}
             refused |= its_refused
             state.backlog_bytes += len(admitted) * is_backlog
@@ -96,6 +103,13 @@ class Tallies:
             most_of_lane = int(self._memory * SLOT_SHARE / self._lanes_a_node())
             state.tallies[slot] = Tally(slot, Quota(name_bytes(self._calendar.settings), most_of_lane))
         return state.tallies[slot]
+
+    def _has_alias_room(self, window: Window, state: _OpenWindow) -> bool:
+        if state.alias_bytes < LEAST_ALIAS_BYTES:
+            return True
+        taken = sum(seal.alias_bytes for seal in self._seals.known.values() if seal.lane == window.lane)
+        taken += sum(other.alias_bytes for each, other in self._windows.items() if each.lane == window.lane)
+        return state.alias_bytes < self._memory * ALIAS_SHARE / self._lanes_a_node() - taken
 
     def _is_full(self, window: Window, state: _OpenWindow) -> bool:
         """A result waits for its period's last window to be sealed, so that window takes only so much backlog.

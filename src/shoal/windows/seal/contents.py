@@ -15,6 +15,8 @@ from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIXES, S
 from shoal.windows.rows import times_of
 from shoal.windows.settings import Settings, Window
 
+DECODED_ALIAS_BYTES = 256  # beyond the record itself
+
 
 class _Object(msgspec.Struct, array_like=True):
     """Naming the window keeps the digests of different windows apart."""
@@ -55,6 +57,7 @@ class Packed(NamedTuple):
     records: int
     late: tuple[int, ...]
     late_alias: int | None
+    alias_bytes: int
 
 
 class PackedLate(NamedTuple):
@@ -111,6 +114,7 @@ def pack(window: Window, parts: Iterable[bytes], settings: Settings) -> Packed:
         records=messages + blobs.count([aliases]),
         late=tuple(_slots_before(window, main, settings)),
         late_alias=min(_slots_before(window, aliases, settings), default=None),
+        alias_bytes=len(aliases) + DECODED_ALIAS_BYTES * blobs.count([aliases]),
     )
 
 

@@ -196,4 +196,5 @@ class Sealer:
             late=as_runs([*late, *packed.late]),
             late_alias=packed.late_alias,
             parts=tuple(parts),
+            alias_bytes=packed.alias_bytes,
         )

@@ -69,6 +69,7 @@ class Seal(Stored, frozen=True, kw_only=True):
     late: tuple[int | tuple[int, int], ...] = ()
     late_alias: int | None = None
     parts: tuple[LatePart, ...] = ()
+    alias_bytes: int = 0  # what its aliases take in a reader's memory
 
     @property
     def window(self) -> Window:

@@ -40,12 +40,12 @@ class Repair:
         disk: Disk,
         objects: Objects,
         seals: Seals,
-        is_refreshing: Callable[[], bool],
+        is_busy: Callable[[], bool],
     ) -> None:
         self.catalogs: list[Catalog] = [SealCatalog(calendar, seals)]
         self.copies_short = 0
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
-        self._disk, self._objects, self._seals, self._is_refreshing = disk, objects, seals, is_refreshing
+        self._disk, self._objects, self._seals, self._is_busy = disk, objects, seals, is_busy
         self._unchecked: list[str] = []
         self._audited_at = -math.inf
         self._is_out_of_room = False
@@ -81,7 +81,7 @@ class Repair:
     async def _pass(self) -> bool:
         """An audit trusts no memory: it reads the entries again, then each object over the passes that follow."""
         now = asyncio.get_running_loop().time()
-        rest_s = BUSY_AUDIT_EVERY_S if self._is_refreshing() else AUDIT_EVERY_S
+        rest_s = BUSY_AUDIT_EVERY_S if self._is_busy() else AUDIT_EVERY_S
         audit, short, surplus = not self._unchecked and now >= self._audited_at + rest_s, 0, 0
         if audit:
             self._unchecked, self._audited_at = list(self._disk.copies()), now
@@ -124,7 +124,8 @@ class Repair:
         async def hold_some() -> int:
             return sum([not await self._hold(catalog, item, copies) for item, copies in wanted])
 
-        return sum(await together(hold_some() for _ in range(1 if self._disk.is_full() else HOLDS_AT_ONCE)))
+        at_once = 1 if self._disk.is_full() or self._is_busy() else HOLDS_AT_ONCE
+        return sum(await together(hold_some() for _ in range(at_once)))
 
     async def _hold(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
         lacking = [copy for copy in copies if copy.digest not in self._disk.copies()]
@@ -138,7 +139,7 @@ class Repair:
             await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
             return False
         gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
-        expected = {self._name} if self._is_refreshing() else set(crew)
+        expected = {self._name} if self._is_busy() else set(crew)
         if lacking or gone or not expected <= set(item.holders):
             await self._change_holders(catalog, item, add=[self._name], remove=gone)
         return True
