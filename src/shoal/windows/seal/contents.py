@@ -90,7 +90,8 @@ def _before_messages(ordered: bytes) -> tuple[bytes, bytes, bytes]:
 
 
 def stored(window: Window, ordered: bytes) -> bytes:
-    return zstandard.compress(msgspec.msgpack.encode(_Object(1, window, msgspec.Raw(blobs.listed(ordered)))), 1)
+    compressed = zstandard.compress(msgspec.msgpack.encode(_Object(1, window, msgspec.Raw(blobs.listed(ordered)))), 1)
+    return bytes(memoryview(compressed))  # a copy, since the library's bytes keep the room of their worst case
 
 
 def _less_aliases(ordered: bytes) -> tuple[bytes, bytes, int]:

@@ -13,7 +13,7 @@ from shoal.native import blobs
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
 from shoal.windows.calendar import Calendar
-from shoal.windows.rows import ALIAS_TAG, joined, rows_of, tags_of, times_of
+from shoal.windows.rows import ALIAS_TAG, joined, rows_of, tags_of
 from shoal.windows.save.crew import CrewMember, Testimony
 from shoal.windows.seal.contents import Contents, records_in
 from shoal.windows.seal.seals import Seal, Seals
@@ -46,8 +46,6 @@ class Peek(Call[Testimony | None]):
 
 
 def _wanted(blob: bytes, call: Peek) -> bytes:
-    if not (times_of(blob) < call.end).any():
-        return b""
     rows = rows_of(blob)
     is_wanted = (rows["ts"] >= call.since) | (tags_of(blob, rows) == ALIAS_TAG)
     return joined(blob, rows[is_wanted & (rows["ts"] < call.end)])
