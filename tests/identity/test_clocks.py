@@ -22,15 +22,15 @@ from shoal.refresh.work.hearing import Relays, hear
     ],
 )
 def test_a_clock_is_wrong_only_against_a_majority(times, errors):
-    assert outvoted([Stamp(1, each[0], float(each[1:])) for each in times.split()], 10, 200) == errors
+    assert outvoted([Stamp(1, each[0], float(each[1:])) for each in times.split()], ((10, 200),)) == errors
 
 
 def test_the_largest_errors_are_kept_however_the_stamps_are_split():
     stamps = [
         Stamp(n, relay, ts) for n in range(3, 200) for relay, ts in (("a", 500.0), ("b", 500.0), ("c", 500.0 - n))
     ]
-    parts = [outvoted([each for each in stamps if each.message % 5 == part], 0, 900) for part in range(5)]
-    assert joined(parts) == outvoted(stamps, 0, 900) == {"c": list(range(-199, -199 + MOST_ERRORS))}
+    parts = [outvoted([each for each in stamps if each.message % 5 == part], ((0, 900),)) for part in range(5)]
+    assert joined(parts) == outvoted(stamps, ((0, 900),)) == {"c": list(range(-199, -199 + MOST_ERRORS))}
 
 
 def test_any_team_lists_the_same_relays_when_there_are_too_many():

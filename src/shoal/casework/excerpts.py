@@ -82,7 +82,7 @@ class Excerpts:
         def count() -> Table:
             settings, question = self._keeper.calendar.settings, Question(result.start, result.end, rooms)
             until = look_ahead(result.end, result.read_through, settings)
-            nearby = Nearby(result.since, until, (), result.coverage.wrong_clocks)
+            nearby = Nearby(result.since, until, (), result.coverage.wrong_clocks, result.coverage.copies_elsewhere)
             table = counted([Table.of(records)], aliases, question, settings.alias_life_s, Team.solo(), nearby).table
             return table.take(is_of(table, set(people)))
 
@@ -105,9 +105,10 @@ class Excerpts:
             unread[window.lane].append(window.slot)
 
         def scope(lane: int) -> Scope:
+            elsewhere = result.coverage.copies_elsewhere
             peeked = (each for each in result.coverage.open_windows if each.lane == lane and each.state == "open")
             slots = OpenSlots(tuple(settings.slot(each.start) for each in peeked), self._keeper.calendar.page.roster)
-            return Scope(result.start, result.end, result.read_through, result.since, slots)
+            return Scope(result.start, result.end, result.read_through, result.since, slots, elsewhere)
 
         calls = (
             ReadNames(lane, scope(lane), unread[lane], some, with_messages, rooms) for lane, some in by_lane.items()
@@ -122,10 +123,10 @@ class Excerpts:
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
         settings, scope = self._keeper.calendar.settings, call.scope
-        own = settings.slots(scope.since, look_ahead(scope.end, scope.read_through, settings))
         seals, names = await self._seals(call), set(call.names)
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
-        sources = sources_of(seals, own, settings) if call.with_messages else []
+        stretches = scope.stretches(settings) if call.with_messages else []
+        sources = {source for slots in stretches for source in sources_of(seals, slots, settings)}
         runs = await together(self._messages(source, names, call.rooms) for source in sources)
         peeked = scope if call.with_messages else replace(scope, since=scope.end)
         open_slots = settings.slots_with(call.lane, scope.open.slots)

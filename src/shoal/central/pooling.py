@@ -59,13 +59,15 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
     if listed != sorted(owed.union(listed)):
         raise CommandError(f"version {result.version} does not list each window of its range exactly once")
 
-    unread, before = set(result.coverage.unread), range(settings.slot(result.since), slots.start)
+    unread, elsewhere = set(result.coverage.unread), result.coverage.copies_elsewhere
+    spans = [(result.since, look_ahead(result.end, result.read_through, settings)), *elsewhere]
+    before = {slot for span in spans for slot in settings.slots(*span) if slot < slots.start}
     seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
     only_late = {(seal.lane, seal.start) for seal in seals if seal.only_late}
     windows = [window for window in windows if (window.lane, window.start) not in only_late]
     earlier = [seal for seal in seals if settings.slot(seal.start) in before and not seal.only_late]
-    until = look_ahead(result.end, result.read_through, settings)
-    late = [(seal, part) for seal in seals for part in seal.parts if part.start < until and result.since < part.end]
+    parts = ((seal, part) for seal in seals for part in seal.parts)
+    late = [(seal, part) for seal, part in parts if any(part.start < end and start < part.end for start, end in spans)]
     return [
         *(SavedObject(s.lane, s.start, part.digest, s.holders) for s, part in late),
         *(SavedObject(w.lane, w.start, w.digest, w.holders) for w in windows if w.digest and w.records),

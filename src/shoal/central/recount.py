@@ -36,11 +36,10 @@ _UNPACKED_PER_BYTE = 3  # about what compression saves
 
 
 class RecountScope(NamedTuple):
-    """Copies from `since` to `until` take part. `folder` is for scratch files."""
+    """The copies that are `nearby` take part. `folder` is for scratch files."""
 
     question: Question
-    since: int
-    until: int
+    nearby: Nearby
     settings: Settings
     lanes: Lanes
     folder: Path
@@ -49,7 +48,8 @@ class RecountScope(NamedTuple):
     def of(cls, result: Result, settings: Settings, folder: Path) -> "RecountScope":
         until = look_ahead(result.end, result.read_through, settings)
         lanes = settings.lanes_in(settings.slots(result.start, result.end)[-1])
-        return cls(Question(result.start, result.end), result.since, until, settings, lanes, folder)
+        nearby = Nearby(result.since, until, elsewhere=result.coverage.copies_elsewhere)
+        return cls(Question(result.start, result.end), nearby, settings, lanes, folder)
 
 
 def by_lane(files: list[list[Path]], scope: RecountScope, workers: Workers) -> tuple[list[list[Path]], int]:
@@ -108,8 +108,8 @@ def _on_disk(table: Table, folder: Path) -> Table:
 def _counted(lanes: Sequence[list[Path]], scope: RecountScope, team: Team) -> Counted:
     read = [_read_lane(files, scope, team.seat) for files in lanes if files]
     stamps = (stamp for lane in read for stamp in lane.outside.stamps)
-    wrong_clocks = team.agree(clocks.outvoted(stamps, scope.since, scope.until), clocks.joined)
-    nearby = Nearby(scope.since, scope.until, [lane.outside for lane in read], wrong_clocks)
+    wrong_clocks = team.agree(clocks.outvoted(stamps, scope.nearby.spans), clocks.joined)
+    nearby = scope.nearby._replace(stubs=[lane.outside for lane in read], clocks=wrong_clocks)
     aliases = [alias for lane in read for alias in lane.aliases]
     return counted([lane.table for lane in read], aliases, scope.question, scope.settings.alias_life_s, team, nearby)
 
@@ -128,7 +128,7 @@ def _read_lane(files: list[Path], scope: RecountScope, seat: int) -> _Lane:
         ts = times_of(contents.blob)
         in_range = (ts >= scope.question.start) & (ts < scope.question.end)
         inside.append(_chosen(contents.blob, in_range))
-        outside.append(_chosen(contents.blob, ~in_range & (ts >= scope.since) & (ts < scope.until)))
+        outside.append(_chosen(contents.blob, scope.nearby.holds(ts, scope.question)))
         aliases += contents.aliases
         stamps += contents.stamps
     # A late copy repeats a record of an earlier window, and putting them in order drops it.

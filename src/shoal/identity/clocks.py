@@ -1,7 +1,7 @@
 """Which relays' clocks are wrong, by a vote among the relays that stamped the same messages."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, groupby
 
 import numpy as np
@@ -14,15 +14,21 @@ MOST_ERRORS = 64  # they go to every seat, and into the result
 
 ClockErrors = Mapping[str, Sequence[int]]
 """For each outvoted relay, the seconds by which it was ahead of the others. A slow clock's are negative."""
+Spans = tuple[tuple[int, int], ...]
+"""Stretches of time, each from its start to just before its end."""
 
 
-def outvoted(stamps: Iterable[Stamp], since: float, until: float) -> dict[str, list[int]]:
-    """Of the stamps in this span. All those of one message must be passed together."""
-    errors = set[tuple[str, int]]()
+def outvoted(stamps: Iterable[Stamp], spans: Spans) -> dict[str, list[int]]:
+    """Of the stamps in these spans, which must not overlap. All those of one message must be passed together."""
+    within = (each for each in stamps for since, until in spans if since <= each.ts < until)
+    return _largest({(relay, error) for relay, error, _ in mistimed(within)})
+
+
+def mistimed(stamps: Iterable[Stamp]) -> Iterator[tuple[str, int, float]]:
+    """The relay, error and time of each stamp that most of its message's relays disagree with."""
     by_message = defaultdict[int, list[tuple[float, str]]](list)
     for each in stamps:
-        if since <= each.ts < until:
-            by_message[each.message].append((each.ts, each.relay))
+        by_message[each.message].append((each.ts, each.relay))
     for votes in by_message.values():
         votes.sort()
         if votes[-1][0] - votes[0][0] <= AGREE_S:
@@ -31,10 +37,9 @@ def outvoted(stamps: Iterable[Stamp], since: float, until: float) -> dict[str, l
         if any(ts - own.setdefault(relay, ts) > AGREE_S for ts, relay in votes):
             continue  # one relay saw it twice, so it is no single message
         median = list(own.values())[len(own) // 2]
-        wrong = {(relay, round(ts - median)) for relay, ts in own.items() if abs(ts - median) > AGREE_S}
+        wrong = [(relay, round(ts - median), ts) for relay, ts in own.items() if abs(ts - median) > AGREE_S]
         if 2 * len(wrong) < len(own):
-            errors |= wrong
-    return _largest(errors)
+            yield from wrong
 
 
 def joined(parts: Iterable[ClockErrors]) -> dict[str, list[int]]:
@@ -67,9 +72,9 @@ def without_mistimed(aliases: list[Alias], clocks: ClockErrors) -> list[Alias]:
     for (user, same_as), some in times.items():
         ts = np.array(sorted(some))
         if len(ts) > 1:
-            mistimed = np.zeros(len(ts), np.bool_)
+            is_wrong = np.zeros(len(ts), np.bool_)
             for error in errors if user == same_as else errors[errors > 0]:
-                mistimed |= matches(ts - error, ts) & (abs(error) > AGREE_S)
-            ts = ts if mistimed.all() else ts[~mistimed]
+                is_wrong |= matches(ts - error, ts) & (abs(error) > AGREE_S)
+            ts = ts if is_wrong.all() else ts[~is_wrong]
         kept += [Alias(user, each, same_as) for each in ts.tolist()]
     return kept

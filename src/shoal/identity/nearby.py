@@ -8,22 +8,31 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.identity.clocks import ClockErrors
+from shoal.identity.clocks import ClockErrors, Spans
 from shoal.records.question import Question
 from shoal.records.stubs import Stubs
 from shoal.records.table import Stack
 
 
 class Nearby(NamedTuple):
-    """Copies with `since <= ts < until` take part, whether they are in these stubs or in the range's tables."""
+    """Copies with `since <= ts < until` take part, whether they are in these stubs or in the range's tables.
+
+    So do those `elsewhere`, where a clock that is wrong by a horizon or more may have put them.
+    """
 
     since: int
     until: int
     stubs: Sequence[Stubs] = ()
     clocks: ClockErrors = MappingProxyType({})
+    elsewhere: Spans = ()
+
+    @property
+    def spans(self) -> Spans:
+        return (self.since, self.until), *self.elsewhere
 
     def holds(self, ts: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
-        return (ts >= self.since) & (ts < self.until) & ((ts < question.start) | (ts >= question.end))
+        within = np.any([(ts >= since) & (ts < until) for since, until in self.spans], axis=0)
+        return np.asarray(within & ((ts < question.start) | (ts >= question.end)))
 
 
 class Outside:

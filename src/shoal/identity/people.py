@@ -98,7 +98,7 @@ def _spoken(seat: _Seat, names: set[str], since: float, end: float) -> Spoken:
     times = defaultdict[str, list[float]](list)
     if numbers:
         now = np.flatnonzero(np.isin(stack.user, list(numbers)) & seat.inside)
-        before = np.flatnonzero(np.isin(outside.user, list(numbers)) & (outside.ts < end))
+        before = np.flatnonzero(np.isin(outside.user, list(numbers)) & (outside.ts >= since) & (outside.ts < end))
         user, ts = np.append(stack.user[now], outside.user[before]), np.append(stack.at("ts", now), outside.ts[before])
         for each, number in sorted(zip(ts.tolist(), user.tolist(), strict=True)):
             times[numbers[number]].append(each)

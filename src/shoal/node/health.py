@@ -7,6 +7,7 @@ from typing import NamedTuple
 from shoal.node.listeners import deaf
 from shoal.node.relays import SILENCE_S
 from shoal.node.status import FailedRange, NodeStatus, Trouble
+from shoal.refresh.archive.entries import FarClock
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page
@@ -32,6 +33,7 @@ class Signs(NamedTuple):
     failed: Sequence[FailedRange] = ()
     members_down: Sequence[str] = ()
     stopped_relays: Sequence[str] = ()
+    far_clocks: Sequence[FarClock] = ()
 
 
 def unclosed_since(page: Page, now: float) -> int | None:
@@ -85,6 +87,8 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
         relays = _some(_relays(relay for relay, _ in lost.most_common()))
         refused = f"{_count(lost.total(), 'line', 'lines')} refused as too old or too far ahead"
         yield Trouble("relays_untimely", f"{refused} (from {relays})")
+    if far := [f"relay {harmless(each.relay)} is {_clock_error(each.error)}" for each in signs.far_clocks]:
+        yield Trouble("relays_untimely", f"{_count(len(far), 'clock', 'clocks')} far off ({_some(far)})")
     if unheard := deaf(node.listeners for node in nodes):
         why = _some([f"{harmless(relay)}: {harmless(trouble)}" for relay, trouble in unheard.items()])
         yield Trouble("listeners_deaf", f"{_count(len(unheard), 'listener', 'listeners')} unable to hear ({why})")
@@ -131,6 +135,10 @@ def _untimely(nodes: list[NodeStatus]) -> Counter[str]:
 
 def _relays(names: Iterable[str]) -> list[str]:
     return [f"relay {harmless(name)}" if name else "an unnamed relay" for name in names]
+
+
+def _clock_error(seconds: int) -> str:
+    return f"{abs(seconds):,} s {'ahead' if seconds > 0 else 'behind'}"
 
 
 def _is(count: int) -> str:

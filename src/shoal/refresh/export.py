@@ -58,6 +58,7 @@ async def lines(
     aliases = [alias for lane in lanes for alias in lane.aliases]
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
     question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
+    around = Nearby(scope.since, until, elsewhere=scope.elsewhere)
     waiting: list[Message] = []
 
     sources = [source for lane in lanes for source in lane.nearby + lane.parts]
@@ -76,7 +77,7 @@ async def lines(
 
     def outvoted(lane: int, blobs: list[bytes]) -> clocks.ClockErrors:
         stamps = (stamp for each in windows_of(lane, blobs) for stamp in each.stamps)
-        return clocks.outvoted(stamps, scope.since, until)
+        return clocks.outvoted(stamps, around.spans)
 
     in_turn = partial(_lane_by_lane, objects, {lane: by_lane[lane] for lane in cut.all})
     wrong_clocks = clocks.joined([await asyncio.to_thread(outvoted, *each) async for each in in_turn()])
@@ -84,7 +85,7 @@ async def lines(
     def count(messages: list[Message], known: list[Alias]) -> list[Message]:
         inside = Table.of([encode(each) for each in messages if scope.start <= each.ts < scope.end])
         outside = Stubs.of([encode(each) for each in messages if not scope.start <= each.ts < scope.end])
-        nearby = Nearby(scope.since, until, [outside], wrong_clocks)
+        nearby = around._replace(stubs=[outside], clocks=wrong_clocks)
         table = counted([inside], known, question, settings.alias_life_s, Team.solo(), nearby).table
         people = table.user.tolist()
         return [replace(table.message(row), user=table.names[person]) for row, person in enumerate(people)]

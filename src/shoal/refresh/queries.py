@@ -8,7 +8,7 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job
-from shoal.refresh.work.reading import Scope, doubt_gaps, look_back_retained
+from shoal.refresh.work.reading import Scope, doubt_gaps, look_back_retained, look_elsewhere
 from shoal.runtime.terminal import counted, moment
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.open_windows import OpenSlots
@@ -32,7 +32,7 @@ class Queries:
 
     async def answer(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
-        job = Job(Question(start, end, rooms), scope.read_through, "query", open=scope.open)
+        job = Job(Question(start, end, rooms), scope.read_through, "query", open=scope.open, elsewhere=scope.elsewhere)
         result = await self._run_job(job)
         assert result is not None
         coverage = result.coverage
@@ -62,7 +62,8 @@ class Queries:
         if slots.start < kept_from:
             raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
         open_slots = OpenSlots(page.open_to_late_records(), page.roster)
-        return Scope(start, end, closed_through, look_back_retained(start, page), open_slots)
+        elsewhere = look_elsewhere(start, end, closed_through, self._archive.head.far_clocks, page)
+        return Scope(start, end, closed_through, look_back_retained(start, page), open_slots, elsewhere)
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""

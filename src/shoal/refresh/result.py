@@ -43,7 +43,8 @@ class Coverage(msgspec.Struct):
     """Earlier copies were looked for back to `copies_from`, and `counted_earlier` messages left out for having one.
 
     `relays_capped` says that more relays were heard than can be listed. `wrong_clocks` has each relay whose times the
-    others outvoted, and the seconds by which it was ahead of them.
+    others outvoted, and the seconds by which it was ahead of them. `copies_elsewhere` are the further stretches of time
+    in which copies were looked for, because some relay's clock is wrong by a horizon or more.
 
     `outages` are the stretches of the range in which the cluster was down. `open_windows` lie after `read_through`, and
     are those from which a query took late records, or could not.
@@ -58,6 +59,7 @@ class Coverage(msgspec.Struct):
     wrong_clocks: dict[str, list[int]] = {}
     outages: list[Outage] = []
     open_windows: list[CoveredWindow] = []
+    copies_elsewhere: tuple[tuple[int, int], ...] = ()
 
     @property
     def sealed(self) -> int:

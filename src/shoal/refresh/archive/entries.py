@@ -29,6 +29,24 @@ class Failure(msgspec.Struct, frozen=True):
     retry_at: int
 
 
+class FarClock(msgspec.Struct, frozen=True, order=True):
+    """A relay that was `error` seconds ahead, which is a horizon or more either way, from `first` to `last` by it."""
+
+    relay: str
+    error: int
+    first: int
+    last: int
+
+    @property
+    def seen_at(self) -> int:
+        """When it was last wrong, by its own clock or the others', whichever is later."""
+        return max(self.last, self.last - self.error)
+
+    def touches(self, start: int, end: int, margin_s: int) -> bool:
+        """Its times are known only from a sample, so it may have been wrong for a little longer."""
+        return self.first - margin_s < end and start < self.last + margin_s
+
+
 class Head(msgspec.Struct, frozen=True, kw_only=True):
     """Only the lead changes it, by compare-and-swap, so a lead that has been replaced can publish nothing.
 
@@ -62,6 +80,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     overflow: tuple[int, int] | None = None
     held_since: int | None = None
     rechecked: int = 0
+    far_clocks: tuple[FarClock, ...] = ()
 
     def failure_of(self, end: int) -> Failure | None:
         return next((failure for failure in self.failed if failure.end == end), None)

@@ -14,8 +14,8 @@ from shoal.refresh.lead.failures import CannotAnalyse, errors_as_failure, uncoun
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
-from shoal.refresh.work.plan import Job
-from shoal.refresh.work.reading import doubt_gaps
+from shoal.refresh.work.plan import Job, JobKind
+from shoal.refresh.work.reading import doubt_gaps, look_elsewhere
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
 from shoal.windows.keeper import Keeper
@@ -36,7 +36,7 @@ class Ranges:
         try:
             with errors_as_failure():
                 remembering = asyncio.ensure_future(self._archive.memory_to_build_on(head))
-                result, *_ = await together([self._examine(Job(self._question(end), end)), remembering])
+                result, *_ = await together([self._examine(self._job(head, end, end, "refresh")), remembering])
                 assert isinstance(result, Result)
                 head = await self._publisher.publish(head, result, remembering.result(), after)
             log.info("Published version %d, for the range that ends at %s.", head.version, moment(end))
@@ -46,15 +46,17 @@ class Ranges:
 
     async def reissue(self, head: Head, end: int) -> Head:
         last = await self._review.newest(end)
-        job = Job(self._question(end), head.done, "reissue", unless=last.signature if last else None)
+        job = self._job(head, end, head.done, "reissue", unless=last.signature if last else None)
         try:
             with errors_as_failure():
                 return await self._publish_if_better(head, end, last, await self._examine(job))
         except CannotAnalyse as error:
             return await self._fail(head, head, end, last, error)
 
-    def _question(self, end: int) -> Question:
-        return Question(end - self._calendar.settings.horizon_s, end)
+    def _job(self, head: Head, end: int, read_through: int, kind: JobKind, unless: str | None = None) -> Job:
+        start = end - self._calendar.settings.horizon_s
+        elsewhere = look_elsewhere(start, end, read_through, head.far_clocks, self._calendar.page)
+        return Job(Question(start, end), read_through, kind, unless, elsewhere=elsewhere)
 
     async def _examine(self, job: Job) -> Result | None:
         started = asyncio.get_running_loop().time()

@@ -7,9 +7,10 @@ from itertools import compress
 
 from msgspec.structs import replace
 
-from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Head, Pointer
+from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, FarClock, Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
+from shoal.refresh.lead.far_clocks import ClockWatch, combined
 from shoal.refresh.work.reading import look_back
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Page
@@ -23,7 +24,8 @@ GAPS_AT_ONCE = 8
 
 class Review:
     def __init__(self, keeper: Keeper, archive: Archive) -> None:
-        self._keeper, self._archive = keeper, archive
+        self._keeper, self._archive, self._clocks = keeper, archive, ClockWatch(keeper)
+        self.handlers = self._clocks.handlers
 
     async def after_refresh(self, head: Head) -> Head:
         """The head after one step of looking at the windows up to the newest range's end.
@@ -41,7 +43,8 @@ class Review:
         windows.update(window for window in head.unsealed if window.slot >= page.floor)
         seals = await self._seals_of(windows)
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
-        unlisted = unsealed[MOST_UNSEALED:]
+        unlisted, far_clocks = unsealed[MOST_UNSEALED:], await self._clocks.shown_by(seals, page)
+        still_wrong = (each for each in head.far_clocks if settings.slot(each.last + settings.horizon_s) >= page.floor)
         head = replace(
             head,
             unsealed=tuple(unsealed[:MOST_UNSEALED]),
@@ -49,8 +52,10 @@ class Review:
             gapped=tuple(end for end in head.gapped if page.retains(end)),
             deferred=tuple(end for end in head.deferred if page.retains(end)),
             failed=tuple(failure for failure in head.failed if page.retains(failure.end)),
+            far_clocks=combined([*still_wrong, *far_clocks]),
         )
-        queue = await self._queue(head, page, await self._touched_by(seals, head, page))
+        touched = [*await self._touched_by(seals, head, page), *await self._mistimed_by(far_clocks, head, settings)]
+        queue = await self._queue(head, page, touched)
         is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
         held_since = int(self._keeper.liveness.now()) if head.held_since is None else head.held_since
         return replace(
@@ -116,6 +121,14 @@ class Review:
         safe_from = max(page.floor, retention.needed_floor(head, page))  # a lead of the past may yet raise the floor
         lasting = [end for end in published if settings.slot(end - 2 * settings.horizon_s) >= safe_from]
         return sorted({*filter(is_touched, published), *_owed(late, lasting, head.done, settings)}, reverse=True)
+
+    async def _mistimed_by(self, clocks: tuple[FarClock, ...], head: Head, settings: Settings) -> list[int]:
+        """The published ranges that may have counted these clocks' copies, newest first."""
+        if not clocks:
+            return []
+        horizon_s = settings.horizon_s
+        ends = await self._archive.newest_versions(min(each.first for each in clocks) - horizon_s, head.done)
+        return [end for end in reversed(ends) if any(each.touches(end - horizon_s, end, horizon_s) for each in clocks)]
 
     async def newest(self, end: int) -> Pointer | None:
         version = (await self._archive.newest_versions(end, end)).get(end)

@@ -56,6 +56,7 @@ class Census(msgspec.Struct, array_like=True):
             self.counted_earlier,
             relays_capped=self.relays.capped,
             wrong_clocks={relay: list(errors) for relay, errors in nearby.clocks.items()},
+            copies_elsewhere=nearby.elsewhere,
         )
 
     def signature(self, coverage: Coverage) -> str:

@@ -89,7 +89,7 @@ def examine(
 def _outvoted(holdings: Holdings) -> dict[str, list[int]]:
     nearby = holdings.nearby
     stamps = chain(holdings.stamps, *(stubs.stamps for stubs in nearby.stubs))
-    return clocks.outvoted(stamps, nearby.since, nearby.until)
+    return clocks.outvoted(stamps, nearby.spans)
 
 
 def _other_names(people: Counted, members: set[str]) -> list[tuple[str, list[str], list[str]]]:

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from shoal.identity.clocks import Spans
 from shoal.records.question import Question
 from shoal.refresh.work.reading import Scope, look_back_retained
 from shoal.runtime.grid import Grid
@@ -21,7 +22,7 @@ JobKind = Literal["refresh", "reissue", "query"]
 
 
 class Job(msgspec.Struct, frozen=True):
-    """`unless` is the signature of a result that need not be made again. `since` and `open` are as in `Scope`."""
+    """`unless` is the signature of a result that need not be made again. The last three are as in `Scope`."""
 
     question: Question
     read_through: int
@@ -29,6 +30,7 @@ class Job(msgspec.Struct, frozen=True):
     unless: str | None = None
     since: int | None = None
     open: OpenSlots = OpenSlots()
+    elsewhere: Spans = ()
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""
@@ -37,9 +39,8 @@ class Job(msgspec.Struct, frozen=True):
     @property
     def scope(self) -> Scope:
         start = self.question.start
-        return Scope(
-            start, self.question.end, self.read_through, start if self.since is None else self.since, self.open
-        )
+        since = start if self.since is None else self.since
+        return Scope(start, self.question.end, self.read_through, since, self.open, self.elsewhere)
 
 
 class Plan(msgspec.Struct, frozen=True):

@@ -2,15 +2,19 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable
+import math
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import groupby
 from typing import Generic, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
+from shoal.identity.clocks import AGREE_S, Spans
 from shoal.native import blobs
 from shoal.records.record import Alias
+from shoal.refresh.archive.entries import FarClock
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import or_none, together
@@ -32,12 +36,13 @@ RETRY_PAUSE_S = 0.25
 WARM_UP_S = 6.0
 MOST_AT_ONCE = 16
 LISTED_FOR_S = 3_600
+MOST_FAR_ERRORS = 4  # each has a range read as many messages again, though without their keywords
 
 
 class Scope(msgspec.Struct, frozen=True):
     """The range of `ts` to count, the end of the last slot to read, and how far back earlier copies are sought.
 
-    A query also takes the late records of the `open` slots.
+    A query also takes the late records of the `open` slots. Copies are also sought `elsewhere`: see `look_elsewhere`.
     """
 
     start: int
@@ -45,6 +50,12 @@ class Scope(msgspec.Struct, frozen=True):
     read_through: int
     since: int
     open: OpenSlots = OpenSlots()
+    elsewhere: Spans = ()
+
+    def stretches(self, settings: Settings) -> list[range]:
+        """The slots that may hold the range's messages or their copies."""
+        around = self.since, look_ahead(self.end, self.read_through, settings)
+        return [settings.slots(*span) for span in (around, *self.elsewhere)]
 
 
 def listed_in_full(start: int, end: int, read_through: int, settings: Settings) -> range:
@@ -61,6 +72,20 @@ def look_back(start: int, settings: Settings) -> int:
 def look_ahead(end: int, read_through: int, settings: Settings) -> int:
     """How far ahead it looks for later copies, which prevail over those with a slow clock's time."""
     return max(end, min(end + settings.horizon_s, read_through))
+
+
+def look_elsewhere(start: int, end: int, read_through: int, clocks: Sequence[FarClock], page: Page) -> Spans:
+    """Where the true copies are of what these far clocks put in a range: whole slots, which it would not look at."""
+    settings = page.settings
+    errors = [each.error for each in clocks if each.touches(start, end, settings.horizon_s)]
+    errors = [one for at, one in enumerate(errors) if all(abs(one - other) > AGREE_S for other in errors[:at])]
+    slack_s, since = math.ceil(4 * AGREE_S), look_back(start, settings)
+    spans = (settings.slots(start - error - slack_s, end - error + slack_s) for error in errors[:MOST_FAR_ERRORS])
+    readable = range(max(page.floor, settings.slot(since - settings.alias_life_s)), settings.slot(read_through))
+    usual = settings.slots(since, look_ahead(end, read_through, settings))
+    slots = sorted({slot for span in spans for slot in span if slot in readable and slot not in usual})
+    runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))
+    return tuple((run[0] * settings.window_s, (run[-1] + 1) * settings.window_s) for run in runs)
 
 
 def look_back_retained(start: int, page: Page) -> int:
@@ -124,8 +149,7 @@ class Reader:
         settings = calendar.settings
         own, closed = settings.slots(scope.start, scope.end), settings.slots(scope.start, scope.read_through)
         listed = listed_in_full(scope.start, scope.end, scope.read_through, settings)
-        before = range(settings.slot(scope.since), own.start)
-        around = settings.slots(scope.since, look_ahead(scope.end, scope.read_through, settings))
+        stretches = scope.stretches(settings)
         if from_drafts:
             await self.until_readable(scope, from_drafts)
         else:
@@ -142,6 +166,12 @@ class Reader:
         reading, room = Reading[T, E](), asyncio.Semaphore(MOST_AT_ONCE)
         late_sources = list[Source]()
 
+        def is_sought(slot: int) -> bool:
+            return any(slot in each for each in stretches)
+
+        def may_hold_copies(seal: Seal) -> bool:
+            return is_sought(seal.slot) or seal.has_late_for(stretches[0]) or any(map(seal.holds_late, stretches[1:]))
+
         async def take(source: Source) -> None:
             if source.overlaps(own):
                 reading.parts.append(await load(source))
@@ -155,7 +185,7 @@ class Reader:
             async with room:
                 seal = await (sealer.drafted if is_draft else sealer.settled)(Window(lane, slot))
                 aliases = await self.aliases(seal) if slot < own.stop or seal.has_late_for(own) else []
-                sources = sources_in(seal, around, settings)
+                sources = dict.fromkeys(source for each in stretches for source in sources_in(seal, each, settings))
                 its_late = [source for source in sources if source.is_late]
                 for source in its_late:
                     await source.locate(self._keeper.objects)
@@ -171,7 +201,7 @@ class Reader:
             seal = await self._within(MISSING_AFTER_S, lambda: read(slot))
             if seal is None:
                 await self._doubt_loss(Window(lane, slot), with_messages=True)
-            if slot in listed or seal is None or seal.has_late_for(around):
+            if slot in listed or seal is None or may_hold_copies(seal):
                 reading.windows.append(self._covered(Window(lane, slot), seal))
 
         async def read_open(slot: int) -> None:
@@ -187,14 +217,15 @@ class Reader:
 
         async def read_earlier(slot: int) -> None:
             if await self._within(GAP_AFTER_S, lambda: read(slot)) is None:
-                await self._doubt_loss(Window(lane, slot), with_messages=slot in before)
+                await self._doubt_loss(Window(lane, slot), with_messages=is_sought(slot))
                 reading.alias_gaps.append(AliasGap(lane, slot * settings.window_s))
 
         def matters(slot: int) -> bool:
-            return slot in before or (seal := known.get(Window(lane, slot))) is None or seal.aliases is not None
+            seal = known.get(Window(lane, slot))
+            return seal is None or seal.aliases is not None or is_sought(slot) or any(map(seal.holds_late, stretches))
 
         def may_hold_late(slot: int) -> bool:
-            return (seal := known.get(Window(lane, slot))) is None or seal.has_late_for(around)
+            return (seal := known.get(Window(lane, slot))) is None or may_hold_copies(seal)
 
         await together(
             [

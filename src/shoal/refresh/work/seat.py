@@ -18,12 +18,13 @@ def sit(
     team = Handover(post, member, plan, settings)
     team.seconds["seal and read"] = reading_s
     own = team.hand_over(readings)
+    scope, until = job.scope, look_ahead(job.scope.end, job.read_through, settings)
     holdings = Holdings(
         tables=[part.table for part in own.parts],
         aliases=own.aliases,
         heard=[heard for part in own.parts for heard in part.heard],
         stamps=[stamp for part in own.parts for stamp in part.stamps],
-        nearby=Nearby(job.scope.since, look_ahead(job.scope.end, job.read_through, settings), own.nearby),
+        nearby=Nearby(scope.since, until, own.nearby, elsewhere=scope.elsewhere),
         windows=own.windows,
         alias_gaps=own.alias_gaps,
     )

@@ -1,0 +1,122 @@
+"""Finds relays whose clocks are wrong by a horizon or more, as when one writes local time with no zone.
+
+No one range holds both such a relay's stamps and those of the others, so no analysis can outvote it unaided. The lead
+therefore has a few lanes compare their new windows' stamps with all that they retain. What they find only says where
+else a range should look for copies. The analysis then takes its own vote, and a central run can repeat that.
+"""
+
+import asyncio
+import contextlib
+import sys
+from collections.abc import Hashable, Iterable, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from shoal.arrays import Array
+from shoal.identity.clocks import AGREE_S, mistimed
+from shoal.records.record import Stamp
+from shoal.refresh.archive.entries import FarClock
+from shoal.runtime.network import Call, Handlers
+from shoal.runtime.tasks import first_answer, or_none, together
+from shoal.windows.calendar import Page
+from shoal.windows.keeper import Keeper
+from shoal.windows.seal.contents import unpack
+from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.sources import Source, sources_in
+from shoal.windows.settings import Window
+
+WATCHED_LANES = 12  # at Lanternet's load, each has a stamp from most relays in each slot
+STAMPS_KEPT = 256  # of each object: those with the lowest hashes, so that different objects keep the same messages
+MOST_CLOCKS = 16
+READING_S = 2.0  # a node that has just started reads this long in each review, the newest windows first
+PATIENCE_S = 2 * READING_S
+
+
+class CompareClocks(Call[list[FarClock]]):
+    """Asks for the far clocks that the lane's windows in these slots show."""
+
+    lane: int
+    slots: list[int]
+
+
+class _Sample(NamedTuple):
+    message: Array
+    relay: Array
+    ts: Array
+
+    @classmethod
+    def of(cls, stored: bytes) -> "_Sample":
+        stamps = sorted(unpack(stored).stamps)[:STAMPS_KEPT]
+        return cls(
+            np.array([each.message for each in stamps], np.uint64),
+            np.array([sys.intern(each.relay) for each in stamps], object),
+            np.array([each.ts for each in stamps], np.float64),
+        )
+
+
+def combined(clocks: Iterable[FarClock]) -> tuple[FarClock, ...]:
+    """One for each relay and error, the most recently seen first."""
+    kept = list[FarClock]()
+    for each in sorted(clocks):
+        if kept and kept[-1].relay == each.relay and each.error - kept[-1].error <= 2 * AGREE_S:
+            kept[-1] = replace(kept[-1], first=min(kept[-1].first, each.first), last=max(kept[-1].last, each.last))
+        else:
+            kept.append(each)
+    return tuple(sorted(kept, key=lambda each: -each.seen_at)[:MOST_CLOCKS])
+
+
+def _voted(new: Sequence[_Sample], retained: Sequence[_Sample], least_error_s: int) -> list[FarClock]:
+    message, relay, ts = map(np.concatenate, zip(*retained, strict=True))
+    rows = np.isin(message, np.concatenate([each.message for each in new]))
+    wrong = mistimed(map(Stamp, message[rows].tolist(), relay[rows].tolist(), ts[rows].tolist()))
+    far = (FarClock(relay, error, int(at), int(at)) for relay, error, at in wrong if abs(error) >= least_error_s)
+    return list(combined(far))
+
+
+class ClockWatch:
+    def __init__(self, keeper: Keeper) -> None:
+        self.handlers: Handlers = {CompareClocks: self._compare}
+        self._keeper, self._samples = keeper, dict[int, dict[Hashable, _Sample]]()
+
+    async def shown_by(self, seals: Sequence[Seal], page: Page) -> tuple[FarClock, ...]:
+        """A lane whose crew does not answer is passed over, since the others show the same."""
+        settings, network = page.settings, self._keeper.network
+        horizon = settings.horizon_s // settings.window_s
+        is_far_late = any(seal.late and seal.late_runs[0].start <= seal.slot - horizon for seal in seals)
+        if settings.clock is None and not is_far_late:  # a fast clock's lines are refused, and a slow one's come late
+            return ()
+
+        async def ask(lane: int) -> list[FarClock] | None:
+            if not (slots := [seal.slot for seal in seals if seal.lane == lane and seal.records]):
+                return None
+            crew = sorted(self._keeper.calendar.placement().crews[lane], key=network.is_down)
+            calls = (partial(network.call, name, CompareClocks(lane, slots)) for name in crew)
+            with contextlib.suppress(TimeoutError):
+                return await or_none(asyncio.wait_for(first_answer(calls, PATIENCE_S), 2 * PATIENCE_S))
+            return None
+
+        return combined(each for found in await together(map(ask, range(WATCHED_LANES))) for each in found or ())
+
+    async def _compare(self, call: CompareClocks) -> list[FarClock]:
+        keeper, lane, page = self._keeper, call.lane, self._keeper.calendar.page
+        retained = range(page.floor, max(page.closed, *call.slots) + 1)
+        slots = page.settings.slots_with(lane, page.opened_in(retained.start, retained.stop))
+        await keeper.seals.catch_up(lane, slots)
+        seals = [seal for slot in reversed(slots) if (seal := keeper.seals.known.get(Window(lane, slot)))]
+        sources = [source for seal in seals for source in sources_in(seal, retained, page.settings)]
+        new = [source for source in sources if source.slot in call.slots]
+        known = self._samples.get(lane, {})
+        samples = self._samples[lane] = {source.key: known[source.key] for source in sources if source.key in known}
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._read([*new, *sources], samples), READING_S)
+        if not (fresh := [samples[source.key] for source in new if source.key in samples]):
+            return []
+        return await asyncio.to_thread(_voted, fresh, list(samples.values()), page.settings.horizon_s)
+
+    async def _read(self, sources: list[Source], samples: dict[Hashable, _Sample]) -> None:
+        for source in sources:
+            if source.key not in samples and (stored := await or_none(source.fetch(self._keeper.objects))):
+                samples[source.key] = await asyncio.to_thread(_Sample.of, stored)

@@ -1,0 +1,54 @@
+"""A relay whose clock is hours off, on a running cluster."""
+
+import pytest
+
+from tests.support.cluster import rig, shoal_json, wait_for
+from tests.support.scripted import START, bot_names, bots, chatter, member_lists, sighting
+from tests.support.shift import read
+
+NOON = START + 6 * 3600
+
+
+def newest(cluster):
+    """Each range's newest version, by its start."""
+    versions = read(cluster, "/v1/results")["versions"]
+    ordered = sorted(each["version"] for each in versions)
+    return {each["from"]: each for each in (read(cluster, f"/v1/results/{version}") for version in ordered)}
+
+
+@pytest.mark.parametrize(
+    ("error", "arrives"),
+    [(-5 * 3600, "with the others"), (-4 * 3600 - 417, "afterwards"), (-3600, "first"), (2 * 3600, "with the others")],
+)
+def test_each_message_counts_once_and_the_relay_is_named(error, arrives):
+    talk, there = [*chatter(200, NOON, NOON + 900), *bots(1, NOON)], (NOON + error) // 900 * 900
+    right = [each | {"relay": relay} for each in talk for relay in ("a", "b")]
+    wrong = [each | {"relay": "zone", "ts": each["ts"] + error} for each in talk]
+    wrong.append(sighting("only", NOON + error + 1, "hermit", relay="zone"))
+    others = [each | {"user": f"other-{each['user']}"} for each in [*chatter(100, there, there + 900), *bots(1, there)]]
+
+    with rig(3, clock=float(START)) as cluster:
+        cluster.save(others + wrong * (arrives == "first"))
+        cluster.close_through(NOON)
+        cluster.save(right + wrong * (arrives == "with the others"))
+        if arrives == "afterwards":
+            cluster.close_through(NOON + 900)
+            cluster.latest(lambda result: result["to"] == NOON + 900)
+            cluster.save(wrong)
+        cluster.close_through(NOON + 1800 if error < 0 else there + 900)
+
+        def settled():
+            results = newest(cluster)
+            is_named = there in results and results[there]["coverage"]["wrong_clocks"] == {"zone": [error]}
+            return is_named and sum(each["messages"] for each in results.values()) == len(talk + others) + 1 and results
+
+        results = wait_for(settled, "each message to count once")
+        assert (results[NOON]["messages"], member_lists(results[NOON])) == (len(talk), [bot_names(0)])
+        assert member_lists(results[there]) == [[f"other-{name}" for name in bot_names(0)]]
+        assert f"relay zone is {abs(error):,} s" in read(cluster, "/v1/status")["summary"]
+
+        version, group = results[there]["version"], results[there]["groups"][0]["id"]
+        assert shoal_json("verify", "--cluster", cluster.directory, "--version", version)["ok"]
+        assert read(cluster, "/v1/evidence", version=version, group=group)["messages"] == 90
+        assert cluster.query(there, there + 900)["messages"] == len(cluster.messages(there, there + 900))
+        assert cluster.query(there, there + 900)["messages"] == len(others) + 1
