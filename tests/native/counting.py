@@ -50,7 +50,7 @@ def check_merging(rng):
 
 
 def some_index(rng):
-    size, users = int(rng.choice([1, 10, 300])), int(rng.choice([1, 5, 100]))
+    size, users = int(rng.choice([1, 10, 300, 900])), int(rng.choice([1, 5, 100]))
     user, room, bin_ = np.array(sorted(rng.integers(0, [users, 4, 3], (size, 3)).tolist())).T
     said = np.argwhere(rng.random((12, size)) < rng.random((12, 1)) ** 3).astype(np.uint64)
     words, activity = np.unique(said[:, 0]), np.bincount(user, minlength=users)

@@ -6,7 +6,8 @@ enum { STARTS, CELLS, COUNTED, SHARED };
 enum { TOKENS = SHARED, MESSAGES, LEAST_ROOMS, IN_ROOMS, TAGS, RUNS, TO_LOCATE };
 enum { WORDS = SHARED, WANTED, KEYS, COUNTS, PLACES, TO_COUNT };
 enum { DIGIT_BITS = 8, DIGITS = 4 };
-enum { FEW = 24, AHEAD = 32 }; /* cells that are sorted by insertion, and tokens whose messages are fetched early */
+enum { FEW = 24, MANY = 512 }; /* tokens of a word: so few are sorted by insertion, and so many by `count_low` first */
+enum { AHEAD = 32 };           /* tokens whose messages are fetched early */
 
 typedef struct {
     uint32_t user, cell, room_size, tag;
@@ -75,6 +76,8 @@ static PyObject *locate(PyObject *module, PyObject *args) {
 }
 
 /* An item is a cell, above its token's number in the word, above whether it counts. */
+static inline uint64_t item_of(uint64_t cell, size_t number, uint8_t counts) { return cell << 32 | number << 1 | (counts & 1); }
+
 static void sort_items(uint64_t *items, uint64_t *spare, size_t count) {
     if (count <= FEW) {
         for (size_t next = 1; next < count; next++) {
@@ -104,6 +107,26 @@ static void sort_items(uint64_t *items, uint64_t *spare, size_t count) {
     }
 }
 
+/* Most tokens of a common word are in cells of one digit, which are counted with no sort. Their keys come first.
+ * The other tokens become items, of which it returns the number. */
+static inline size_t count_low(const uint32_t *cells, const uint8_t *counted, size_t length, uint64_t word, uint64_t *keys,
+                               int32_t *counts, int32_t *places, size_t *found, uint64_t *items) {
+    enum { LOW = 1 << DIGIT_BITS };
+    uint64_t sums[2 * LOW] = {0}; /* tokens, above those that count. The upper half takes the other cells' */
+    int32_t place_of[LOW] = {0};
+    size_t left = 0;
+    for (size_t at = 0; at < length; at++) {
+        bool is_high = cells[at] >= LOW;
+        sums[cells[at] % LOW + is_high * LOW] += 1ULL << 32 | (counted[at] & 1);
+        items[left] = item_of(cells[at], at, counted[at]);
+        left += is_high;
+    }
+    for (size_t cell = 0; cell < LOW; cell++)
+        if (sums[cell]) keys[*found] = word | cell, counts[*found] = sums[cell], place_of[cell] = (*found)++;
+    for (size_t at = 0; at < length; at++) places[at] = place_of[cells[at] % LOW];
+    return left;
+}
+
 HOT static size_t count_runs(const Py_buffer *b, size_t found, uint64_t *items, size_t longest) {
     const uint64_t *words = b[WORDS].buf, *starts = b[STARTS].buf;
     uint64_t *keys = b[KEYS].buf;
@@ -117,7 +140,9 @@ HOT static size_t count_runs(const Py_buffer *b, size_t found, uint64_t *items, 
             memset(places, -1, length * sizeof *places);
             continue;
         }
-        for (size_t at = 0; at < length; at++) items[at] = (uint64_t)cells[at] << 32 | at << 1 | (counted[at] & 1);
+        if (length >= MANY) length = count_low(cells, counted, length, words[word], keys, counts, places, &found, items);
+        else
+            for (size_t at = 0; at < length; at++) items[at] = item_of(cells[at], at, counted[at]);
         sort_items(items, items + longest, length);
         uint64_t last = UINT64_MAX;
         uint32_t total = 0;
