@@ -8,6 +8,7 @@ bears the time of a slow clock.
 import re
 from collections.abc import Callable
 from itertools import pairwise
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -18,13 +19,12 @@ from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import distinct, firsts
 from shoal.identity.clocks import AGREE_S, ClockErrors, all_errors, matches
 from shoal.records.keywords import keywords
-from shoal.records.record import Message, decode_message, fold, mixed, stable_hashes
+from shoal.records.record import Message, decode_message, fold, mixed
 from shoal.records.table import Stack
 
 MOST_LONGER = 8  # texts tried as the whole of one that may be cut, so that one id on everything stays cheap
 _UNSEEN = re.compile(r"\x03[0-9]{0,2}(,[0-9]{1,2})?|\x04[0-9a-fA-F]{6}|\x1b\[[0-9;]*m|[\x00-\x08\x0e-\x1f]")
 _CUT_MARKS = " .…\ufffd[]()"  # the replacement character is what a cut inside a character leaves
-_READ_AT_ONCE = 256  # texts, which may each have 512 kB
 
 Rows = NDArray[np.intp]
 
@@ -81,7 +81,7 @@ def _without_twins(stack: Stack, rows: Rows, inside: NDArray[np.bool_], keys: ND
     After a relay's backlog, nearly every copy is such a twin, and needs none of the other rules.
     """
     own = np.flatnonzero(inside[rows])
-    hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, stack.records(rows[own])), np.uint64, len(own))
+    hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, stack.each_record(rows[own])), np.uint64, len(own))
     order, ordered = in_order(hashes + keys[rows[own]])
     twins = own[order[~firsts(ordered)]]
     rest = np.delete(rows, twins)
@@ -89,11 +89,14 @@ def _without_twins(stack: Stack, rows: Rows, inside: NDArray[np.bool_], keys: ND
 
 
 def _wordings(stack: Stack, rows: Rows, under_id: NDArray[np.uint64]) -> NDArray[np.uint64]:
-    """A hash for each of these ascending rows. Under one id, it is the same for texts that read the same."""
+    """A hash for each of these ascending rows. Under one id, it is the same for texts that read the same.
+
+    Python's own hash is keyed, so nobody can make two texts collide. It differs between processes, and never travels.
+    """
 
     def hashes(rows: Rows, reading: Callable[[str], str]) -> NDArray[np.uint64]:
-        blocks = (stack.records(some) for some in np.array_split(rows, len(rows) // _READ_AT_ONCE + 1))
-        return np.concatenate([stable_hashes(reading(decode_message(each).text) for each in some) for some in blocks])
+        texts = map(attrgetter("text"), map(decode_message, stack.each_record(rows)))
+        return np.fromiter(map(hash, map(reading, texts)), np.int64, len(rows)).view(np.uint64)
 
     text = hashes(rows, str)
     _, first, of_row = np.unique(mixed(text) + under_id, return_index=True, return_inverse=True)

@@ -51,13 +51,17 @@ class Columns(NamedTuple):
 
 
 def records_at(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> list[bytes]:
+    return list(_each_record(stores, places))
+
+
+def _each_record(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> Iterator[bytes]:
     which, numbers = np.divmod(places, _STORE)
     first, last = np.empty_like(numbers), np.empty_like(numbers)
     for store in np.flatnonzero(np.bincount(which)).tolist():
         here, starts = which == store, stores[store].starts
         first[here], last[here] = starts[numbers[here]], starts[numbers[here] + 1]
     data = [store.data for store in stores]
-    return [data[store][a:b] for store, a, b in zip(which.tolist(), first.tolist(), last.tolist(), strict=True)]
+    return (data[store][a:b] for store, a, b in zip(which.tolist(), first.tolist(), last.tolist(), strict=True))
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -211,7 +215,11 @@ class Stack:
 
     def records(self, rows: NDArray[np.intp]) -> list[bytes]:
         """The saved records of these rows, which must ascend."""
-        return list(chain.from_iterable(table.records(own) for table, own in self._split(rows)))
+        return list(self.each_record(rows))
+
+    def each_record(self, rows: NDArray[np.intp]) -> Iterator[bytes]:
+        """The same, but only one is in memory at a time."""
+        return chain.from_iterable(_each_record(table.stores, table.places[own]) for table, own in self._split(rows))
 
     def _split(self, rows: NDArray[np.intp]) -> Iterator[tuple[Table, NDArray[np.intp]]]:
         cuts = pairwise(np.searchsorted(rows, self._bounds).tolist())
