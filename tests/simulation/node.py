@@ -8,6 +8,7 @@ import xxhash
 from shoal.records.record import decode
 from shoal.refresh.archive.catalog import ResultCatalog
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead.far_clocks import ClockWatch
 from shoal.refresh.lead.leading import Lead
 from shoal.refresh.queries import Queries
 from shoal.refresh.result import Coverage, Result
@@ -63,7 +64,7 @@ class Node(Process):
         self.queries = Queries(keeper, self.archive, self._count)
         self.lead = lead
         keeper.repair.catalogs.append(ResultCatalog(self.archive, calendar.settings.founding_lanes))
-        self.handlers = keeper.handlers | lead.handlers
+        self.handlers = keeper.handlers | lead.handlers | ClockWatch(keeper).handlers
         self.calls = tuple(self.handlers)
         world.joined(self)
         duties = [*keeper.duties(), self.archive.follow(), lead.run()]

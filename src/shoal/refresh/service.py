@@ -6,6 +6,7 @@ from typing import Any
 from shoal.refresh.archive.catalog import ResultCatalog
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.attempts import Attempts
+from shoal.refresh.lead.far_clocks import ClockWatch
 from shoal.refresh.lead.leading import Lead
 from shoal.refresh.queries import Queries
 from shoal.refresh.work.cores import own_cores
@@ -26,6 +27,7 @@ class Refresher:
         self.queries = Queries(keeper, self.archive, attempts.run)
         self.lead = Lead(keeper, self.archive, attempts.run)
         self.handlers: Handlers = self.lead.handlers | Worker(keeper, self.reader, self.tables, pool).handlers
+        self.handlers |= ClockWatch(keeper).handlers
         keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.founding_lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:

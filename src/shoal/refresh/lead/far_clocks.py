@@ -76,29 +76,32 @@ def _voted(new: Sequence[_Sample], retained: Sequence[_Sample], least_error_s: i
     return list(combined(far))
 
 
+async def shown_by(seals: Sequence[Seal], page: Page, keeper: Keeper) -> tuple[FarClock, ...]:
+    """A lane whose crew does not answer is passed over, since the others show the same."""
+    settings, network = page.settings, keeper.network
+    horizon = settings.horizon_s // settings.window_s
+    is_far_late = any(seal.late and seal.late_runs[0].start <= seal.slot - horizon for seal in seals)
+    if settings.clock is None and not is_far_late:  # a fast clock's lines are refused, and a slow one's come late
+        return ()
+
+    async def ask(lane: int) -> list[FarClock] | None:
+        if not (slots := [seal.slot for seal in seals if seal.lane == lane and seal.records]):
+            return None
+        crew = sorted(keeper.calendar.placement().crews[lane], key=network.is_down)
+        calls = (partial(network.call, name, CompareClocks(lane, slots)) for name in crew)
+        with contextlib.suppress(TimeoutError):
+            return await or_none(asyncio.wait_for(first_answer(calls, PATIENCE_S), 2 * PATIENCE_S))
+        return None
+
+    return combined(each for found in await together(map(ask, range(WATCHED_LANES))) for each in found or ())
+
+
 class ClockWatch:
+    """Answers for this node's lanes, and remembers a sample of each object's stamps."""
+
     def __init__(self, keeper: Keeper) -> None:
         self.handlers: Handlers = {CompareClocks: self._compare}
         self._keeper, self._samples = keeper, dict[int, dict[Hashable, _Sample]]()
-
-    async def shown_by(self, seals: Sequence[Seal], page: Page) -> tuple[FarClock, ...]:
-        """A lane whose crew does not answer is passed over, since the others show the same."""
-        settings, network = page.settings, self._keeper.network
-        horizon = settings.horizon_s // settings.window_s
-        is_far_late = any(seal.late and seal.late_runs[0].start <= seal.slot - horizon for seal in seals)
-        if settings.clock is None and not is_far_late:  # a fast clock's lines are refused, and a slow one's come late
-            return ()
-
-        async def ask(lane: int) -> list[FarClock] | None:
-            if not (slots := [seal.slot for seal in seals if seal.lane == lane and seal.records]):
-                return None
-            crew = sorted(self._keeper.calendar.placement().crews[lane], key=network.is_down)
-            calls = (partial(network.call, name, CompareClocks(lane, slots)) for name in crew)
-            with contextlib.suppress(TimeoutError):
-                return await or_none(asyncio.wait_for(first_answer(calls, PATIENCE_S), 2 * PATIENCE_S))
-            return None
-
-        return combined(each for found in await together(map(ask, range(WATCHED_LANES))) for each in found or ())
 
     async def _compare(self, call: CompareClocks) -> list[FarClock]:
         keeper, lane, page = self._keeper, call.lane, self._keeper.calendar.page

@@ -40,7 +40,6 @@ class Lead:
         self.handlers: Handlers = {IsLeading: self._is_leading}
         self._keeper, self._calendar, self._archive = keeper, keeper.calendar, archive
         self._review, self._publisher = Review(keeper, archive), Publisher(keeper, archive)
-        self.handlers |= self._review.handlers
         self._ranges = Ranges(keeper, archive, self._review, self._publisher, run_job)
         self._term: int | None = None
         self._setback: tuple[object, str] | None = None

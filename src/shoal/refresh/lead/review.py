@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, FarClock, Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
-from shoal.refresh.lead.far_clocks import ClockWatch, combined
+from shoal.refresh.lead.far_clocks import combined, shown_by
 from shoal.refresh.work.reading import look_back
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Page
@@ -24,8 +24,7 @@ GAPS_AT_ONCE = 8
 
 class Review:
     def __init__(self, keeper: Keeper, archive: Archive) -> None:
-        self._keeper, self._archive, self._clocks = keeper, archive, ClockWatch(keeper)
-        self.handlers = self._clocks.handlers
+        self._keeper, self._archive = keeper, archive
 
     async def after_refresh(self, head: Head) -> Head:
         """The head after one step of looking at the windows up to the newest range's end.
@@ -43,7 +42,7 @@ class Review:
         windows.update(window for window in head.unsealed if window.slot >= page.floor)
         seals = await self._seals_of(windows)
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
-        unlisted, far_clocks = unsealed[MOST_UNSEALED:], await self._clocks.shown_by(seals, page)
+        unlisted, far_clocks = unsealed[MOST_UNSEALED:], await shown_by(seals, page, self._keeper)
         still_wrong = (each for each in head.far_clocks if settings.slot(each.last + settings.horizon_s) >= page.floor)
         head = replace(
             head,
