@@ -405,3 +405,32 @@ def test_a_look_up_that_cannot_search_everything_says_unknown():
             cluster.kill(name)
         page.goto(f"{cluster.url(bare)}/#/lookup?user=user1&token={cluster.local.tokens['analyst']}")
         expect(page.locator(".empty")).to_contain_text("Unknown")
+
+
+def test_a_raid_is_called_a_flood_and_a_benign_group_that_changed_asks_for_a_new_verdict():
+    raid = [
+        sighting(f"r{n}-{turn}", END + 300 + n + 7 * turn, f"raider{n}", f"get rekt losers {n * turn} raid", "#room3")
+        for n in range(30)
+        for turn in range(4)
+    ]
+    phishing = [each | {"text": "verify your password at login.phish.example/v"} for each in bots(1, END)]
+    with browser_page() as page, rig(3, clock=float(START)) as cluster:
+        cluster.save(chatter(200) + bots(1))
+        cluster.close_through(END)
+        id = group_of(cluster.latest(), bot_names(0)[0])["id"]
+        rule(cluster, id, "benign", "quiz bots")
+        cluster.save(chatter(200, END, END + 900) + raid + phishing)
+        cluster.close_through(END + 900)
+        raiders = group_of(cluster.latest(lambda result: result["to"] > END), "raider0")["id"]
+
+        page.goto(f"{cluster.url('n0')}/#/groups?token={cluster.local.tokens['analyst']}")
+        expect(page.locator("tbody tr", has_text=id)).to_contain_text("changedwas benign")
+        go(page, raiders, raiders)
+        expect(page.locator("main > p", has_text="in one short stretch")).to_be_visible()
+        page.go_back()
+        go(page, id, id)
+        warning = page.get_by_text("This group now says something else, and needs a new verdict.")
+        expect(warning).to_be_visible()
+        expect(page.locator(".verdict").get_by_label("Reason")).to_have_value("")
+        give_verdict(page, "coordinated", "taken over")
+        expect(warning).to_have_count(0)

@@ -83,8 +83,9 @@ function holdsEnter(entry) {
   return () => (warnedAt = Date.now());
 }
 
-/** `source` is the result on screen, whose evidence is kept with the verdict. `done` is called after each verdict. */
-export function verdictPanel(group, source, done) {
+/** `source` is the result on screen, whose evidence is kept with the verdict. `lapse` is the warning that the last
+ * verdict no longer holds: the form then starts blank, and a new verdict removes the warning. */
+export function verdictPanel(group, source, lapse) {
   function draw(rulings, undo) {
     const earlier = rulings.toReversed();
     return [
@@ -93,10 +94,10 @@ export function verdictPanel(group, source, done) {
     ];
   }
   function panel(verdicts) {
-    const [[holder, rule], last] = [ruler(verdicts, draw, () => hold()), verdicts.rulings.at(-1)];
+    const [[holder, rule], last] = [ruler(verdicts, draw, () => hold()), lapse ? null : verdicts.rulings.at(-1)];
     const finding = Object.assign(choice("verdict", VERDICTS, last?.verdict, "Choose…"), { required: true });
     const fields = [field("Verdict", finding), signature(), reason(last?.reason)];
-    const entry = form("Save the verdict", fields, async (values) => (await rule("PUT", source, withReason(values))) && done());
+    const entry = form("Save the verdict", fields, async (values) => (await rule("PUT", source, withReason(values))) && lapse?.remove());
     const hold = holdsEnter(entry);
     return el("div.verdict", holder, entry);
   }

@@ -41,7 +41,7 @@ export async function groupPage(parameters, view) {
     el(
       "div.columns",
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
-      section("Decide", verdictPanel(id, report.source, () => outdated?.remove()), allow),
+      section("Decide", verdictPanel(id, report.source, outdated), allow),
     ),
     whenRead((found) => membersAndSamples(found, source, report), () => plainMembers(group, report)),
     hiddenByAllowlist(report),
