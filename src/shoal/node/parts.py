@@ -7,11 +7,11 @@ from aiohttp import web
 from shoal.access.service import Access
 from shoal.casework.service import Casework
 from shoal.casework.webhooks import Webhooks
-from shoal.node.checkups import Checkups
 from shoal.node.gauges import Gauges
 from shoal.node.listeners import Listeners
 from shoal.node.relays import RelayWatch
 from shoal.node.rpc.dispatcher import Dispatcher
+from shoal.node.self_check import SelfCheck
 from shoal.node.turns import Turns
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Unavailable
@@ -27,7 +27,7 @@ class Parts:
     casework: Casework
     access: Access
     webhooks: Webhooks
-    checkups: Checkups
+    self_check: SelfCheck
     relays: RelayWatch
     parsing: Turns = field(default_factory=Turns)
     listeners: Listeners = field(default_factory=Listeners)

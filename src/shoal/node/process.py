@@ -21,7 +21,6 @@ from shoal.casework.webhooks import Webhooks
 from shoal.ledger.interface import Ledger
 from shoal.ledger.opening import open_ledger
 from shoal.node import metrics, seed, survey, upgrade
-from shoal.node.checkups import Checkups
 from shoal.node.config import NodeConfig
 from shoal.node.gauges import Gauges
 from shoal.node.http import access as api_access
@@ -42,6 +41,7 @@ from shoal.node.rpc.detours import go_betweens
 from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.links import Links
+from shoal.node.self_check import SelfCheck
 from shoal.node.tls import client_context, serial_of, server_context
 from shoal.refresh.service import Refresher
 from shoal.runtime.processes.forker import Forker
@@ -136,12 +136,12 @@ async def _live(
     refresher = Refresher(keeper, forker)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
     webhooks = Webhooks(ledger, refresher.archive, casework.report)
-    checkups = Checkups(me.name, calendar, links, keeper.liveness)
+    self_check = SelfCheck(me.name, calendar, links, keeper.liveness)
     access, relays = Access(keeper, gate, audit), RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.now)
-    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, access, webhooks, checkups, relays)
+    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, access, webhooks, self_check, relays)
     dispatcher.open(
         links.handlers
-        | checkups.handlers
+        | self_check.handlers
         | keeper.handlers
         | refresher.handlers
         | parts.casework.handlers
@@ -154,7 +154,7 @@ async def _live(
         relays.keep_saving(),
         metrics.time_refreshes(parts),
         webhooks.keep_sending(me.name, calendar),
-        *checkups.duties(),
+        *self_check.duties(),
     )
     duties = *own_duties, *casework.duties(), *parts.access.duties(), *keeper.duties(), *refresher.duties()
     await first_done(keeper.until_retired(), together(duties))

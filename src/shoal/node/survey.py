@@ -46,7 +46,7 @@ def own_status(parts: Parts) -> NodeStatus:
         refresh_failure=parts.refresher.lead.setback,
         disk_full=keeper.disk.is_full(),
         shedding=keeper.backlog_queue.is_slowing,
-        slow=parts.checkups.reason if parts.checkups.is_set_aside else None,
+        slow=parts.self_check.reason if parts.self_check.is_set_aside else None,
         copies_short=keeper.repair.copies_short,
         backlog=keeper.backlog,
         saved=gauges.saved,

@@ -24,6 +24,7 @@ from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
 from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL, ReleaseTooOld
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import CREW_SIZE, MOST_SKIPPED, RESULTS_OUTLIVE_MESSAGES, Member, Settings, Window
+from shoal.windows.standing import Standing
 
 KEY = "calendar"
 
@@ -57,8 +58,7 @@ class Outage(msgspec.Struct, frozen=True):
 class Page(msgspec.Struct, frozen=True, kw_only=True):
     """The calendar at one moment. Slots up to `closed` take no writes; slots below `floor` are forgotten.
 
-    `epoch` rises when a restarted node catches up on open windows. Nodes that are `away` are left out of new crews.
-    Those that are `slow` stay in theirs, so that copies stay spread over the zones, but nobody waits for them.
+    `epoch` rises when a restarted node catches up on open windows. `away` and `slow` hold each node's `Standing`.
     """
 
     settings: Settings
@@ -75,13 +75,16 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     level: int = NEWEST_LEVEL
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
 
+    def standing(self, name: str) -> Standing:
+        return Standing.DOWN if name in self.away else Standing.SLOW if name in self.slow else Standing.WELL
+
     @property
     def avoided(self) -> frozenset[str]:
-        """The nodes that get no seat and no turn."""
+        """The nodes that are not well, and so get no seat and no turn."""
         return frozenset((*self.away, *self.slow))
 
     def best_first(self, names: Iterable[str]) -> list[str]:
-        return sorted(names, key=lambda name: (name in self.away, name in self.slow))
+        return sorted(names, key=self.standing)
 
     def listing_slow(self, name: str, is_slow: bool, nodes: int) -> "Page":
         """Unless too many of the cluster's `nodes` are listed already: the rest must do their work."""

@@ -50,9 +50,9 @@ class Attempts:
         layout = calendar.placement()
         if name not in layout.seats:
             raise Unavailable(f"{name} has left the cluster")
-        absent, dropped, errors = set(calendar.page.away), set[str](), 0
+        absent, dropped, errors = set[str](), set[str](), 0
         for number in range(1, MOST_ATTEMPTS + 1):
-            left_out = {*absent, *dropped, *calendar.page.slow, *filter(network.is_down, layout.names)}
+            left_out = {*absent, *dropped, *calendar.page.avoided, *filter(network.is_down, layout.names)}
             outcome = await self._attempt(plan_for(next(self._ids), job, self._keeper, left_out), is_first=number == 1)
             if outcome.too_large:
                 raise TooLarge(outcome.too_large)
@@ -89,8 +89,8 @@ class Attempts:
         raise CannotAnalyse(f"the analysis did not end within {limit_s:.0f} s")
 
     async def _straggler(self, plan: Plan) -> Outcome:
-        """Waits until a host other than the lead finds itself slow."""
+        """Waits until a host other than the lead is no longer well."""
         calendar = self._keeper.calendar
-        while not (slow := set(calendar.page.slow).intersection(plan.hosts) - {self._keeper.name}):
+        while not (unwell := calendar.page.avoided.intersection(plan.hosts) - {self._keeper.name}):
             await calendar.changed.after(calendar.changed.count)
-        return Outcome(dropped=min(slow))
+        return Outcome(dropped=min(unwell))

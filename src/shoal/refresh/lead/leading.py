@@ -21,6 +21,7 @@ from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import PASSING, first_done, keep_trying, or_none
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES
+from shoal.windows.standing import Standing
 
 TURN_S = 0.5
 RECOVERY_POLL_S = 1.0
@@ -101,7 +102,7 @@ class Lead:
         names, avoided = self._calendar.placement().names, self._calendar.page.avoided
         candidates = [name for name in names if name not in avoided] or names
         until = loop.time() + TURN_S * schedule.turn(keeper.name, candidates, duty // self._calendar.settings.every_s)
-        if keeper.name in self._calendar.page.slow:
+        if self._calendar.page.standing(keeper.name) is Standing.SLOW:
             until += TURN_S * len(candidates)
         while loop.time() < until and self._duty(self._archive.head) == duty:
             await self._any_change(until - loop.time())

@@ -71,7 +71,7 @@ class Objects:
         for put in asyncio.as_completed(puts.values()):
             await put
             if len(holders()) >= quorum(nodes):
-                if prompt := [put for name, put in puts.items() if name not in self._calendar.page.slow]:
+                if prompt := [put for name, put in puts.items() if name not in self._calendar.page.avoided]:
                     await asyncio.wait(prompt, timeout=last_copy_s)
                 return holders()
         raise Unavailable(f"only {len(holders())} of {', '.join(nodes)} could store an object")

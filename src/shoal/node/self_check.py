@@ -1,6 +1,6 @@
 """A node that finds itself slow lists itself in the calendar, and is then given nothing that others would wait for.
 
-It judges only itself, so however bad its view is, it condemns no peer. One too ill to do so is silent, and marked away.
+It judges only itself, so however bad its view is, it condemns no peer. One too slow even for that is marked down.
 """
 
 import asyncio
@@ -15,16 +15,17 @@ from collections.abc import Coroutine
 from functools import partial
 from typing import Any
 
+from shoal.node.measures import FEWEST_PEERS, LEAST_CORE, Measures, Readings, Slowness, Trip, core_share, is_starved
 from shoal.node.rpc.links import Links
-from shoal.node.vitals import FEWEST_PEERS, LEAST_CORE, Ailment, Chart, Trip, Vitals, core_share, is_starved
 from shoal.runtime.network import Call, Handlers, Unavailable
 from shoal.runtime.tasks import PASSING, Once, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
+from shoal.windows.standing import Standing
 
 TRIP_EVERY_S = 1.0
 COUNT_EVERY_TRIPS = 5
-MOST_PANEL = 8
+MOST_PEERS = 8
 CORE_EVERY_S = 60.0
 CORE_AGAIN_S = 10.0  # for a node that is set aside, or whose timers run late
 CORE_BEFORE_END_S = 10.0, 15.0  # of a period: in time for the plan, and not all nodes at once
@@ -35,7 +36,7 @@ WELL_FOR_S = 30.0  # before it is taken back; twice as long after each relapse
 MOST_WELL_FOR_S = 960.0
 STRICTNESS_WHEN_SLOW = 1.5  # so that a node at the limit stays on one side of it
 
-REASONS: dict[Ailment, str] = {
+REASONS: dict[Slowness, str] = {
     "link": "a slow link",
     "loss": "lost packets or stalls",
     "cpu": "want of CPU",
@@ -44,7 +45,7 @@ REASONS: dict[Ailment, str] = {
 log = logging.getLogger(__name__)
 
 
-class AskVitals(Call[Vitals | None]):
+class AskMeasures(Call[Measures | None]):
     pass
 
 
@@ -52,23 +53,23 @@ class AskCoreShare(Call[float]):
     pass
 
 
-class Checkups:
+class SelfCheck:
     """`reason` says why this node was last found slow."""
 
     def __init__(self, name: str, calendar: Calendar, network: Links, liveness: Liveness) -> None:
         self.reason = "slowness before a restart"
-        self.handlers: Handlers = {AskVitals: self._tell_vitals, AskCoreShare: lambda _: self._core_share()}
+        self.handlers: Handlers = {AskMeasures: self._tell_measures, AskCoreShare: lambda _: self._core_share()}
         self._name, self._calendar, self._network, self._liveness = name, calendar, network, liveness
         self._loop = asyncio.get_running_loop()
-        self._chart, self._core_test = Chart(), Once[None, float]()
+        self._readings, self._core_test = Readings(), Once[None, float]()
         self._overslept_s = deque([0.0], maxlen=5)
         self._is_starved = False
-        self._ill_at = self._loop.time() if self.is_set_aside else -math.inf
+        self._slow_at = self._loop.time() if self.is_set_aside else -math.inf
         self._well_for_s, self._back_at = WELL_FOR_S, -math.inf
 
     @property
     def is_set_aside(self) -> bool:
-        return self._name in self._calendar.page.slow
+        return self._calendar.page.standing(self._name) is Standing.SLOW
 
     @property
     def _strictness(self) -> float:
@@ -77,26 +78,26 @@ class Checkups:
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [self._watch_link(), self._watch_core()]
 
-    async def _tell_vitals(self, _: AskVitals) -> Vitals | None:
-        return self._chart.vitals
+    async def _tell_measures(self, _: AskMeasures) -> Measures | None:
+        return self._readings.measures
 
     async def _core_share(self) -> float:
         return await self._core_test.run(None, partial(asyncio.to_thread, core_share))
 
-    def _panel(self) -> list[str]:
+    def _peers(self) -> list[str]:
         """Sound peers from the same row, to which there are links anyway, and the next few in the ring."""
         layout, avoided = self._calendar.placement(), self._calendar.page.avoided
         seat = layout.seats.get(self._name, 0)
         row = sorted(layout.grid.row(seat), key=lambda other: abs(other - seat))
         names = dict.fromkeys((*itertools.islice(layout.ring_from(self._name), 4), *(layout.names[n] for n in row)))
         sound = (name for name in names if name not in avoided and not self._network.is_down(name))
-        return [name for name in sound if name != self._name][:MOST_PANEL]
+        return [name for name in sound if name != self._name][:MOST_PEERS]
 
-    def _has_neighbours(self, panel: list[str]) -> bool:
+    def _has_neighbours(self, peers: list[str]) -> bool:
         """With no zones, all nodes are in one."""
         layout = self._calendar.placement()
         zones = [
-            layout.roster.members[layout.seats[name]].zone for name in (self._name, *panel) if name in layout.seats
+            layout.roster.members[layout.seats[name]].zone for name in (self._name, *peers) if name in layout.seats
         ]
         return bool(zones) and zones[0] in zones[1:]
 
@@ -105,20 +106,20 @@ class Checkups:
             due = self._loop.time() + TRIP_EVERY_S
             await asyncio.sleep(TRIP_EVERY_S)
             self._overslept_s.append(self._loop.time() - due)
-            if panel := self._panel():
-                await self._time_trip(panel[turn % len(panel)])
+            if peers := self._peers():
+                await self._time_trip(peers[turn % len(peers)])
             if not turn % COUNT_EVERY_TRIPS:
-                self._chart.count(self._network.new_segments())
-            ailment = self._chart.ailment(self._has_neighbours(panel), self._strictness)
-            await self._report("cpu" if self._is_starved else ailment)
+                self._readings.count(self._network.new_segments())
+            slowness = self._readings.slowness(self._has_neighbours(peers), self._strictness)
+            await self._report("cpu" if self._is_starved else slowness)
 
     async def _time_trip(self, peer: str) -> None:
         sent_at = self._loop.time()
         try:
-            vitals = await self._network.call(peer, AskVitals())
+            measures = await self._network.call(peer, AskMeasures())
         except Unavailable:
             return
-        self._chart.add(Trip(peer, self._loop.time() - sent_at, vitals, self._overslept_s[-1]))
+        self._readings.add(Trip(peer, self._loop.time() - sent_at, measures, self._overslept_s[-1]))
 
     async def _watch_core(self) -> None:
         before_end_s, every_s = random.uniform(*CORE_BEFORE_END_S), self._calendar.settings.every_s
@@ -136,17 +137,17 @@ class Checkups:
 
     def _doubts_core(self) -> bool:
         """Late timers are a sign, unless the last test has explained them."""
-        is_late = self._chart.core >= LEAST_CORE and statistics.median(self._overslept_s) > MOST_OVERSLEEP_S
+        is_late = self._readings.core >= LEAST_CORE and statistics.median(self._overslept_s) > MOST_OVERSLEEP_S
         return self.is_set_aside or is_late
 
     async def _test_core(self) -> bool:
         """Peers take the same test at the same moment, since a refresh or a shared machine makes all of them busy."""
-        self._chart.core, usual = await self._core_share(), self._chart.usual
-        if not is_starved(self._chart.core, [usual.core if usual else 1.0] * FEWEST_PEERS, self._strictness):
+        self._readings.core, usual = await self._core_share(), self._readings.usual
+        if not is_starved(self._readings.core, [usual.core if usual else 1.0] * FEWEST_PEERS, self._strictness):
             return False
         for _ in range(CORE_TESTS_IN_A_ROW):
             await asyncio.sleep(TRIP_EVERY_S)
-            names = self._name, *random.sample(panel := self._panel(), min(len(panel), CORE_WITNESSES))
+            names = self._name, *random.sample(peers := self._peers(), min(len(peers), CORE_WITNESSES))
             own, *theirs = await together(or_none(self._network.call(name, AskCoreShare())) for name in names)
             if own is None or not is_starved(own, [share for share in theirs if share is not None], self._strictness):
                 return False
@@ -154,11 +155,11 @@ class Checkups:
                 break
         return True
 
-    async def _report(self, ailment: Ailment | None) -> None:
+    async def _report(self, slowness: Slowness | None) -> None:
         now, page = self._loop.time(), self._calendar.page
-        if ailment:
-            self._ill_at, self.reason = now, REASONS[ailment]
-        is_slow = bool(ailment) or (self.is_set_aside and now - self._ill_at < self._well_for_s)
+        if slowness:
+            self._slow_at, self.reason = now, REASONS[slowness]
+        is_slow = bool(slowness) or (self.is_set_aside and now - self._slow_at < self._well_for_s)
         size = len(self._calendar.urls)
         if is_slow == self.is_set_aside or page.listing_slow(self._name, is_slow, size) == page:
             return

@@ -1,4 +1,4 @@
-"""Telling a slow node from a distant one, a busy cluster and a slow peer. Real checkups run on a simulated clock."""
+"""Telling a slow node from a distant one, a busy cluster and a slow peer. Real checks run on a simulated clock."""
 
 import asyncio
 import random
@@ -7,11 +7,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.node import checkups, vitals
-from shoal.node.checkups import WELL_FOR_S, Checkups
+from shoal.node import measures, self_check
+from shoal.node.measures import Measures, Readings, Trip
 from shoal.node.rpc.detours import go_betweens
 from shoal.node.rpc.segments import Segments
-from shoal.node.vitals import Chart, Trip, Vitals
+from shoal.node.self_check import WELL_FOR_S, SelfCheck
 from shoal.runtime.tasks import Signal
 from shoal.windows.calendar import Page
 from shoal.windows.placement import Placement, Roster
@@ -71,7 +71,7 @@ class Cluster:
         async def run():
             clock = SimpleNamespace(now=asyncio.get_running_loop().time)
             for name in self.urls:
-                self.nodes[name] = Checkups(name, self, self._network_of(name), clock)
+                self.nodes[name] = SelfCheck(name, self, self._network_of(name), clock)
                 self.nodes[name]._core_share = self._core_of(name)
             duties = [asyncio.create_task(duty) for node in self.nodes.values() for duty in node.duties()]
             await story()
@@ -148,9 +148,9 @@ def test_a_starved_node_is_found_before_the_period_ends():
     cluster = Cluster(25)
 
     async def story():
-        await asyncio.sleep(150 - max(checkups.CORE_BEFORE_END_S) - 1)
+        await asyncio.sleep(150 - max(self_check.CORE_BEFORE_END_S) - 1)
         cluster.shares = {"n1": 0.25, "n9": 0.5, "n17": 0.7}
-        await asyncio.sleep(max(checkups.CORE_BEFORE_END_S) - 3)
+        await asyncio.sleep(max(self_check.CORE_BEFORE_END_S) - 3)
 
     cluster.play(story)
     assert cluster.page.slow == ("n1", "n9")
@@ -192,8 +192,8 @@ def test_a_share_of_a_core_is_this_process_s_time_over_the_time_that_passed(monk
     ticks = iter(range(1000))
     clock = SimpleNamespace(now=0.0, perf_counter=lambda: 4 * clock.now)
     clock.process_time = lambda: setattr(clock, "now", next(ticks) / 100) or clock.now
-    monkeypatch.setattr(vitals, "time", clock)
-    assert vitals.core_share() == pytest.approx(0.25)
+    monkeypatch.setattr(measures, "time", clock)
+    assert measures.core_share() == pytest.approx(0.25)
 
 
 @pytest.mark.parametrize("size", [3, 16, 18, 100])
@@ -204,10 +204,10 @@ def test_any_two_nodes_have_go_betweens(size):
         assert len(others) >= min(3, size - 2) and not {"n0", target} & set(others)
 
 
-@pytest.mark.parametrize(("stalled", "ailment"), [(range(32, 42), None), (range(0, 60, 6), "loss")])
-def test_one_spell_of_stalls_is_no_illness_but_recurring_ones_are(stalled, ailment):
-    chart, sound = Chart(), Vitals(0.001, 0.001, 0.0, 0.0, 1.0)
+@pytest.mark.parametrize(("stalled", "slowness"), [(range(32, 42), None), (range(0, 60, 6), "loss")])
+def test_one_spell_of_stalls_is_no_illness_but_recurring_ones_are(stalled, slowness):
+    chart, sound = Readings(), Measures(0.001, 0.001, 0.0, 0.0, 1.0)
     for turn in range(60):
         stall_s = 0.3 * (turn in stalled)
         chart.add(Trip(f"n{turn % 8}", 0.001 + stall_s, sound, stall_s))
-    assert chart.ailment(True, 1.0) == ailment
+    assert chart.slowness(True, 1.0) == slowness

@@ -1,6 +1,6 @@
 """What a node measures of itself, and whether that makes it slow beside its peers. See journal/bad-nodes.md.
 
-Every rule compares it with its peers, so that nothing that they share, such as distance or a refresh, is an illness.
+Every rule compares it with its peers, so nothing that they share, such as distance or a refresh, counts against it.
 """
 
 import hashlib
@@ -15,7 +15,7 @@ from msgspec.structs import astuple
 
 from shoal.node.rpc.segments import Segments
 
-Ailment = Literal["link", "loss", "cpu"]
+Slowness = Literal["link", "loss", "cpu"]
 
 RECENT_TRIPS = 10
 KEPT_TRIPS = 60
@@ -34,7 +34,7 @@ SPIN_S = 0.08  # long enough to use up a container's quota of a quarter of each 
 _SPUN = bytes(1 << 17)
 
 
-class Vitals(msgspec.Struct, array_like=True):
+class Measures(msgspec.Struct, array_like=True):
     """The round trips to a node's nearest peer and to a far one, and three shares.
 
     They are of its round trips that are late, of its packets that are sent again, and of a core that it last got.
@@ -52,11 +52,11 @@ class Trip(NamedTuple):
 
     peer: str
     took_s: float
-    vitals: Vitals | None
+    measures: Measures | None
     overslept_s: float = 0.0
 
 
-class Chart:
+class Readings:
     """A node's measurements of about the last minute."""
 
     def __init__(self) -> None:
@@ -65,7 +65,7 @@ class Chart:
         self._counts = deque[dict[str, Segments]](maxlen=KEPT_COUNTS)
         self._resent, self._loss_lasts = 0.0, False
         self.core = 1.0
-        self.vitals: Vitals | None = None
+        self.measures: Measures | None = None
 
     def count(self, segments: dict[str, Segments]) -> None:
         """Loss counts only if it lasts, and without the worst link, since the fault may be that peer's."""
@@ -89,7 +89,7 @@ class Chart:
             distances_s = sorted(quickest_s.values())
             near_s = min(each.took_s for each in self._recent())
             far_s = distances_s[(len(distances_s) - 1) * 3 // 4]
-            self.vitals = Vitals(near_s, far_s, self._late_share(), self._resent, self.core)
+            self.measures = Measures(near_s, far_s, self._late_share(), self._resent, self.core)
 
     def _recent(self) -> list[Trip]:
         return list(self._kept)[-RECENT_TRIPS:]
@@ -104,23 +104,23 @@ class Chart:
         return (stalls + len(late) - max(map(late.count, late), default=0)) / KEPT_TRIPS
 
     @property
-    def usual(self) -> Vitals | None:
+    def usual(self) -> Measures | None:
         """The medians of what peers have lately said of themselves."""
-        theirs = {trip.peer: astuple(trip.vitals) for trip in self._recent() if trip.vitals}.values()
-        return Vitals(*map(statistics.median, zip(*theirs, strict=True))) if len(theirs) >= FEWEST_PEERS else None
+        theirs = {trip.peer: astuple(trip.measures) for trip in self._recent() if trip.measures}.values()
+        return Measures(*map(statistics.median, zip(*theirs, strict=True))) if len(theirs) >= FEWEST_PEERS else None
 
-    def ailment(self, has_neighbours: bool, strictness: float) -> Ailment | None:
+    def slowness(self, has_neighbours: bool, strictness: float) -> Slowness | None:
         """A node in a region is near to somebody, and one with a slow link to nobody.
 
         `has_neighbours` is false if the zones say that the node is by itself, and so may be far from all.
         """
-        if self.vitals is None or (usual := self.usual) is None:
+        if self.measures is None or (usual := self.usual) is None:
             return None
         distance_s = min(usual.far_s, MOST_DISTANCE_S) if has_neighbours else max(usual.far_s, MOST_DISTANCE_S)
-        if self.vitals.near_s > usual.near_s + distance_s + FAR_BY_S / strictness:
+        if self.measures.near_s > usual.near_s + distance_s + FAR_BY_S / strictness:
             return "link"
-        is_late = self.vitals.late > TIMES_USUAL * usual.late + MOST_LATE / strictness
-        is_lossy = self._loss_lasts and self.vitals.resent > TIMES_USUAL * usual.resent + MOST_RESENT / strictness
+        is_late = self.measures.late > TIMES_USUAL * usual.late + MOST_LATE / strictness
+        is_lossy = self._loss_lasts and self.measures.resent > TIMES_USUAL * usual.resent + MOST_RESENT / strictness
         return "loss" if is_late or is_lossy else None
 
 
