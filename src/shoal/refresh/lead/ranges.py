@@ -68,7 +68,8 @@ class Ranges:
     async def _publish_if_better(self, head: Head, end: int, last: Pointer | None, result: Result | None) -> Head:
         """Only if the range has changed, and the result counts every window that the last one did."""
         settings = self._calendar.settings
-        is_empty = result and not (last or result.messages or result.coverage.unread)
+        opened = list(self._calendar.page.opened_in(settings.slot(end - settings.horizon_s), settings.slot(end)))
+        is_empty = result and not (last or opened or result.messages or result.coverage.unread)
         if result is None or is_empty or not (await self._calendar.refresh()).retains(end):
             return await self._pass_over(head, end, is_sound=bool(result is None and last and not last.failure))
         if last and (missing := set(result.coverage.unread_windows(settings))):
