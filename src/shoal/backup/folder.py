@@ -14,6 +14,7 @@ from shoal.runtime.errors import CommandError
 from shoal.windows.calendar import KEY, Page, decode_page, roster_key
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
+from shoal.windows.store.disk import sync_folder
 from shoal.windows.store.interface import Copy
 
 FILE_NAME = "backup.json.zst"
@@ -67,10 +68,10 @@ class BackupFolder:
 
     def finish(self, backup: Backup) -> int:
         """Until now the folder's earlier backup was whole. Returns the folder's size in bytes."""
-        _sync(self._objects)
+        sync_folder(self._objects)
         packed = zstandard.ZstdCompressor(write_checksum=True).compress(msgspec.json.encode(backup))
         _write(self.file, self.path / DRAFT, packed)
-        _sync(self.path)
+        sync_folder(self.path)
         wanted = {self.path_of(copy) for each in backup.snapshot.holdings for copy in each.copies}
         for path in set(self._objects.glob("*-*-*-*")) - wanted:
             path.unlink()
@@ -95,11 +96,3 @@ def _write(path: Path, draft: Path, content: bytes) -> None:
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
-
-
-def _sync(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

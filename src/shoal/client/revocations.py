@@ -54,8 +54,8 @@ class Revocations:
             for answer in asyncio.as_completed(asked):
                 if (serials := await answer) is not None:
                     answers.append(serials)
-                if len(answers) == ENOUGH_ANSWERS:
-                    break
+                if len(answers) == ENOUGH_ANSWERS or (answers[1:] and answers[0] == answers[1]):
+                    break  # of two that agree, one is not the liar
         finally:
             for task in asked:
                 task.cancel()

@@ -50,14 +50,13 @@ class Revocations:
         try:
             with contextlib.suppress(*PASSING, *TROUBLE):
                 table = await change_table(ledger, lambda table: table.with_member(self._config.name, self._serial))
+                self.retired.set(table.retired_members)  # first, or a restart would wait for one that it refuses
                 if not (barred := table.barred_from_ledger) <= self._barred:
                     self._write(self._barred | barred)
                     turn = self._config.members.index(self._config.me) + 1
                     self._restart_at = min(self._restart_at, time.monotonic() + turn * TURN_S)
-                for member in self._config.others:
-                    if member.name in table.retired_members and member.name not in self.retired:
-                        await self._peers.remove(member, self._config.me)
-                self.retired.set(table.retired_members)
+                for member in (each for each in self._config.others if each.name in self.retired):
+                    await self._peers.remove(member, self._config.me)
         finally:
             await ledger.close()
 

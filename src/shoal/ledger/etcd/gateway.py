@@ -25,6 +25,7 @@ FRESH_S = 0.25
 FAR_S = 0.02  # a round trip to another region
 LOOK_AROUND_EVERY_S = 20.0
 SURVEY_LASTS_S = 5.0
+RETURN_PATIENCE_S = 1.0  # for a member that was down at the last survey, which would otherwise slow every status
 PINGS = 3  # the first may have to connect
 KEEP_ALIVE_S = 600.0
 SILENT_S = 60.0  # a firewall may drop an idle connection without a word
@@ -139,7 +140,8 @@ class Gateway:
 
         async def answers(member: str) -> bool:
             with suppress(TimeoutError, LedgerUnavailable):
-                return bool(await asyncio.wait_for(self._call(member, "kv/range", PROOF), TIMEOUT_S))
+                patience_s = TIMEOUT_S if self._serving.get(member, True) else RETURN_PATIENCE_S
+                return bool(await asyncio.wait_for(self._call(member, "kv/range", PROOF), patience_s))
             return False
 
         async with self._surveying:

@@ -20,7 +20,7 @@ _OBJECT_NAME = re.compile(r"([a-z]+)-(\d+)-(\d+)-([0-9a-f]+)")
 T = TypeVar("T")
 
 
-def _sync_folder(folder: Path) -> None:
+def sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(descriptor)
@@ -37,8 +37,8 @@ class Store:
         self._objects.mkdir(exist_ok=True)
         self._unfinished.mkdir(exist_ok=True)
         self._appends = Appends(folder)
-        _sync_folder(folder)
-        _sync_folder(folder.parent)
+        sync_folder(folder)
+        sync_folder(folder.parent)
         names = filter(None, map(_OBJECT_NAME.fullmatch, os.listdir(self._objects)))
         self._copies = {name[4]: Copy(name[1], int(name[2]), int(name[3]), name[4]) for name in names}
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
@@ -121,7 +121,7 @@ class Store:
             os.replace(temporary, path)
         finally:
             Path(temporary).unlink(missing_ok=True)
-        _sync_folder(self._objects)
+        sync_folder(self._objects)
 
     @staticmethod
     async def _in_thread(work: Callable[[], T]) -> T:
