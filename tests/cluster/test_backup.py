@@ -69,6 +69,7 @@ def test_a_backup_under_load_has_all_from_before_it_began(tmp_path, etcd):
         ruling = {"verdict": "coordinated", "reason": "one script"}
         assert call(old.url("n1"), "PUT", f"/v1/verdicts/{group}", token=ana, body=ruling).status == 200
         old.request("PATCH", "/v1/allowlist", json={"add": ["user7"], "reason": "ours"})
+        case = old.call("GET", f"/v1/case?group={group}&version=1").json()
         paths = "/v1/results/1", f"/v1/verdicts/{group}", "/v1/allowlist", "/v1/audit?name=ana"
         before, revoked = read(old, paths), old.local.tokens["metrics"]
         with under_load(old, END):
@@ -81,6 +82,8 @@ def test_a_backup_under_load_has_all_from_before_it_began(tmp_path, etcd):
         for version in range(1, (last := new.latest())["version"] + 1):
             result = new.call("GET", f"/v1/results/{version}").json()
             assert result["messages"] == first["messages"] or (not result["messages"] and result["coverage"]["outages"])
+
+        assert new.call("GET", f"/v1/case?group={group}&version=1").json()["messages"] == case["messages"] != []
 
         # The messages are gone, and nothing is made from what is left of them.
         assert new.call("POST", "/v1/queries", {"from": last["from"], "to": last["to"]}).status == 410

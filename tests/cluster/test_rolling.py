@@ -4,7 +4,6 @@ import itertools
 import os
 import signal
 import subprocess
-import sys
 import threading
 import time
 
@@ -12,22 +11,15 @@ import pytest
 
 from shoal.windows.levels import NEWEST_LEVEL
 from tests.support.cluster import SHOAL, call, json_lines, rig, shoal, shoal_json, up, wait_for
-from tests.support.release import RELEASE_0_2, release_environment, require_release
+from tests.support.release import NEXT_RELEASE, RELEASE_0_2, release_environment, require_release
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
-
-NEXT_RELEASE = f"""
-import shoal, shoal.windows.levels
-shoal.__version__, shoal.windows.levels.NEWEST_LEVEL = "next", {NEWEST_LEVEL + 1}
-from shoal.cli.main import main
-main()
-"""
 
 
 def test_nodes_go_forward_and_back_one_at_a_time_until_the_upgrade_is_finished(monkeypatch):
     def restart(name, is_next):
         cluster.local.processes[name].terminate()
         cluster.local.processes[name].wait()
-        argv = [sys.executable, "-c", NEXT_RELEASE, *usual(name)[-3:]] if is_next else usual(name)
+        argv = [*NEXT_RELEASE, *usual(name)[-3:]] if is_next else usual(name)
         monkeypatch.setattr(cluster.local.layout, "argv", lambda _: argv)
         cluster.local.start(name)
 

@@ -12,6 +12,13 @@ def revoked_tokens_stop(history, oracle):
                 yield f"{describe(call)} was let in, {call['began'] - revoked['at']:.1f} s after its token was revoked"
 
 
+def wrong_tokens_are_refused(history, oracle):
+    """They come in a stream beside the load, so every other check also shows that they do no harm."""
+    for call in history.of("wrong_token"):
+        if call["status"] not in (401, 503, None):
+            yield f"{describe(call)} had a wrong token, and got {call['status']}"
+
+
 def new_groups_are_posted(history, oracle):
     """Each at least once, under its id, and no group that was never published."""
     for webhook in history.of("webhook"):

@@ -7,10 +7,12 @@ import secrets
 from aiohttp import web
 
 from shoal.deploy.local.ports import Ports
+from shoal.windows.levels import NEWEST_LEVEL
 from tests.promises import single_faults
 from tests.promises.access import TRUSTED_FOR_S
 from tests.promises.history import now
 from tests.promises.machines import PATIENCE_S
+from tests.support.release import NEXT_RELEASE
 
 FOUNDERS, NEWCOMERS = 4, 3
 
@@ -33,6 +35,22 @@ async def growth(stage):
         await stage.healthy()
     result = await stage.carries_on()
     assert max(window["lane"] for window in result["coverage"]["windows"]) >= lanes, "no lane was added"
+
+
+async def rolling_upgrade(stage):
+    """Half of the nodes move to the next release and back, one at a time. Then all move, and it is finished."""
+    present = {node.name: node.argv for node in stage.nodes}
+    following = {name: [*NEXT_RELEASE, *argv[-3:]] for name, argv in present.items()}
+    half = stage.nodes[: len(stage.nodes) // 2]
+    for nodes, argvs in ((half, following), (half, present), (stage.nodes, following)):
+        for node in nodes:
+            node.kill()
+            node.argv = argvs[node.name]
+            node.start()
+            stage.note(f"restarted {node.name} on the {'next' if argvs is following else 'present'} release")
+            await stage.healthy()
+    assert (await stage.change("POST", "/v1/upgrade"))["level"] == NEWEST_LEVEL + 1
+    await stage.carries_on()
 
 
 async def loud_senders(stage):

@@ -34,7 +34,7 @@ PROMISES = {
         counting.queries_count_what_was_acknowledged,
         results.refusals_are_the_stated_ones,
     ],
-    "of access": [access.revoked_tokens_stop, access.new_groups_are_posted],
+    "of access": [access.revoked_tokens_stop, access.wrong_tokens_are_refused, access.new_groups_are_posted],
 }
 ONLY_FOR_SINGLE_FAULTS = [counting.no_window_is_missing, gaps.no_range_fails]
 

@@ -56,6 +56,9 @@ class Client:
     async def with_token(self, node, token):
         return await self._call("token", node, None, "GET", "/v1/allowlist", 60, headers=_bearing(token))
 
+    async def with_wrong_token(self, node, token):
+        return await self._call("wrong_token", node, None, "GET", "/v1/status", 10, headers=_bearing(token))
+
     async def _call(self, kind, node, request, method, path, timeout_s, **options):
         began, status, answer, retry_after = now(), None, "abandoned", None
         try:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import secrets
 
 from tests.promises.client import Client
 from tests.promises.history import FORMAT, RECEIPTS, now, writing
@@ -58,7 +59,7 @@ class Recorder:
         window_s = settings["window_s"]
         self.load = asyncio.create_task(self._load())
         polls = [(self._latest, 0.1), (self._next_version, 0.2), (self._version, 0.5), (self._status, 1)]
-        polls += [(self._query, window_s / 2), (self._messages, window_s / 2)]
+        polls += [(self._query, window_s / 2), (self._messages, window_s / 2), (self._wrong_token, 0.05)]
         self.polls = []
         for ask, gap_s in polls:
             self.keep_asking(ask, gap_s)
@@ -139,6 +140,9 @@ class Recorder:
 
     async def _status(self, node):
         await self.client.status(node)
+
+    async def _wrong_token(self, node):
+        await self.client.with_wrong_token(node, secrets.token_hex(24))
 
     async def _query(self, node):
         question = self._span()

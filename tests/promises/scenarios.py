@@ -44,6 +44,7 @@ SCENARIOS = {
     "outage-with-backlogs": Scenario(outages.with_backlogs, one_at_a_time=False, soak_only=SQLITE),
     "upgrade": Scenario(outages.upgrade, one_at_a_time=False, site=released_site, soak_only=ETCD),
     "growth": Scenario(changes.growth, site=_with_a_lane_a_node, nodes=changes.FOUNDERS, soak_only=SQLITE),
+    "rolling-upgrade": Scenario(changes.rolling_upgrade, nodes=12, soak_only=BOTH),
     "webhook": Scenario(changes.webhook_through_restarts, soak_only=BOTH),
     "far-region": Scenario(
         single_faults.disk_lost_then_owner_killed,

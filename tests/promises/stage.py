@@ -106,8 +106,13 @@ class Stage:
 
 
 def _is_well(status):
-    """Lines that were too old to be taken are a trouble for five minutes, and nothing that the cluster can repair."""
-    return status["healthy"] or [trouble["cause"] for trouble in status.get("troubles", ())] == ["relays_untimely"]
+    """Old lines, a relay that sent once, and a receiver that refuses are nothing that the cluster can repair."""
+
+    def is_outside(trouble):
+        is_one_relay = trouble["cause"] == "relays_silent" and trouble["text"].startswith("relay ")
+        return is_one_relay or trouble["cause"] in ("relays_untimely", "webhooks_failing")
+
+    return status["healthy"] or (bool(status.get("troubles")) and all(map(is_outside, status["troubles"])))
 
 
 @contextlib.asynccontextmanager

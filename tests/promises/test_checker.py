@@ -78,6 +78,7 @@ def honest():
         "revoked": {"kind": "revoked", "at": 130},
         "in time": call("token", 131, None, {}),
         "too late": call("token", 136, None, "revoked", status=401),
+        "mistyped": call("wrong_token", 137, None, "send a valid token", status=401),
         "webhook": {"kind": "webhook", "at": 99, "through": 2},
         "posted": {"kind": "posted", "at": 124, "status": 200, "key": "g", "group": "g"},
         "verify": {
@@ -207,6 +208,7 @@ DOCTORINGS = {
         lambda e: windows(e, "query")[0].update(state="down", records=0),
     ],
     "revoked_tokens_stop": [lambda e: e["too late"].update(status=200)],
+    "wrong_tokens_are_refused": [lambda e: e["mistyped"].update(status=200)],
     "new_groups_are_posted": [
         lambda e: e["posted"].update(status=500),
         lambda e: e["posted"].update(key="another"),

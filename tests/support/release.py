@@ -13,6 +13,14 @@ from tests.support.etcd import require_etcd
 
 RELEASE_0_1, RELEASE_0_2 = "31b22f7", "a75ada0"
 ROOT = Path(__file__).parents[2]
+_ONE_LEVEL_ON = """
+import shoal, shoal.windows.levels
+shoal.__version__ = "next"
+shoal.windows.levels.NEWEST_LEVEL += 1
+from shoal.cli.main import main
+main()
+"""
+NEXT_RELEASE = [sys.executable, "-c", _ONE_LEVEL_ON]  # stands in for one whose calendar this release cannot read
 
 
 def require_release(commit=RELEASE_0_1):
