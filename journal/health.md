@@ -42,3 +42,25 @@ Its first run found a third: the groups were right, but the fit differed from th
 | 2.2.6 | 1.14.1 | 4.7e-8 |
 
 The bound is now 2.1.3. I did not find which of numpy's functions it was.
+
+## A dead member, a dead relay and a failing webhook
+
+Status still said "Healthy" through each of these.
+
+- **An etcd member** is asked for a read that needs a quorum, at most every 5 s from each node. etcd's list of members would
+  not do, since it lists the dead too.
+- **A relay** could be judged from results, which list the relays heard in each slot. But that is up to 15 minutes late.
+  Each node now notes when it last heard each relay, and status takes the newest. The notes are joined at each hop, or 400
+  nodes would each report 400 relays. A fixed two minutes would flag a small relay every night, and its longest pause may
+  have been a failure. So its patience is three times its second longest pause of the day.
+- **A webhook** stopped at its first failure, so one group that the receiver refused blocked all later ones. Owed calls now
+  wait in a list, and those with the fewest tries go first.
+
+One line that was too old used to make the cluster unhealthy for five minutes. It now takes ten from one relay. That number
+is a guess: a relay with a wrong clock passes it at once, and edits of old messages seldom do.
+
+## A node that hangs
+
+A loop around a task that had already ended never yielded, and a few mistyped tokens were enough to enter it. The process
+lived on, so `shoal host` did nothing. `faulthandler`'s own timer would have been the shortest watchdog, but it fires when a
+paused machine resumes. So the node writes to a pipe, and the host counts its own looks at it, which stop when it is paused.
