@@ -1,14 +1,17 @@
 """A node's queue of calls to etcd."""
 
 import asyncio
+import base64
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from shoal.ledger.etcd import batching
 from shoal.ledger.etcd.batching import Batcher
-from shoal.ledger.etcd.ledger import PAGE
+from shoal.ledger.etcd.ledger import PAGE, EtcdLedger
 from shoal.runtime.errors import LedgerUnavailable
-from tests.support.etcd import etcd_cluster, patiently
+from tests.support.etcd import closing, etcd_cluster, patiently
 
 LANES = 400
 
@@ -81,3 +84,18 @@ async def test_a_range_in_every_lane_costs_a_few_calls(tmp_path, slots):
         ]
     assert [each and each.value for each in left] == [None, b"kept"] * LANES
     assert len(calls) <= 20 + LANES * slots // PAGE
+
+
+async def test_a_full_etcd_still_reads_and_deletes():
+    async def member(request):
+        if request.path.endswith("txn"):
+            return web.json_response({"error": "etcdserver: mvcc: database space exceeded"}, status=429)
+        key = (await request.json())["key"]
+        deleted.extend([base64.b64decode(key)] * request.path.endswith("deleterange"))
+        return web.json_response({"header": {"revision": "7"}, "kvs": [{"key": key, "value": key}]})
+
+    deleted = []
+    async with RawTestServer(member) as server, closing(EtcdLedger([str(server.make_url(""))], None)) as ledger:
+        assert [entry.value for entry in await asyncio.gather(*map(ledger.get, "aba"))] == [b"a", b"b", b"a"]
+        await asyncio.gather(ledger.delete("a", "b"), ledger.delete("c", "d"))
+    assert deleted == [b"a", b"c"]
