@@ -3,10 +3,13 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, groupby
+from operator import attrgetter
 
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import runs
 from shoal.records.record import Alias, Stamp
 
 AGREE_S = 2.0  # times this close differ by rounding and by the way to the relay, not by a wrong clock
@@ -20,8 +23,18 @@ Spans = tuple[tuple[int, int], ...]
 
 def outvoted(stamps: Iterable[Stamp], spans: Spans) -> dict[str, list[int]]:
     """Of the stamps in these spans, which must not overlap. All those of one message must be passed together."""
-    within = (each for each in stamps for since, until in spans if since <= each.ts < until)
+    within = (each for each in _disputed(list(stamps)) for since, until in spans if since <= each.ts < until)
     return _largest({(relay, error) for relay, error, _ in mistimed(within)})
+
+
+def _disputed(stamps: list[Stamp]) -> Iterator[Stamp]:
+    """The stamps of the messages whose times disagree. There are usually none, so this spares a loop in Python."""
+    message = np.fromiter(map(attrgetter("message"), stamps), np.uint64, len(stamps))
+    ts = np.fromiter(map(attrgetter("ts"), stamps), np.float64, len(stamps))
+    order, message = in_order(message)
+    starts, lengths = runs(message)
+    spread = np.maximum.reduceat(ts[order], starts) - np.minimum.reduceat(ts[order], starts)
+    return map(stamps.__getitem__, order[np.repeat(spread > AGREE_S, lengths)].tolist())
 
 
 def mistimed(stamps: Iterable[Stamp]) -> Iterator[tuple[str, int, float]]:
