@@ -45,6 +45,7 @@ def test_each_message_counts_once_and_the_relay_is_named(error, arrives):
         results = wait_for(settled, "each message to count once")
         assert (results[NOON]["messages"], member_lists(results[NOON])) == (len(talk), [bot_names(0)])
         assert member_lists(results[there]) == [[f"other-{name}" for name in bot_names(0)]]
+        assert f"relay zone is {abs(error):,} s" in read(cluster, "/v1/status")["summary"]
 
         version, group = results[there]["version"], results[there]["groups"][0]["id"]
         assert shoal_json("verify", "--cluster", cluster.directory, "--version", version)["ok"]

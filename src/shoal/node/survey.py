@@ -121,6 +121,7 @@ async def cluster_status(parts: Parts) -> Status:
     signs = Signs(
         members_down=[url for url, is_up in ledger_members.items() if not is_up],
         stopped_relays=lately_stopped(silent_relays, now),
+        far_clocks=[each for each in head.far_clocks if each.seen_at >= head.done - 2 * settings.horizon_s],
         failed=failed,
         missing_windows=missing,
         overdue_s=parts.refresher.lead.overdue_s,
