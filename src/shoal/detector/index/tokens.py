@@ -95,9 +95,10 @@ class LeftOut:
 class Index:
     """Columns from `row` to `copied` have an entry for each message, and the next three for each user.
 
-    `room_size` is the team's messages in the message's room, and `in_room` its user's. A message is `copied` if
-    its text is long, and enough users sent the same letters to make a group. `activity` is a user's messages, and
-    `volume` their words in messages of mean length. `draw`, in [0, 1), depends only on their name.
+    `room_size` is the team's messages in the message's room, `room_speakers` the users who sent them, and `in_room`
+    its user's messages there. A message is `copied` if its text is long, and enough users sent the same letters to
+    make a group. `activity` is a user's messages, and `volume` their words in messages of mean length. `draw`, in
+    [0, 1), depends only on their name.
     `uses` is the team's messages with each of this seat's sorted `words`, whose tokens lie between `starts`.
     """
 
@@ -111,6 +112,7 @@ class Index:
     length: Array
     room: Array
     room_size: Array
+    room_speakers: Array
     in_room: Array
     copied: Array
     activity: Array
@@ -135,8 +137,8 @@ class Index:
         user, room, length = table.user.take(row), table.room.take(row), lengths.take(row)
         tokens, starts = _tokens(table, row)
         said = Ask(key_of(tokens.take(starts[:-1])), narrowed(np.diff(starts)), _as_count)
-        asks = _room_sizes(room), said, _copies(table.text.take(row), user, length)
-        room_size, uses, copied = team.ask(*asks, in_all=totals.messages)
+        asks = _room_sizes(room, in_room), said, _copies(table.text.take(row), user, length)
+        rooms, uses, copied = team.ask(*asks, in_all=totals.messages)
         return cls(
             table=table,
             left_out=left_out,
@@ -147,7 +149,8 @@ class Index:
             bin=bin_,
             length=length,
             room=room,
-            room_size=room_size,
+            room_size=np.repeat(rooms[:, 0], in_room),
+            room_speakers=np.repeat(rooms[:, 1], in_room),
             in_room=np.repeat(in_room, in_room),
             copied=copied,
             activity=activity,
@@ -250,9 +253,9 @@ def _as_count(_: Array, totals: Array) -> Array:
     return totals.astype(np.int32)
 
 
-def _room_sizes(room: Array) -> Ask:
-    starts, lengths = runs(room)
-    return Ask.of(room[starts], lengths, _as_count).then(lambda sizes: np.repeat(sizes, lengths))
+def _room_sizes(room: Array, in_room: Array) -> Ask:
+    """For each user's run in a room: the room's messages and its speakers."""
+    return Ask.of(room[np.cumsum(in_room) - 1], np.column_stack([in_room, np.ones_like(in_room)]), _as_count)
 
 
 def _copies(text: Array, user: Array, length: Array) -> Ask:
