@@ -1,19 +1,23 @@
 """Campaigns drawn at random: who the accounts are, what they write, when, and where."""
 
 import functools
+import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from training.stage import PERIOD_S, Stage
-from training.wording import WORDINGS, dressed, slogans, spun
+from training.wording import WORDINGS, Wording, dressed, slogans, spun
 
 Times = Callable[[], list[tuple[int, float]]]
 """One member's turns and their seconds."""
 
 TIMINGS = ("waves", "burst", "taking-turns", "scattered", "sweep")
 PLACES = ("one-room", "few-rooms", "any-room", "room-each", "room-a-turn", "home")
-ACCOUNTS = {"throwaway": 5, "covered": 2, "hijacked": 3, "mixed": 1}
-WHOLE_TEXTS = {"verbatim", "slogans", "spun", "clauses", "roles", "recital", "padded"}
+ACCOUNTS = {"throwaway": 5, "warmed-up": 2, "covered": 2, "hijacked": 3, "mixed": 1}
+"""Warmed-up accounts say a line or three first, and covered ones chat all along."""
+WHOLE_TEXTS = {"verbatim", "slogans", "spun", "clauses", "roles", "recital", "playbook", "padded"}
+BEYOND_WORDS = {"unrelated", "bare-link", "parrot", "short", "playbook", "rotating", "ordinary-words", "keywords"}
+"""These never add words of selling."""
 
 
 @dataclass(frozen=True)
@@ -35,8 +39,12 @@ class Plan:
             return in_waves and self.acts >= 7 and not self.linked and self.place not in ("one-room", "few-rooms")
         if self.wording in ("ordinary-words", "rotating") and not in_waves:
             return False
+        if self.wording == "playbook" and (self.acts < 3 or self.accounts not in ("throwaway", "warmed-up")):
+            return False
         if self.accounts == "throwaway":
             return self.acts >= 2 or self._once_is_enough
+        if self.accounts == "warmed-up":
+            return self.acts >= 3 or (self.linked and self.wording in WHOLE_TEXTS and self.place != "one-room")
         if self.wording == "parrot":
             return False
         lure = self.wording in WHOLE_TEXTS and self.linked
@@ -52,6 +60,12 @@ class Plan:
         return self.wording == "verbatim" and self.timing == "burst" and self.acts >= 3
 
     @property
+    def shows_in_a_stream(self) -> bool:
+        """Among one-time speakers who echo each other, a new account or a copied line says little."""
+        enough = 4 if self.wording in ("short", "keywords", "name-drop", "parrot") else 2
+        return self.linked or self.wording == "bare-link" or self.acts >= enough + (self.accounts != "throwaway")
+
+    @property
     def _once_is_enough(self) -> bool:
         gathered = self.place in ("one-room", "few-rooms", "room-a-turn")
         if self.linked or self.wording == "bare-link":
@@ -64,12 +78,17 @@ class Plan:
 def _plan(stage: Stage, wording: str) -> Plan:
     rng = stage.rng
     if wording == "verbatim" and stage.chance(0.3):
-        accounts = rng.choice(["hijacked", "throwaway", "covered"])
-        acts = stage.count(3, 6) if accounts == "covered" else stage.count(1, 3)
+        accounts = rng.choice(["hijacked", "throwaway", "covered", "covered"])
+        acts = stage.count(3, 8) if accounts == "covered" else stage.count(1, 3)
         return Plan(wording, "burst", "one-room", accounts, acts, False)
-    if wording in ("verbatim", "short", "slogans", "parrot") and stage.chance(0.25):
-        timing = rng.choice(["burst", "taking-turns"])
-        return Plan(wording, timing, "one-room", "throwaway", stage.count(2, 10), False)
+    if wording == "name-drop" and stage.chance(0.3):
+        return Plan(wording, "scattered", "any-room", "throwaway", 1, False)
+    if wording == "verbatim" and stage.chance(0.2):
+        return Plan(wording, "volley", rng.choice(["home", "any-room"]), rng.choice(list(ACCOUNTS)), 1, False)
+    if wording in (*WHOLE_TEXTS, "short", "parrot") and stage.chance(0.3):
+        timing, warmed = rng.choice(["burst", "burst", "taking-turns"]), stage.chance(0.45)
+        acts = stage.count(3 if warmed or wording == "playbook" else 2, 12)
+        return Plan(wording, timing, "one-room", "warmed-up" if warmed else "throwaway", acts, False)
     if wording in ("keywords", "ordinary-words") and stage.chance(0.3):
         timing = "waves" if wording == "ordinary-words" or stage.chance(0.7) else "scattered"
         if (plan := Plan(wording, timing, "home", "hijacked", stage.count(2, 8), False)).is_fair:
@@ -94,15 +113,26 @@ def _times(stage: Stage, plan: Plan) -> Times:
         spread = stage.between(1, 4 if plan.wording == "unrelated" else 60)
         turnout = rng.choice([1, rng.uniform(0.75, 1), rng.uniform(0.5 if acts >= 7 else 0.8, 1)])
         late = rng.choice([lambda: rng.uniform(0, spread), lambda: rng.lognormvariate(0, 0.6) * spread / 3])
-        return lambda: [(turn, at + late()) for turn, at in enumerate(starts) if stage.chance(turnout)]
+        fewest = max(2, acts // 3) if stage.chance(0.2) else acts  # Accounts are banned at different times.
+        if plan.wording != "unrelated" and stage.chance(0.1):
+            return lambda: list(enumerate(map(rng.uniform(0, 0.6 * gap).__add__, starts)))  # each keeps its place
+        return lambda: [
+            (turn, at + late()) for turn, at in enumerate(starts[: rng.randint(fewest, acts)]) if stage.chance(turnout)
+        ]
+    if plan.timing == "volley":
+        start, length = rng.uniform(0, PERIOD_S - 10), stage.between(2, 14)
+        return lambda: [(0, start + rng.uniform(0, length))]
     length = {"burst": stage.between(3, 100), "taking-turns": rng.uniform(120, 600)}.get(plan.timing, PERIOD_S)
     start = rng.uniform(0, PERIOD_S - length)
+    unevenness = rng.uniform(0.4, 1.1) * (plan.accounts in ("throwaway", "warmed-up"))
     count = rng.choice(
         [
             lambda: acts,
+            lambda: acts,
             lambda: rng.randint(-(-acts // 2), acts + acts // 2),
             lambda: 1 + stage.about(acts - 0.7),
-            lambda: 1 + stage.about(acts - 0.7, 0.5 * (plan.accounts == "throwaway")),
+            lambda: rng.randint(1 + (acts > 3), 2 * acts - 1),
+            lambda: 1 + stage.about(acts - 0.7, unevenness),
         ]
     )
     if plan.timing == "sweep" or (plan.timing == "taking-turns" and stage.chance(0.6)):
@@ -129,12 +159,25 @@ def _places(stage: Stage, plan: Plan) -> Callable[[str, int], str]:
     }[plan.place]
 
 
+def _wording(stage: Stage, plan: Plan) -> Wording:
+    """A volley is one long text, in many rooms within seconds. People who cannot hear each other do not do that."""
+    if plan.timing != "volley":
+        return WORDINGS[plan.wording](stage)
+    text, in_order = stage.sentence(stage.count(7, 20), coined=stage.rng.uniform(0.3, 1)), stage.chance(0.6)
+    return lambda member, turn: text if in_order else stage.rng.sample(text, len(text))
+
+
 def campaign(stage: Stage) -> None:
     rng = stage.rng
     if stage.chance(1 / len(WORDINGS)):
         dialogue(stage)
         return
-    plan = _plan(stage, rng.choice([*WORDINGS, "verbatim", "keywords", "keywords"]))
+    in_a_stream = stage.one_timers(stage.any_room()) > 0.4 and len(stage.present) < 4
+    plans = (
+        _plan(stage, rng.choice([*WORDINGS, *["verbatim"] * 3, "keywords", "keywords", "unrelated"]))
+        for _ in itertools.count()
+    )
+    plan = next(plan for plan in plans if plan.shows_in_a_stream or not in_a_stream)
     stage.begin(True, plan.wording, plan.timing, plan.place, plan.accounts)
     size = stage.count(5, rng.choice([20, 60, 60, 400])) + 10 * (plan.wording == "unrelated")
     if plan.acts <= 3 and stage.chance(0.02):
@@ -142,21 +185,27 @@ def campaign(stage: Stage) -> None:
     hijacked = {"hijacked": size, "mixed": int(size * rng.uniform(0.2, 0.7))}.get(plan.accounts, 0)
     people = stage.regulars(hijacked)
     people += stage.newcomers(size - len(people))
-    text = dressed(stage, WORDINGS[plan.wording](stage), plan.linked)
+    sells = plan.wording not in BEYOND_WORDS and stage.chance(0.45 if plan.linked else 0.2)
+    text = dressed(stage, _wording(stage, plan), plan.linked, sells)
     times, place = _times(stage, plan), _places(stage, plan)
     cover, stolen, cover_there = stage.between(0.7, 14), stage.chance(0.4), stage.chance(0.6)
-    said = []
+    cover, cover_spread = (4 * cover, 1.0) if plan.wording == "unrelated" else (cover, 0.4)
+    said, warm_up = [], stage.between(30, 2 * PERIOD_S)
     for member, user in enumerate(people):
         acts = [(at, place(user, turn), user, text(user, member, turn)) for turn, at in times()]
         said += acts
         for act in acts:
             stage.say(*act)
-        for _ in range(stage.about(cover, 0.4) if plan.accounts == "covered" and acts else 0):
+        for _ in range(stage.about(cover, cover_spread) if plan.accounts == "covered" and acts else 0):
             room = rng.choice(acts)[1]
             if not cover_there or (plan.place == "one-room" and len(stage.present[room]) < size and not plan.floods):
                 room = stage.any_room()
             line = stage.any_line().text if stolen else " ".join(stage.talk())
             stage.say(stage.any_time(), room, user, line, takes_part=False)
+        for _ in range(rng.randint(1, 3) if plan.accounts == "warmed-up" and acts else 0):
+            first, room, *_ = min(acts)
+            at = first - rng.uniform(0, min(first, warm_up))
+            stage.say(at, room, user, " ".join(stage.talk()), takes_part=False)
     if said and plan.wording != "unrelated" and stage.chance(0.3):
         _complaints(stage, said, stage.count(1, 2 + size // 6))
 
@@ -178,9 +227,10 @@ def dialogue(stage: Stage) -> None:
 
 
 def _complaints(stage: Stage, acts: list[tuple[float, str, str, str]], count: int) -> None:
-    """Bystanders name the spammer, and quote a word or two."""
+    """Bystanders name the spammer and quote a word or two, or reply under the whole text."""
     for at, room, user, text in stage.rng.choices(acts, k=count):
         if stage.present[room] and (words := text.split()):
             quoted = [user, *stage.rng.choices(words, k=stage.rng.randint(0, 2)), *stage.talk(most=10)]
+            quoted = [f"> <@{user}> {text}\n", *stage.talk(most=6)] if stage.chance(0.15) else quoted
             by = stage.rng.choice(stage.present[room])
             stage.say(at + stage.between(3, 60), room, by, " ".join(quoted), takes_part=False)

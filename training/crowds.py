@@ -4,8 +4,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from shoal.detector.confirm.manner import EVENTS
+from training.onlookers import REACTIONS, typed
 from training.stage import PERIOD_S, Stage
-from training.wording import WORDINGS
+from training.wording import WORDINGS, selling
 
 
 @dataclass(frozen=True)
@@ -41,13 +43,6 @@ def community(stage: Stage, most: int = 500, slang: list[str] | None = None, sha
     return Community(room, keenness, slang)
 
 
-def _typed(stage: Stage, words: list[str], own: float) -> str:
-    """With chance `own`, a person cuts the text, or adds to it."""
-    if stage.chance(own):
-        words = words[: stage.rng.randint(1, len(words))] if stage.chance(0.3) else words + stage.talk(most=5)
-    return " ".join(words)
-
-
 def _react(stage: Stage, folk: Community, at: float, share: float, delay: float, text: Callable[[], str]) -> None:
     again = stage.rng.choice([0, 0, 0.1, 0.4, 2])
     for user in folk.joining(stage, share):
@@ -67,7 +62,7 @@ def cheering(stage: Stage) -> None:
         for at, pool in zip(moments, pools, strict=True):
 
             def text(pool: list[str] = pool) -> str:
-                return _typed(stage, [pick(pool) for _ in range(says)] * stage.rng.randint(1, repeats), own)
+                return typed(stage, [pick(pool) for _ in range(says)] * stage.rng.randint(1, repeats), own)
 
             _react(stage, folk, at, share * (evenly or stage.rng.uniform(0.6, 1.2)), delay, text)
 
@@ -98,16 +93,17 @@ def stream(stage: Stage) -> None:
     emotes, rooms = stage.subject(stage.count(10, 150), 0.8), stage.rng.choice([1, 1, 1, 3, 8])
     jokes = [stage.sentence(stage.count(2, 25), 0.3) for _ in range(stage.count(2, 12))]
     for _ in range(rooms):
-        _one_stream(stage, stage.newcomers(stage.count(60, 3000 // rooms)), emotes, jokes)
+        viewers = stage.newcomers(stage.count(60, 3000 // rooms))
+        stream_chat(stage, viewers, int(len(viewers) * stage.between(1, 4)), emotes, jokes)
 
 
-def _one_stream(stage: Stage, viewers: list[str], emotes: list[str], jokes: list[list[str]]) -> None:
+def stream_chat(stage: Stage, viewers: list[str], messages: int, emotes: list[str], jokes: list[list[str]]) -> None:
     """Most viewers speak once or twice, and much of it echoes others or repeats themselves."""
     rng, room = stage.rng, stage.open_room(viewers[:400])
     spread, longest = rng.uniform(0.8, 1.7), rng.choice([3, 6, 12])
-    echo, again, memory = rng.uniform(0.1, 0.55), rng.uniform(0, 0.35), stage.between(5, 60)
+    echo, again, memory = rng.uniform(0.03, 0.55), rng.uniform(0, 0.35), stage.between(5, 60)
     keenness = [min(rng.lognormvariate(0, spread), 60) for _ in viewers]
-    speakers = rng.choices(viewers, keenness, k=int(len(viewers) * stage.between(1, 4)))
+    speakers = rng.choices(viewers, keenness, k=messages)
     peaks = [stage.any_time() for _ in range(stage.count(2, 20))]
     times = (rng.choice(peaks) + rng.expovariate(1 / 12) if stage.chance(0.3) else stage.any_time() for _ in speakers)
     said: list[list[str]] = []
@@ -125,7 +121,7 @@ def _one_stream(stage: Stage, viewers: list[str], emotes: list[str], jokes: list
             words = stage.sentence(stage.count(8, 30)) if stage.chance(0.02) else stage.talk(emotes, 0.2, longest)
         said.append(words)
         last[user] = words
-        stage.say(at, room, user, _typed(stage, words, 0.1))
+        stage.say(at, room, user, typed(stage, words, 0.1))
 
 
 def _any_words(stage: Stage, *, unlike: tuple[str, ...]) -> Callable[[int], str]:
@@ -133,7 +129,7 @@ def _any_words(stage: Stage, *, unlike: tuple[str, ...]) -> Callable[[int], str]
     rng = stage.rng
     wording = WORDINGS[rng.choice([kind for kind in WORDINGS if kind not in ("unrelated", *unlike)])](stage)
     own = max(0, rng.uniform(-0.2, 0.5))
-    return lambda turn: _typed(stage, wording(rng.randrange(12), turn), own)
+    return lambda turn: typed(stage, wording(rng.randrange(12), turn), own)
 
 
 def room_craze(stage: Stage) -> None:
@@ -161,10 +157,11 @@ def word_of_mouth(stage: Stage) -> None:
 def pasted_joke(stage: Stage) -> None:
     folk = community(stage)
     for _ in range(stage.count(1, 3)):
-        joke, own = stage.sentence(stage.count(4, 40), coined=0.3), stage.rng.uniform(0, 0.3)
+        joke = stage.sentence(stage.count(4, 40), coined=0.3) + selling(stage) * stage.chance(0.07)
+        own = stage.rng.uniform(0, 0.3)
         for _ in range(stage.rng.choice([1, 1, 1, 2, 3])):
             share, delay = stage.between(0.04, 0.6), stage.between(8, 120)
-            _react(stage, folk, 0.8 * stage.any_time(), share, delay, lambda j=joke, o=own: _typed(stage, j, o))
+            _react(stage, folk, 0.8 * stage.any_time(), share, delay, lambda j=joke, o=own: typed(stage, j, o))
 
 
 def song(stage: Stage) -> None:
@@ -173,7 +170,7 @@ def song(stage: Stage) -> None:
     lines = [stage.sentence(stage.count(3, 10), coined=0.3) for _ in range(stage.count(2, 8))]
     for line in lines * stage.rng.randint(1, 2):
         at += stage.between(4, 40)
-        _react(stage, folk, at, share, 4, lambda line=line: _typed(stage, line, 0.2))
+        _react(stage, folk, at, share, 4, lambda line=line: typed(stage, line, 0.2))
 
 
 def giveaway(stage: Stage) -> None:
@@ -212,6 +209,19 @@ def quiz(stage: Stage) -> None:
         _react(stage, folk, gap * turn, share, delay, text)
 
 
+def commentary(stage: Stage) -> None:
+    """A few rooms watch one event, and remark on its moments in their own words. Each viewer's picture lags."""
+    moments, delay = [stage.any_time() for _ in range(stage.count(5, 14))], stage.between(1, 5)
+    subject, share, lag = stage.subject(stage.count(8, 60)), stage.rng.uniform(0.3, 0.8), stage.between(0.5, 10)
+    for _ in range(stage.count(1, 3)):
+        folk = community(stage, 600)
+        lags = {user: stage.rng.uniform(0, lag) for user in folk.keenness}
+        for at in moments:
+            for user in folk.joining(stage, share):
+                second = at + lags[user] + delay * stage.rng.lognormvariate(0, 0.7)
+                stage.say(second, folk.room, user, " ".join(stage.talk(subject, 0.15, 4)))
+
+
 def greetings(stage: Stage) -> None:
     """A room's customary hello, thanks or farewell, at any time."""
     folk, mean = community(stage, 300), stage.between(0.2, 2.5)
@@ -219,7 +229,7 @@ def greetings(stage: Stage) -> None:
     for user, keen in folk.keenness.items():
         for _ in range(stage.about(mean * keen)):
             words = stage.rng.choice(forms) + [stage.rng.choice(people)] * stage.chance(0.4)
-            stage.say(stage.any_time(), folk.room, user, _typed(stage, words, 0.2))
+            stage.say(stage.any_time(), folk.room, user, typed(stage, words, 0.2))
 
 
 def notices(stage: Stage) -> None:
@@ -229,13 +239,15 @@ def notices(stage: Stage) -> None:
     """
     rng, called = stage.rng, stage.rng.choice(["name", "name", "id", ""])
     forms = [stage.sentence(stage.count(3, 6 if called == "id" else 13), 0.4) for _ in range(stage.count(1, 4))]
-    rooms = [stage.any_room() for _ in range(stage.count(1, 30) if called or stage.chance(0.3) else 1)]
-    numbered, each = stage.chance(0.5), stage.count(1, 6) if called else 1
-    silent = rng.uniform(0.3, 1 if called or len(rooms) == 1 else 0.7)
-    at_once = called == "name" and stage.chance(0.3)
+    worded = stage.chance(0.5)
+    forms = [[rng.choice(sorted(EVENTS)), *form[:5]] for form in forms] if worded else forms
+    rooms = [stage.any_room() for _ in range(stage.count(1, 30) if called or worded or stage.chance(0.3) else 1)]
+    numbered, each = stage.chance(0.5), stage.count(1, 6) if called or worded else 1
+    silent = min(1, rng.uniform(0.3, 1.3 if called or worded else 1 if len(rooms) == 1 else 0.7))
+    at_once = (called == "name" or worded) and stage.chance(0.3)
     start, length = (stage.any_time(), stage.between(3, 200)) if at_once else (0.0, PERIOD_S)
     sign, linked = rng.choice(["{}", "<@{}>", "@{}"]), called == "name" and stage.chance(0.1)
-    for user in stage.newcomers(stage.count(6, 300)):
+    for user in stage.newcomers(stage.count(5, 300)):
         at, talks = start + rng.uniform(0, length), not stage.chance(silent)
         subject = {"name": [sign.format(user)], "id": [f"<@{stage.junk()}>"], "": []}[called]
         for room in rng.sample(rooms, min(len(rooms), rng.choice([each, rng.randint(1, each)]))):
@@ -251,7 +263,7 @@ def first_words(stage: Stage) -> None:
     room, form = stage.any_room(), stage.sentence(stage.count(1, 7), 0.3)
     own, talks = stage.rng.uniform(0.2, 1), stage.between(0.2, 3)
     for user in stage.newcomers(stage.count(8, 300)):
-        stage.say(at := stage.any_time(), room, user, _typed(stage, form, own))
+        stage.say(at := stage.any_time(), room, user, typed(stage, form, own))
         for _ in range(stage.about(talks, 1)):
             stage.say(at + stage.between(5, 200), room, user, " ".join(stage.talk()), takes_part=False)
 
@@ -259,7 +271,7 @@ def first_words(stage: Stage) -> None:
 def openers(stage: Stage) -> None:
     """People who drop in somewhere start with the same word or two, and many never speak again."""
     word, silent = stage.subject(stage.rng.choice([1, 1, 1, 2]), 0.8), min(1, stage.rng.uniform(0.5, 1.15))
-    bare, rooms = stage.rng.uniform(0, 0.7), [stage.any_room() for _ in range(stage.count(1, 40))]
+    bare, rooms = stage.rng.uniform(0.1, 0.8), [stage.any_room() for _ in range(stage.count(1, 40))]
     for user in stage.newcomers(stage.count(5, 60)):
         room = stage.rng.choice([stage.rng.choice(rooms), stage.open_room([])])
         for _ in range(1 + stage.about(0.12)):
@@ -287,7 +299,7 @@ def bridge(stage: Stage) -> None:
 def sponsor_code(stage: Stage) -> None:
     """A room's own helpers repeat its advert or its stock answer, and others pass it on or ask about it."""
     folk, rng = community(stage), stage.rng
-    core = [stage.coined(), *[stage.link()] * stage.chance(0.6)]
+    core = [stage.coined(), *[stage.link()] * stage.chance(0.6), *selling(stage) * stage.chance(0.5)]
     text, own = stage.sentence(stage.count(1, 16)) + core, rng.uniform(0, 0.7)
     for user in sorted(folk.keenness, key=folk.keenness.__getitem__)[-stage.count(5, 25) :]:
         for _ in range(1 + stage.about(0.7, 0.9)):
@@ -361,7 +373,7 @@ def occasion(stage: Stage) -> None:
     at, fade, scored = 0.7 * stage.any_time(), stage.between(4, 500), stage.chance(0.3)
     for user in stage.regulars(stage.count(20, 600)):
         words = wish + [str(stage.rng.randrange(7))] * scored
-        stage.say(at + stage.rng.expovariate(1 / fade), stage.home[user], user, _typed(stage, words, own))
+        stage.say(at + stage.rng.expovariate(1 / fade), stage.home[user], user, typed(stage, words, own))
 
 
 def help_desk(stage: Stage) -> None:
@@ -395,7 +407,11 @@ def lone_spammer(stage: Stage) -> None:
         stage.say(stage.any_time(), stage.home[other], other, " ".join(quoted))
 
 
-CROWDS = {
+def _reactions(reaction: Callable[[Stage, str], None], stage: Stage) -> None:
+    reaction(stage, max(stage.any_room(), stage.any_room(), key=lambda room: len(stage.present[room])))
+
+
+CROWDS: dict[str, Callable[[Stage], None]] = {
     kind.__name__.replace("_", "-"): kind
     for kind in (
         cheering,
@@ -408,6 +424,7 @@ CROWDS = {
         giveaway,
         bot_commands,
         quiz,
+        commentary,
         greetings,
         notices,
         first_words,
@@ -423,11 +440,11 @@ CROWDS = {
         backlog,
         lone_spammer,
     )
-}
+} | {name: partial(_reactions, reaction) for name, reaction in REACTIONS.items()}
 
 
-def crowd(stage: Stage) -> None:
-    common = ["cheering", "language", "pasted-joke", "news", "notices", "stream", "bridge", "openers"]
-    kind = stage.rng.choice([*CROWDS, *common, "room-craze", "room-craze"])
+def crowd(stage: Stage, kind: str = "") -> None:
+    common = ["cheering", "language", "pasted-joke", "news", "notices", "stream", "bridge", "openers", "commentary"]
+    kind = kind or stage.rng.choice([*CROWDS, *common, "room-craze", "room-craze"])
     stage.begin(False, kind)
     CROWDS[kind](stage)

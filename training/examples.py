@@ -9,7 +9,7 @@ import numpy as np
 
 from shoal.collectives.team import Team
 from shoal.detector.campaigns import judged
-from shoal.detector.confirm.choose import best_first, campaigns_of, distinct_groups
+from shoal.detector.confirm.choose import campaigns_of
 from shoal.detector.confirm.verdict import Verdict
 from shoal.detector.index.tokens import Index
 from shoal.detector.judge.model import Judge
@@ -44,7 +44,7 @@ class Examined(NamedTuple):
         """The groups' members, had the judge given the examples these probabilities."""
         verdicts = [one.verdict._replace(probability=p) for one, p in zip(self.examples, probabilities, strict=True)]
         members = {one.verdict.candidate: one.members for one in self.examples}
-        groups = campaigns_of(distinct_groups(best_first([one for one in verdicts if one.probability >= threshold])))
+        groups = campaigns_of([one for one in verdicts if one.probability >= threshold])
         return [frozenset().union(*(members[part.candidate] for part in parts)) for parts in groups]
 
 

@@ -17,11 +17,11 @@ import numpy as np
 import shoal.detector.judge
 from shoal.arrays import Array
 from shoal.detector.judge.features import NAMES
-from training.examples import Examined, examine_scene
+from training.examples import Examined, Example, examine_scene
 from training.trees import fitted
 
 WEIGHTS = Path(shoal.detector.judge.__file__).with_name("weights.json")
-SCENES = 1600
+SCENES = 3200
 SMALL_SHARE = 7 / 16
 NOTICE_REPEATS, NOTICE_WORDS, NOTICE_WEIGHT = 8, 16, 0.3
 FLOOD = {
@@ -30,10 +30,16 @@ FLOOD = {
     "outsiders": (0, 0.45),
     "shared_words": (4, np.inf),
     "duration": (0, 0.15),
-    "silent": (0.8, 1),
+    "small_talk": (0, 0.4),
 }
 """The features of accounts that all post one text again and again, at once."""
 COVERED_WEIGHT = 10
+TIMING_WEIGHT = 4
+"""Candidates with no keywords are few, and are judged by other features than the rest."""
+
+
+def _weight(example: Example, versions: int) -> float:
+    return float(max(1, versions) ** -0.5 * (TIMING_WEIGHT if example.verdict.pattern == "timing" else 1))
 
 
 class Labelled(NamedTuple):
@@ -50,7 +56,7 @@ class Labelled(NamedTuple):
         for scene in scenes:
             versions = Counter((one.cast, one.guilty) for one in scene.examples if one.cast is not None)
             rows += [
-                (one.verdict.features, one.guilty, max(1, versions[one.cast, one.guilty]) ** -0.5, scene.kinds(one))
+                (one.verdict.features, one.guilty, _weight(one, versions[one.cast, one.guilty]), scene.kinds(one))
                 for one in scene.examples
                 if one.guilty is not None
             ]
@@ -78,7 +84,8 @@ class Labelled(NamedTuple):
         bounds = np.array([FLOOD.get(name, (-np.inf, np.inf)) for name in NAMES]).T
         at = np.flatnonzero(self.guilty & ((bounds[0] <= self.features) & (self.features <= bounds[1])).all(1))
         covered, random = self.features[at], np.random.default_rng(0)
-        ranges = {"silent": (0, 0.1), "at_home": (0.9, 1.1), "devotion": (0.35, 0.8), "room_talk": (0.02, 0.5)}
+        ranges = {"at_home": (0.9, 1.1), "devotion": (0.35, 0.8), "room_talk": (0.02, 0.5)}
+        ranges |= {"small_talk": (1, 4), "before": (0.5, 1.2), "after": (0, 1), "strangers": (0, 0)}
         for name, (low, high) in ranges.items():
             covered[:, NAMES.index(name)] = random.uniform(low, high, len(at)).clip(max=1)
         kinds = [(*self.kinds[row], "covered") for row in at]

@@ -14,12 +14,17 @@ from shoal.traffic.scenario import DEFAULT_START, Scenario
 from shoal.traffic.styles import EVERYDAY_KINDS, KINDS, MOST_KEYWORDS, WHOLE_MESSAGE, Style
 from tests.support.chat import PERIOD, generated
 from training.campaigns import campaign
-from training.crowds import crowd
+from training.crowds import crowd, stream_chat
+from training.onlookers import REACTIONS
 from training.stage import PERIOD_S, Cast, Line, Stage
 
 SYNTHETIC_SHARE = 0.3
 SLOW_SHARE = 0.1
 """Of the synthetic scenes, those of several hours."""
+SHORT_SHARE = 0.1
+"""Of the synthetic scenes, those of a minute or two among very many users."""
+LIVE_SHARE = 0.17
+"""Of all scenes, those of one very busy room."""
 PLAIN_SIZE = 8
 REAL_LINES, SMALL_REAL_LINES = (700, 3000, 10_000, 25_000, 50_000), (500, 700, 1500, 4000)
 
@@ -31,16 +36,33 @@ def scene(seed: int, chats: Sequence[Path]) -> Stage:
         stage = _real(rng, rng.choice(chats), SMALL_REAL_LINES if small else REAL_LINES)
     else:
         stage = _synthetic(rng)
-    most = min(14, (7 if small else 3) + len(stage.home) // 200)
+    live = len(stage.lines) <= 30_000 and rng.random() < LIVE_SHARE
+    stage = _live(stage, stage.count(500, 4000 if small else 25_000)) if live else stage
+    for _ in range(stage.count(4, 10 + len(stage.lines) // 300) if live else 0):
+        crowd(stage, rng.choice(list(REACTIONS)))
+    most = min(6 if live else 14, (7 if small else 3) + len(stage.home) // 200)
     for write in [crowd] * rng.randint(most // 2, most) + [campaign] * rng.randint(most // 2, most):
         write(stage)
     return stage
+
+
+def _live(stage: Stage, messages: int) -> Stage:
+    """A live stream's chat, in the words of another background."""
+    before = len(stage.lines)
+    stage.begin(False)
+    emotes = stage.subject(stage.count(10, 150), 0.8)
+    jokes = [stage.sentence(stage.count(2, 25), 0.3) for _ in range(stage.count(2, 12))]
+    stream_chat(stage, stage.newcomers(int(messages * stage.between(0.4, 8))), messages, emotes, jokes)
+    return Stage(stage.rng, [line._replace(room="#live") for line in stage.lines[before:]], stage.question)
 
 
 def _synthetic(rng: random.Random) -> Stage:
     """Most of these networks have the groups and decoys of `shoal generate` as well."""
     if rng.random() < SLOW_SHARE:
         return _slow(rng)
+    if rng.random() < SHORT_SHARE:
+        crowded = Scenario(users=rng.choice([10_000, 30_000, 60_000]), seed=rng.randrange(10**6, 10**9), groups=0)
+        return _generated(rng, crowded, rng.choice([30, 60, 60, 120]))
     users = rng.choice([600, 1200, 3000, 3000, 10_000, 30_000])
     planted = rng.random() < 0.6
     scenario = Scenario(

@@ -34,7 +34,9 @@ class Cast:
 
 
 class Stage:
-    """Times given to `say` run from 0 to PERIOD_S. In a longer range they are one period of it, or stretched."""
+    """Times given to `say` run from 0 to PERIOD_S. In a longer range they are one period of it, or stretched, and in a
+    shorter one they are squeezed.
+    """
 
     def __init__(self, rng: random.Random, lines: list[Line], question: Question, casts: Sequence[Cast] = ()) -> None:
         self.rng, self.lines, self.question, self.casts = rng, list(lines), question, list(casts)
@@ -47,17 +49,23 @@ class Stage:
         self.present: dict[str, list[str]] = defaultdict(list)
         for user, room in self.home.items():
             self.present[room].append(user)
+        self._said = Counter((line.room, line.user) for line in self._ordinary)
         self._homes = list(self.home.values())
         self._unused = rng.sample(list(self.home), len(self.home))
-        self._origin, self._stretch = float(question.start), 1.0
+        self._origin, self._stretch, self._strays = float(question.start), 1.0, 0.0
+        self._slips = rng.uniform(0, 0.12)
 
     def begin(self, guilty: bool, *kinds: str) -> None:
         self.casts.append(Cast(guilty, kinds))
+        self._strays = 0 if guilty else max(0, self.rng.uniform(-0.15, 0.12))
         span = self.question.end - self.question.start
-        self._stretch = max(1.0, self.rng.choice([1, span / PERIOD_S, self.between(1, span / PERIOD_S)]))
+        periods = span / PERIOD_S
+        self._stretch = min(periods, self.rng.choice([1, periods, self.between(1, periods)]))
         self._origin = self.question.start + self.rng.uniform(0, max(0, span - self._stretch * PERIOD_S))
 
     def say(self, second: float, room: str, user: str, text: str, *, takes_part: bool = True) -> None:
+        """Some of a crowd's messages stray into other rooms."""
+        room = self.any_room() if self._strays and self.chance(self._strays) else room
         ts = self._origin + second * self._stretch
         if self.question.start <= ts < self.question.end:
             self.lines.append(Line(ts, room, user, text))
@@ -107,6 +115,10 @@ class Stage:
         """Large rooms are likelier."""
         return self.rng.choice(self._homes)
 
+    def one_timers(self, room: str) -> float:
+        """The share of the room's people who speak in it only once."""
+        return sum(self._said[room, user] == 1 for user in self.present[room]) / max(len(self.present[room]), 1)
+
     def open_room(self, people: list[str]) -> str:
         room = f"#{self.coined()}"
         self._homes += [room] * (len(people) // 4)
@@ -147,10 +159,11 @@ class Stage:
             for _ in range(length)
         ]
 
+    def _any_word(self) -> str:
+        """People misspell, and use words that nobody else does."""
+        return self.junk() if self.chance(self._slips) else self.rng.choice(self._tokens)
+
     def talk(self, subject: Sequence[str] = (), share: float = 0.2, most: int = 40) -> list[str]:
         """An ordinary message that nobody has sent yet, with this share of its words from a subject."""
         length = min(len(self.any_line().text.split()), most)
-        return [
-            self.zipf(subject) if subject and self.chance(share) else self.rng.choice(self._tokens)
-            for _ in range(length)
-        ]
+        return [self.zipf(subject) if subject and self.chance(share) else self._any_word() for _ in range(length)]

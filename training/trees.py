@@ -7,22 +7,27 @@ from shoal.arrays import Array
 from shoal.detector.judge.features import FEATURES, NAMES
 from shoal.detector.judge.model import PARTS_OF_A_NAT, Weights
 
-TREES, DEPTH = 500, 4
+TREES, DEPTH = 800, 4
 THRESHOLD = 0.7
 """Above even odds, since accusing a crowd is worse than missing a doubtful campaign (journal/judge.md)."""
 
 
 def fitted(features: Array, guilty: Array, weight: Array, credit: list[str]) -> Weights:
-    """Each tree sees only some features at each test, so that the judge leans on no single one."""
+    """Each tree sees only some features at each test, so that the judge leans on no single one.
+
+    With few examples the fit stops early, before it learns their noise.
+    """
     model = HistGradientBoostingClassifier(
         max_iter=TREES,
         max_depth=DEPTH,
         learning_rate=0.08,
         min_samples_leaf=20,
-        l2_regularization=3,
-        max_features=0.5,
+        l2_regularization=30,
+        max_features=0.25,
         monotonic_cst=[int(feature.sign) for feature in FEATURES],
-        early_stopping=False,
+        early_stopping=True,
+        validation_fraction=0.03,
+        n_iter_no_change=40,
         random_state=0,
     ).fit(features, guilty, sample_weight=weight)
     tests, cuts, values = zip(*(_heap(tree.nodes) for [tree] in model._predictors), strict=True)

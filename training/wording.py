@@ -3,6 +3,7 @@
 import functools
 from collections.abc import Callable
 
+from shoal.detector.confirm.manner import SELLING
 from training.stage import Stage
 
 Wording = Callable[[int, int], list[str]]
@@ -10,7 +11,7 @@ LOOK_ALIKES = dict(zip("aceopxy", "\u0430\u0441\u0435\u043e\u0440\u0445\u0443", 
 
 
 def verbatim(stage: Stage) -> Wording:
-    text = stage.sentence(stage.count(4, 28), coined=stage.rng.uniform(0, 0.6))
+    text = stage.sentence(stage.count(4, stage.rng.choice([28, 28, 70])), coined=stage.rng.uniform(0, 0.6))
     return lambda member, turn: text
 
 
@@ -108,6 +109,15 @@ def recital(stage: Stage) -> Wording:
     return lambda member, turn: lines[turn % len(lines)]
 
 
+def playbook(stage: Stage) -> Wording:
+    """Many lines with nothing in common. Each account picks some, or goes on from a place of its own."""
+    coined, longest = stage.rng.uniform(0, 0.3), stage.count(8, 24)
+    lines = [stage.sentence(stage.count(5, longest), coined) for _ in range(stage.count(5, 30))]
+    if stage.chance(0.6):
+        return lambda member, turn: stage.rng.choice(lines)
+    return lambda member, turn: lines[(member + turn) % len(lines)]
+
+
 def unrelated(stage: Stage) -> Wording:
     return lambda member, turn: stage.talk()
 
@@ -129,12 +139,17 @@ WORDINGS = {
         roles,
         parrot,
         recital,
+        playbook,
         unrelated,
     )
 }
 
 
-def dressed(stage: Stage, wording: Wording, linked: bool) -> Callable[[str, int, int], str]:
+def selling(stage: Stage) -> list[str]:
+    return stage.rng.sample(sorted(SELLING), stage.rng.randint(2, 3))
+
+
+def dressed(stage: Stage, wording: Wording, linked: bool, sells: bool) -> Callable[[str, int, int], str]:
     """The text for an account's name, its number and a turn, with what spammers add to get past filters."""
     links = [stage.link() for _ in range(stage.rng.choice([1, 1, 1, 1, 4]))]
     own_link, link_share = stage.chance(0.15), stage.rng.choice([1, 1, 1, 0.5])
@@ -142,15 +157,18 @@ def dressed(stage: Stage, wording: Wording, linked: bool) -> Callable[[str, int,
     dropped = stage.rng.choice([0, 0, 0, 0, 0.05, 0.15])
     disguised = stage.rng.uniform(0.03, 0.4) * stage.chance(0.1)
     target = [stage.rng.choice(["@{}", "@{}", "<@{}>"]).format(stage.any_line().user)] * stage.chance(0.08)
+    shortener = stage.rng.choice(["short", stage.coined(), stage.coined()])
+    pitch, shuffled, quoting = selling(stage) * sells, stage.chance(0.06), stage.chance(0.02)
 
     def text(user: str, member: int, turn: int) -> str:
-        words = wording(member, turn)
+        words = wording(member, turn) + pitch
+        words = stage.rng.sample(words, len(words)) if shuffled else words
         words = [word for word in words if not stage.chance(dropped)] or words
         if disguised:
             words = ["".join(LOOK_ALIKES.get(c, c) if stage.chance(disguised) else c for c in word) for word in words]
         if linked and stage.chance(link_share):
-            words = [*words, f"https://short.example/{stage.junk()}" if own_link else stage.rng.choice(links)]
-        before = [f"{stage.any_line().user}:"] * addressed + target
+            words = [*words, f"https://{shortener}.example/{stage.junk()}" if own_link else stage.rng.choice(links)]
+        before = [f"> {stage.junk()}\n"] * quoting + [f"{stage.any_line().user}:"] * addressed + target
         return "!" * commanding + " ".join(before + words + [user] * signed + [stage.junk()] * suffix)
 
     return text

@@ -4,6 +4,7 @@ import numpy as np
 
 from shoal.detector.confirm.choose import best_first, distinct_groups
 from shoal.detector.confirm.verdict import Verdict
+from shoal.detector.judge.features import NAMES
 
 
 def chosen(*versions):
@@ -13,6 +14,7 @@ def chosen(*versions):
         common = np.array([len(set(members) & set(others)) for others, _ in versions])
         fields = {"pattern": "steady", "probability": 0.99, "divisible": False, "words": np.array([number], np.uint64)}
         fields |= {"candidate": number, "size": len(members), "strength": len(members), "anchor": 1, "repeats": 1}
+        fields |= {"features": np.zeros(len(NAMES)), "said": np.ones((2, 1))}
         fields |= {"others": np.flatnonzero(common), "common": common[common > 0]}
         verdicts.append(Verdict(*(given.get(name, fields.get(name)) for name in Verdict._fields)))
     return sorted(verdict.candidate for verdict in distinct_groups(best_first(verdicts)))

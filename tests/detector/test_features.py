@@ -31,6 +31,9 @@ class Way:
     mentions: int = 0
     talk_there: int = 0
     talk_elsewhere: int = 0
+    talk_at_s: float | None = None
+    second_script: bool = False
+    passers: int = 0
     rooms: int = 1
     others_there: int = 100
     pool: int = 6
@@ -42,8 +45,8 @@ class Way:
 
 
 @functools.cache
-def measured(way):
-    chat = Chat(users=300, seed=0)
+def measured(way, seed):
+    chat = Chat(users=300, seed=seed)
     people, words, first = chat.newcomers(way.size), chat.rare(way.pool), len(chat.records)
     shares = 1 / np.arange(1, way.pool + 1) ** way.zipf
     for turn in range(way.turns + way.eager):
@@ -59,11 +62,16 @@ def measured(way):
     talkers = (
         (people * way.talk_there, "#r0"),
         (people * way.talk_elsewhere, "#far"),
+        (chat.newcomers(way.passers), "#r0"),
         (["host"] * way.others_there, "#r0"),
     )
     for crowd, room in talkers:
         for person in crowd:
             chat.say(person, chat.any_time(), chat.filler(), room)
+    for person in people * (way.talk_at_s is not None):
+        chat.say(person, way.talk_at_s, chat.filler(), "#far")
+    for person in people * way.second_script:
+        chat.say(person, chat.any_time(), ["another line that they all know by heart"], "#far")
     index = Index.of(chat.table(), PERIOD, Team.solo())
     candidates = Campaigns(index, Entries.none(), np.zeros(len(index.tokens), bool), judge())
     verdicts, _ = confirm(
@@ -79,15 +87,22 @@ LOW_AND_HIGH = {
     "unevenness": (Way(), Way(turns=2, eager=25)),
     "outsiders": (Way(), Way(mentions=80)),
     "devotion": (Way(talk_elsewhere=40), Way()),
-    "silent": (Way(talk_elsewhere=1), Way()),
+    "small_talk": (Way(), Way(talk_elsewhere=10)),
+    "other_scripts": (Way(talk_elsewhere=1), Way(second_script=True)),
+    "before": (Way(talk_at_s=890), Way(talk_at_s=5)),
+    "after": (Way(talk_at_s=5), Way(talk_at_s=890)),
     "at_home": (Way(talk_elsewhere=2), Way(talk_there=2)),
     "room_talk": (Way(), Way(talk_there=10, others_there=20)),
+    "room_habit": (Way(passers=600), Way()),
+    "strangers": (Way(passers=600), Way()),
     "takeover": (Way(turns=1, others_there=290), Way(others_there=0)),
     "busy_room": (Way(others_there=0), Way(talk_there=60)),
     "one_room": (Way(rooms=5), Way()),
     "roaming": (Way(), Way(rooms=5)),
     "script": (Way(says=1, pool=2, filler=30), Way()),
     "shared_words": (Way(says=2), Way(says=12, pool=12)),
+    "twins": (Way(after="{junk}"), Way(says=1, pool=1)),
+    "same_again": (Way(after="{junk}"), Way(says=1, pool=1)),
     "vocabulary": (Way(says=2, pool=2), Way(pool=30)),
     "language": (Way(pool=40, size=60), Way(pool=40, size=60, zipf=True)),
     "exclusive": (Way(mentions=250, turns=3, size=8), Way()),
@@ -100,6 +115,10 @@ LOW_AND_HIGH = {
     "command": (Way(), Way(before="!enter")),
     "address": (Way(), Way(before="@host")),
     "tag": (Way(), Way(before="<@{junk}>")),
+    "quote": (Way(), Way(before="> what was that\n")),
+    "event": (Way(), Way(before="joined")),
+    "pitch": (Way(), Way(after="cheap offer")),
+    "disguise": (Way(), Way(after="p\u0430ypal")),
     "waves": (Way(turns=1), Way()),
     "turnout": (Way(turnout=0.5), Way()),
     "moments": (Way(spread_s=100), Way()),
@@ -116,11 +135,11 @@ def test_every_feature_is_tried():
 
 
 @pytest.mark.parametrize("name", LOW_AND_HIGH)
-def test_a_feature_shows_its_behaviour_and_moves_the_judge(name):
+def test_a_feature_shows_its_behaviour_and_moves_the_judge(name, seed):
     at = NAMES.index(name)
-    low, high = (measured(way)[at] for way in LOW_AND_HIGH[name])
+    low, high = (measured(way, seed)[at] for way in LOW_AND_HIGH[name])
     assert high > low + 0.2
-    groups = np.array([measured(way) for ways in LOW_AND_HIGH.values() for way in ways])
+    groups = np.array([measured(way, seed) for ways in LOW_AND_HIGH.values() for way in ways])
     odds = []
     for value in low, high:
         groups[:, at] = value
@@ -130,8 +149,8 @@ def test_a_feature_shows_its_behaviour_and_moves_the_judge(name):
     assert (FEATURES[at].sign * moved >= -1e-9).all()
 
 
-def test_reasons_are_sentences_about_what_counted_most():
-    notice = measured(replace(Way(turns=1, spread_s=850), before="{name}"))
+def test_reasons_are_sentences_about_what_counted_most(seed):
+    notice = measured(replace(Way(turns=1, spread_s=850), before="{name}"), seed)
     against = judge().reasons(notice, reported=False)
     assert "100% of the messages name their own sender, as a platform's notices do." in against
     assert not set(against) & set(judge().reasons(notice, reported=True))

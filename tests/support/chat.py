@@ -25,9 +25,10 @@ PERIOD = Question(START, START + 900)
 def generated(scenario, seconds=900):
     """The encoded messages, once each, and their truth."""
     network = Network(replace(scenario, relays=1, outages="none"))
-    steps = (network.parcels(at, at + 150, range(1), 10_000) for at in range(START, START + seconds, 150))
+    end = START + seconds
+    steps = (network.parcels(at, min(at + 150, end), range(1), 10_000) for at in range(START, end, 150))
     records = {record for parcels in steps for parcel in parcels for record in parse(parcel.body).records}
-    return sorted(records), truth(network, START, START + seconds)
+    return sorted(records), truth(network, START, end)
 
 
 def central(table, question=PERIOD):

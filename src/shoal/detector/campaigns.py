@@ -7,7 +7,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import runs
 from shoal.collectives.team import Team
-from shoal.detector.confirm.choose import best_first, campaigns_of, distinct_groups, found
+from shoal.detector.confirm.choose import campaigns_of, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
 from shoal.detector.confirm.match import Matcher, Matches
@@ -29,6 +29,8 @@ LEAST_TIMING_SCORE = 20.0
 """Moments are chosen to fit their people, and the score does not pay for that."""
 SHOWN_REJECTIONS = 20
 """So many of the likeliest rejected candidates are kept, and so many of the most conspicuous."""
+NEGLIGIBLE = 0.01
+"""Below this probability, the version of a crowd that is shown is the one with the clearest members."""
 
 
 class Judged(NamedTuple):
@@ -123,11 +125,15 @@ def _in_waves(index: Index, entries: Entries) -> Array:
     return np.asarray(in_burst & (np.bincount(index.user[in_burst], minlength=len(index.activity)) >= 3)[index.user])
 
 
+def _nearness(verdict: Verdict) -> tuple[float, float]:
+    return max(verdict.probability, NEGLIGIBLE), verdict.score / verdict.size
+
+
 def campaigns(verdicts: list[Verdict], matches: Matches, threshold: float) -> tuple[list[Found], list[Found]]:
     """The groups, and the rejected candidates that someone is likeliest to ask about."""
-    accepted = distinct_groups(best_first([one for one in verdicts if one.probability >= threshold]))
-    doubted = sorted((one for one in verdicts if one.probability < threshold), key=lambda one: -one.probability)
-    rejected = distinct_groups(doubted, before=accepted)
+    accepted = campaigns_of([one for one in verdicts if one.probability >= threshold])
+    doubted = sorted((one for one in verdicts if one.probability < threshold), key=_nearness, reverse=True)
+    rejected = distinct_groups(doubted, before=[part for parts in accepted for part in parts])
     conspicuous = sorted(rejected[SHOWN_REJECTIONS:], key=lambda one: -one.score)
     shown = rejected[:SHOWN_REJECTIONS] + conspicuous[:SHOWN_REJECTIONS]
-    return [found(parts, matches) for parts in campaigns_of(accepted)], [found([one], matches) for one in shown]
+    return [found(parts, matches) for parts in accepted], [found([one], matches) for one in shown]

@@ -46,7 +46,7 @@ class Floors(NamedTuple):
 
 CLEAR = Floors(component=0.0201, breadth=0, keyword=0.015, lone_keyword=0.08)
 """For screened entries. A tight group's component has up to 1, and a minority of one room's regulars about 0.04."""
-FAINT = Floors(component=0.0051, breadth=0.00201, keyword=0.004, lone_keyword=0.005)
+FAINT = Floors(component=0.00351, breadth=0.00121, keyword=0.002, lone_keyword=0.003)
 """For unscreened entries, where a subject is a small part of what its people say, and has several words."""
 
 

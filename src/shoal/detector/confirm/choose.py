@@ -1,6 +1,6 @@
 """From verdicts to groups. Many candidates are versions or parts of one campaign, and it is reported once."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import chain, combinations
 
@@ -10,23 +10,25 @@ from scipy.sparse.csgraph import connected_components
 
 from shoal.arrays.runs import distinct
 from shoal.detector.confirm.match import Matches
-from shoal.detector.confirm.profile import MOST
-from shoal.detector.confirm.verdict import SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
+from shoal.detector.confirm.profile import MINORITY, MOST
+from shoal.detector.confirm.verdict import FEWEST_ON_ROUTE, SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
 from shoal.detector.index.tokens import is_address
 from shoal.detector.judge.features import NAMES
 
 SAME_GROUP = 0.7
 """The share of members in common that makes two candidates one. Groups that merely overlap have up to half."""
-DOUBT_POWER = 6
+DOUBT_POWER = 4
 """A blend of two campaigns is larger than either, so doubt must count for more than size."""
 BOND, LINK_BOND = 0.7, 0.3
 """A word joins two groups when this share of each one's acts hold it, and a link with less."""
 STRAY_USES = 0.25
 """Nor may anyone else say it more than this share as often as the lesser of them does."""
-FEWEST_IN_COMMON = 8
-"""Rooms on a route that lies within another."""
-LEAST_PART, CLEAR_ANCHOR, ANCHOR_SLACK = 0.25, 0.9, 0.01
-_IN_STEP = NAMES.index("same_seconds")
+IN_TOW, ELSEWHEN = 0.5, 7
+"""Two groups tour together if this share of one's stops follow the other's, beyond those that do so many bins later."""
+OTHER_SCRIPTS, FEWEST_SHARED = 0.3, 2
+"""Accounts keep to a playbook if this share of their other messages are scripted. Its lines share so many members."""
+CLEAR_ANCHOR, ANCHOR_SLACK = 0.9, 0.01
+_IN_STEP, _SHARED_WORDS, _SCRIPTS = map(NAMES.index, ("same_seconds", "shared_words", "other_scripts"))
 _HABITS = [NAMES.index(name) for name in ("repeats", "roaming", "devotion")]
 SAME_HABITS = 1.5
 """Groups whose links differ only in their ends are one if they also behave alike, within this factor."""
@@ -56,29 +58,61 @@ def best_first(verdicts: Sequence[Verdict]) -> list[Verdict]:
 
 
 def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
-    """Whether the whole only adds people who lack the word that marks out the part, or who keep other waves."""
-    if common < max(MOST * part.size, LEAST_PART * whole.size) or part.probability < MOST * whole.probability:
+    """Whether the whole only adds people who lack the word that marks out the part, or its waves and words."""
+    if common < max(MOST * part.size, MINORITY * whole.size) or part.probability < MOST * whole.probability:
         return False
     less_marked = part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK
-    out_of_step = part.pattern == "lockstep" and whole.features[_IN_STEP] < SAME_GROUP * part.features[_IN_STEP]
-    return bool(less_marked or out_of_step) and whole.repeats < SAME_HABITS * part.repeats
+    out_of_step = (
+        part.pattern == "lockstep"
+        and whole.features[_IN_STEP] < SAME_GROUP * part.features[_IN_STEP]
+        and whole.features[_SHARED_WORDS] < MOST * part.features[_SHARED_WORDS]
+    )
+    return bool(less_marked or out_of_step or _loses_link(whole, part)) and whole.repeats < SAME_HABITS * part.repeats
+
+
+def _loses_link(whole: Verdict, part: Verdict) -> bool:
+    """Two adverts for different links may share a word, and everyone who says that word is no campaign."""
+    links = part.words[is_address(part.words) & (part.said[0] >= CLEAR_ANCHOR)]
+    kept = whole.said[0][np.isin(whole.words, links)] >= MOST
+    return bool(len(links) and not kept.any() and whole.features[_SHARED_WORDS] < 0.5 * part.features[_SHARED_WORDS])
 
 
 def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[int], int]]) -> bool:
     """Whether its people are mostly in other groups, or it swallows groups that have its keywords."""
+    others = [each for each in others if words & each[1] or not _is_side_flood(verdict, each[0])]
+    if all(_is_another_line(verdict, words, *each) for each in others):
+        return False
     if sum(common for _, _, common in others) > SAME_GROUP * verdict.size:
         return True
     alike = [(other, common) for other, theirs, common in others if not words or words & theirs]
     return sum(common / min(verdict.size, other.size) for other, common in alike) > SAME_GROUP
 
 
-def campaigns_of(groups: Sequence[Verdict]) -> list[list[Verdict]]:
-    """Groups that push one name or link, or tour the same rooms, are one campaign.
+def _has_playbook(verdict: Verdict) -> bool:
+    loose = verdict.pattern in ("steady", "flood") and not verdict.rejected
+    return loose and bool(verdict.features[_SCRIPTS] >= OTHER_SCRIPTS)
+
+
+def _is_another_line(verdict: Verdict, words: set[int], other: Verdict, theirs: set[int], common: int) -> bool:
+    """Whether both are lines of a playbook, and this one has words and people of its own."""
+    is_new = common < verdict.size and 2 * len(words & theirs) <= len(words)
+    return is_new and _has_playbook(verdict) and _has_playbook(other)
+
+
+def _is_side_flood(flood: Verdict, host: Verdict) -> bool:
+    """A few of a group's members flood on their own. At the range's edge, that is rather a wave cut short."""
+    few = flood.size <= MINORITY * host.size
+    return (flood.pattern, host.pattern) == ("flood", "lockstep") and few and not flood.at_edge
+
+
+def campaigns_of(accepted: Sequence[Verdict]) -> list[list[Verdict]]:
+    """Groups that push one name or link, tour the same rooms or share a playbook are one campaign.
 
     Two that each keep their own waves were parted on that evidence, and stay apart.
     """
+    groups = distinct_groups(best_first(accepted))
     bonds = scipy.sparse.lil_array((len(groups), len(groups)), dtype=bool)
-    for bound in chain(_by_word(groups), _by_site(groups), _by_route(groups)):
+    for bound in chain(_by_word(groups), _by_site(groups), _by_route(groups), _by_playbook(groups)):
         if loose := [at for at in bound if groups[at].pattern != "lockstep"]:
             bonds[loose[0], [bound[0], *loose]] = True
     count, labels = connected_components(bonds, directed=False) if groups else (0, [])
@@ -104,12 +138,30 @@ def _by_site(groups: Sequence[Verdict]) -> Iterator[list[int]]:
 
 
 def _by_route(groups: Sequence[Verdict]) -> Iterator[list[int]]:
-    """One role asks and another answers, in the same rooms."""
-    routes = [(at, set(group.route.tolist())) for at, group in enumerate(groups) if len(group.route)]
-    for (at, one), (place, other) in combinations(routes, 2):
-        common, sizes = len(one & other), (len(one), len(other))
-        if common >= SAME_GROUP * max(sizes) or common >= max(MOST * min(sizes), FEWEST_IN_COMMON):
-            yield [at, place]
+    """One role asks and another answers, in the same rooms and within a bin or so."""
+    routes = [(at, group.route.tolist()) for at, group in enumerate(groups) if len(group.route)]
+    visitors: dict[int, set[int]] = defaultdict(set)
+    for at, route in routes:
+        for stop in route:
+            visitors[stop].add(at)
+
+    def met(route: list[int], bins: int) -> Counter[int]:
+        return Counter(other for stop in route for other in visitors[stop + bins] | visitors[stop + bins - 1])
+
+    for at, route in routes:
+        by_chance = met(route, ELSEWHEN) | met(route, -ELSEWHEN)
+        for other, stops in (met(route, 0) - by_chance).items():
+            if other != at and stops >= max(FEWEST_ON_ROUTE - 1, IN_TOW * len(route)):
+                yield [other, at]
+
+
+def _by_playbook(groups: Sequence[Verdict]) -> Iterator[list[int]]:
+    """Each line of a playbook is a group of its own, and the same accounts say several."""
+    place = {group.candidate: at for at, group in enumerate(groups) if _has_playbook(group)}
+    for at in place.values():
+        for other in groups[at].others[groups[at].common >= FEWEST_SHARED].tolist():
+            if other in place:
+                yield [place[other], at]
 
 
 def found(parts: Sequence[Verdict], matches: Matches) -> Found:

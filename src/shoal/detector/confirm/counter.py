@@ -10,7 +10,7 @@ from shoal.arrays.runs import counts_of, distinct, firsts, ranges, runs
 from shoal.detector.confirm.manner import Manner, site_of
 from shoal.detector.confirm.match import FIXED_POINT, Matches, id_of
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
-from shoal.detector.confirm.tally import MOST_ACTS, TRAIT_WORDS, Rows, Sums, Tallies, keys_of, no_rows, rows_of
+from shoal.detector.confirm.tally import MOST_ACTS, TRAIT_WORDS, History, Rows, Sums, Tallies, keys_of, no_rows, rows_of
 from shoal.detector.index.bins import BIN_BITS
 from shoal.detector.index.tokens import WORD_BITS, Index, message_of, word_of
 from shoal.detector.screen.entries import Entries
@@ -21,18 +21,20 @@ MOMENT_COUNTS = 3
 
 _DRAW_BITS = 24
 _LONGEST_ACT = 200
+_FEWEST_SCRIPTED = 4
+"""A message is scripted if the screen kept this many of its words, and they are half of it."""
 
 
 class Counter:
     def __init__(self, index: Index, entries: Entries) -> None:
-        self._index = index
+        self._index, self._screened = index, entries.message
         said = index.user[entries.message].astype(np.uint64) << np.uint64(WORD_BITS) | entries.word
         said, self._lead_times = counts_of(said)
         self._lead_user = (said >> np.uint64(WORD_BITS)).astype(np.int32)
         self._lead_word = said & np.uint64((1 << WORD_BITS) - 1)
 
     def count(self, matches: Matches, signatures: Signatures, *, judging: bool) -> Tallies:
-        """Leads serve only learning. Manner, rooms, overlaps and sites serve only judging."""
+        """Leads serve only learning. Manner, history, rooms, stops, overlaps and sites serve only judging."""
         index = self._index
         shares = 2.0 ** -np.floor(np.log2(np.maximum(1, signatures.size / SAMPLED_MEMBERS)))
         sampled = index.draw[index.user[matches.message]] < shares[matches.candidate]
@@ -43,7 +45,7 @@ class Counter:
         read = self._read(message, starts) if judging else np.zeros((len(starts), len(Manner._fields) + 1), np.int64)
         manner, site = read[:, :-1], read[:, -1]
         length = np.minimum(index.length[message], _LONGEST_ACT)
-        copy = index.copied[message]
+        history = self._history(message, starts) if judging else np.zeros((len(History._fields), len(starts)))
         of_token = candidate[message_of(tokens)]
         sample = [
             (candidate[starts], None),
@@ -52,22 +54,23 @@ class Counter:
             (candidate, length * length),
             (of_token, None),
             (of_token, uses == 1),
-            *((candidate[starts], column) for column in manner.T),
+            *((candidate[starts], column) for column in (*manner.T, *history)),
         ]
         return Tallies(
             self._numbers(matches, [np.bincount(of, weights, len(shares)) for of, weights in sample]),
             self._words(candidate, message, tokens[uses > 1], uses[uses > 1]),
             no_rows(2) if judging else self._leads(candidate[starts], index.user[message[starts]]),
-            self._rooms(candidate, message) if judging else no_rows(3),
+            self._rooms(candidate, message) if judging else no_rows(3, facts=2),
+            self._stops(candidate, message) if judging else no_rows(1),
             no_rows(MOMENT_COUNTS),
             self._overlaps(matches) if judging else no_rows(1),
             rows_of(candidate[starts][site > 0], site[site > 0], [np.ones(np.count_nonzero(site))]),
-            rows_of(candidate[copy], id_of(index.table.text[index.row[message[copy]]]), [copy[copy]]),
+            self._texts(candidate, message, np.flatnonzero(index.copied[message] | judging)),
             self._traits(candidate, message, starts, tokens, signatures),
         )
 
     def _numbers(self, matches: Matches, of_sample: list[Array]) -> Rows:
-        """The `Sums`, the `Manner`, and members by acts, members by bin and acts by bin."""
+        """The `Sums`, the `Manner`, the `History`, and members by acts, members by bin and acts by bin."""
         index, candidates, (candidate, message) = self._index, len(matches.evidence), matches[:2]
         user, bin_ = index.user[message], index.bin[message]
         pair = candidate << 32 | user
@@ -98,7 +101,7 @@ class Counter:
             total(of_member, index.draw[user[starts]] * (1 << _DRAW_BITS)),
             *of_sample,
         ]
-        assert len(sums) == len(Sums._fields) + len(Manner._fields)
+        assert len(sums) == len(Sums._fields) + len(Manner._fields) + len(History._fields)
         tables = [
             table(of_member, np.minimum(acts, MOST_ACTS - 1), MOST_ACTS),
             table(occasions >> 32 + BIN_BITS, occasions & (1 << BIN_BITS) - 1, len(index.bins)),
@@ -116,6 +119,31 @@ class Counter:
         rows, place = np.unique(chosen, return_inverse=True)
         read = np.array([(*Manner.of(one), site_of(one)) for one in map(table.message, rows.tolist())], np.int64)
         return read.reshape(len(rows), len(Manner._fields) + 1)[place]
+
+    def _history(self, message: Array, starts: Array) -> Array:
+        """A row for each field of `History`, and a column for each member."""
+        index, user = self._index, self._index.user[message[starts]]
+        activity = index.activity[user]
+        said, own = ranges(np.searchsorted(index.user, user), activity), np.cumsum(activity) - activity
+        kept = np.bincount(self._screened, minlength=len(index.user))
+
+        def summary(messages: Array, each: Array) -> tuple[Array, Array, Array]:
+            """Each member's first time, last time and scripted messages."""
+            ts, screened = index.table.ts[index.row[messages]], kept[messages]
+            scripted = index.copied[messages] | (screened >= np.maximum(_FEWEST_SCRIPTED, index.length[messages] / 2))
+            return np.minimum.reduceat(ts, each), np.maximum.reduceat(ts, each), np.add.reduceat(scripted, each, 0, int)
+
+        (first, last, scripted), (first_act, last_act, scripted_acts) = summary(said, own), summary(message, starts)
+        others = activity - np.diff(starts, append=len(message))
+        return np.stack([first < first_act, last > last_act, others, scripted - scripted_acts])
+
+    def _texts(self, candidate: Array, message: Array, counted: Array) -> Rows:
+        index, candidate, message = self._index, candidate[counted], message[counted]
+        text, user = id_of(index.table.text[index.row[message]]), index.user[message]
+        order = np.argsort(keys_of(candidate, text), kind="stable")
+        new_member = np.empty(len(order), bool)
+        new_member[order] = firsts(candidate[order]) | firsts(text[order]) | firsts(user[order])
+        return rows_of(candidate, text, [np.ones(len(text), bool), new_member, index.copied[message]])
 
     def _overlaps(self, matches: Matches) -> Rows:
         pairs = distinct(matches.candidate << 32 | self._index.user[matches.message])
@@ -141,7 +169,13 @@ class Counter:
         room = id_of(index.room[message])
         new_visit = firsts(candidate) | firsts(index.user[message]) | firsts(room)
         counts = [np.ones(len(room), bool), new_visit, index.in_room[message] * new_visit - 1]
-        return rows_of(candidate, room, counts, index.room_size[message])
+        return rows_of(
+            candidate, room, counts, np.column_stack([index.room_size[message], index.room_speakers[message]])
+        )
+
+    def _stops(self, candidate: Array, message: Array) -> Rows:
+        room = self._index.room[message] >> np.uint64(32 + BIN_BITS)
+        return rows_of(candidate, room << np.uint64(BIN_BITS) | self._index.bin[message], [np.ones(len(room), bool)])
 
     def _traits(self, candidate: Array, message: Array, starts: Array, tokens: Array, signatures: Signatures) -> Array:
         """A row for each member: the candidate's key, the first act's time and the masks."""

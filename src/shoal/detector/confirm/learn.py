@@ -10,7 +10,7 @@ import xxhash
 
 from shoal.arrays import Array
 from shoal.detector.confirm.match import LONGEST_ODDS
-from shoal.detector.confirm.profile import ALIKE, FEWEST_MEMBERS, MOST, MOST_WORDS, RAREST, Profile
+from shoal.detector.confirm.profile import ALIKE, FEWEST_MEMBERS, LONG_TEXT, MINORITY, MOST, MOST_WORDS, RAREST, Profile
 from shoal.detector.confirm.signature import ANY_TALK, Signature, no_leaning
 from shoal.detector.confirm.split import parts_of
 from shoal.detector.index.tokens import is_address
@@ -69,6 +69,7 @@ def signatures_of(profile: Profile, rounds_left: int) -> list[Signature]:
         (part, fewest) for part in parts for fewest in _fewest_acts(part) if fewest > 1 or not _is_subject(part)
     ]
     signatures = [_signature(part, fewest, rounds_left) for part, fewest in readings]
+    signatures += [_signature(part, fewest, 0) for part, fewest in readings if rounds_left and _is_side_flood(part)]
     return signatures + (_widened(parts[0]) if len(parts) == 1 and rounds_left else [])
 
 
@@ -96,6 +97,15 @@ def _is_small_talk(profile: Profile) -> bool:
     loose = profile.shared_words < PHRASE and max(profile.anchor, profile.exclusive) < TOPIC_OURS
     in_waves = profile.recurs and (profile.waves > 2 or profile.synchrony >= SHARP_WAVES)
     return bool(regulars and settled and loose and not in_waves and not is_address(profile.words).any())
+
+
+def _is_side_flood(profile: Profile) -> bool:
+    """Whether a few members of a larger group post a text of their own. Its leads would dissolve it in that group."""
+    if not (profile.shared_words >= LONG_TEXT and profile.brief and profile.copied):
+        return False
+    leads = profile.tally.leads
+    at = np.isin(leads.word, _leads(profile)[0])
+    return bool(at.any() and leads.messages[at].sum() <= MINORITY * leads.uses[at].sum())
 
 
 def _is_subject(profile: Profile) -> bool:

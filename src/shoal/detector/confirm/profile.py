@@ -27,7 +27,7 @@ IN_WAVE = 0.3
 """The share of the members that makes a stretch of busy bins a wave."""
 RECURRING = 1.5
 """The bins in which a member must act, on average, for waves to be the same people's and not shifts."""
-MOST = 0.8
+MOST, MINORITY = 0.8, 0.25
 ALIKE, LONG_TEXT = 0.7, 5
 """Near copies have this share of their words in common. So many words in common are no accident."""
 

@@ -16,6 +16,7 @@ from shoal.detector.confirm.signature import Signatures
 
 MOST_ACTS = 64
 TRAIT_WORDS = 64
+_ID_MASK = np.uint64((1 << ID_BITS) - 1)
 
 Rows = tuple[Array, Array, Array]
 """Keys in order, with the candidate in the top bits; counts, which add up; and facts, which seats agree on."""
@@ -47,6 +48,17 @@ class Sums(NamedTuple):
     sampled_one_offs: int
 
 
+class History(NamedTuple):
+    """What the sampled members said beside their acts: how many spoke `before` their first and `after` their last,
+    their `others` messages, and how many of those are `scripted`: copies, or mostly words that the screen kept.
+    """
+
+    before: int
+    after: int
+    others: int
+    scripted: int
+
+
 class Words(NamedTuple):
     """For each word: the sampled members' messages with it, the members among them, and all messages with it."""
 
@@ -57,13 +69,25 @@ class Words(NamedTuple):
 
 
 class Rooms(NamedTuple):
-    """For each room of the sampled acts: the acts, the members who acted, their other messages there, and its size."""
+    """For each room of the sampled acts: the acts, the members who acted, their other messages there, and all of its
+    messages and speakers.
+    """
 
     room: Array
     acts: Array
     members: Array
     chat: Array
     size: Array
+    speakers: Array
+
+
+class Texts(NamedTuple):
+    """For each text of the sampled acts: the acts, the members who sent it, and the acts that are `copies`."""
+
+    text: Array
+    acts: Array
+    members: Array
+    copies: Array
 
 
 class Overlaps(NamedTuple):
@@ -80,6 +104,7 @@ class Tallies(NamedTuple):
     words: Rows
     leads: Rows
     rooms: Rows
+    stops: Rows
     moments: Rows
     overlaps: Rows
     sites: Rows
@@ -106,32 +131,44 @@ class Tallies(NamedTuple):
 class Tally:
     """One candidate, over the whole team. `by_acts[k]` members acted k times, and `by_bin[t]` acted in bin t.
 
-    `words` counts the acts, and `leads` whatever the screen kept of the members. `moments` counts all their messages
-    by tick, if they matched `by_ticks`. `manner` counts one act of each sampled member, and most of those link to
-    `site`. For each sampled member, in order of value, `arrivals` has the millisecond of their first act, and `traits`
-    has bit masks: one for which of `trait_words` they said, and the rest for their acts' ticks. `leaning` is that of
-    the signature that they matched. Most sampled acts are `copies` of `text`, unless it is 0.
+    `words` counts the acts, and `leads` whatever the screen kept of the members. `stops` are the places of the sampled
+    acts: part of a room's hash above a bin. `moments` counts all their messages by tick, if they matched `by_ticks`.
+    `manner` counts one act of each sampled member, and most of those link to `site`. Until the candidate is judged,
+    `texts` has only copied ones. For each sampled member, in order of value, `arrivals` has the millisecond of their
+    first act, and `traits` has bit masks: one for which of `trait_words` they said, and the rest for their acts' ticks.
+    `leaning` is that of the signature that they matched.
     """
 
     candidate: int
     sums: Sums
     manner: Manner
+    history: History
     by_acts: Array
     by_bin: Array
     acts_by_bin: Array
     words: Words
     leads: Words
     rooms: Rooms
+    stops: Array
     moments: Array
     overlaps: Overlaps
     site: int
-    text: int
-    copies: int
+    texts: Texts
     arrivals: Array
     traits: Array
     trait_words: Array
     leaning: Array
     by_ticks: bool
+
+    @property
+    def copies(self) -> int:
+        """The sampled acts that are the commonest copied text."""
+        return int(self.texts.copies.max(initial=0))
+
+    @property
+    def text(self) -> int:
+        """The copied text that most sampled acts are, or 0."""
+        return _commonest(self.texts.text, self.texts.copies, self.sums.sampled_acts)
 
     @property
     def evidence(self) -> float:
@@ -154,7 +191,8 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
         return []
     candidates = (keys >> np.uint64(ID_BITS)).astype(np.int64)
     ordered = tallies._replace(traits=tallies.traits[np.lexsort(tallies.traits.T[::-1])])
-    ends = np.cumsum([len(Sums._fields), len(Manner._fields), MOST_ACTS, signatures.rates.shape[1]])
+    bins = signatures.rates.shape[1]
+    ends = np.cumsum([len(Sums._fields), len(Manner._fields), len(History._fields), MOST_ACTS, bins])
     words = signatures.each_words()
     parts = ordered.split(np.append(candidates, candidates[-1] + 1))
     return [
@@ -162,24 +200,25 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
             at,
             Sums(*sums.tolist()),
             Manner(*manner.tolist()),
+            History(*history.tolist()),
             by_acts,
             by_bin,
             acts_by_bin,
             Words(*_columns(own.words)),
             Words(*_columns(own.leads)),
             Rooms(*_columns(own.rooms)),
+            _columns(own.stops)[0],
             own.moments[1],
             Overlaps(*_columns(own.overlaps)[:2]),
-            _commonest(own.sites, Sums(*sums).sampled_members),
-            _commonest(own.texts, Sums(*sums).sampled_acts),
-            int(own.texts[1].max(initial=0)),
+            _commonest(own.sites[0] & _ID_MASK, own.sites[1][:, 0], Sums(*sums).sampled_members),
+            Texts(*_columns(own.texts)[:4]),
             np.sort(own.traits[:, 1].astype(np.int64)),
             own.traits[:, 2:],
             np.sort(signatures.words[words[at]][:TRAIT_WORDS]),
             signatures.leaning[at],
             bool(signatures.by_ticks[at]),
         )
-        for at, own, sums, manner, by_acts, by_bin, acts_by_bin in zip(
+        for at, own, sums, manner, history, by_acts, by_bin, acts_by_bin in zip(
             candidates.tolist(), parts, *np.split(numbers, ends, axis=1), strict=True
         )
         if sums[0] >= fewest_members
@@ -195,9 +234,9 @@ def rows_of(candidate: Array, ids: Array, counts: Sequence[Array], facts: Array 
     return merge_rows([(keys_of(candidate, ids.astype(np.uint64)), np.stack(counts, 1).astype(np.int32), facts)])
 
 
-def no_rows(columns: int) -> Rows:
+def no_rows(columns: int, facts: int = 1) -> Rows:
     nothing = np.zeros(0, np.int32)
-    return rows_of(nothing, nothing, [nothing] * columns)
+    return rows_of(nothing, nothing, [nothing] * columns, np.zeros((0, facts), np.uint8))
 
 
 def _merged(parts: Sequence[Rows]) -> Rows:
@@ -206,17 +245,16 @@ def _merged(parts: Sequence[Rows]) -> Rows:
     keys, counts, facts = zip(*some, strict=True)
     merged, totals, place = merge_runs(np.concatenate(keys), np.cumsum(list(map(len, keys))), np.concatenate(counts))
     all_facts = np.concatenate(facts)
-    known = np.empty(len(merged), all_facts.dtype)
+    known = np.empty((len(merged), *all_facts.shape[1:]), all_facts.dtype)
     known[place] = all_facts
     return merged, totals.astype(counts[0].dtype), known
 
 
-def _commonest(rows: Rows, total: int) -> int:
+def _commonest(ids: Array, counts: Array, total: int) -> int:
     """The id that has most of the total, or 0."""
-    ids, counts, _ = _columns(rows)
     return int(ids[2 * counts > total].max(initial=0))
 
 
 def _columns(rows: Rows) -> tuple[Array, ...]:
     keys, counts, facts = rows
-    return keys & np.uint64((1 << ID_BITS) - 1), *counts.T.astype(np.int64), facts
+    return keys & _ID_MASK, *counts.T.astype(np.int64), *np.atleast_2d(facts.T)

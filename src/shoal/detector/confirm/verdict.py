@@ -12,20 +12,20 @@ from shoal.detector.confirm.profile import Profile
 
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
-LIKENESS_POWER, DEVOTION_POWER = 0.3, 0.6
+LIKENESS_POWER, DEVOTION_POWER, COVER_POWER = 0.3, 0.6, 0.5
 AMPLE = 16.0
 """Beyond so many nats in an act, a longer script is no better."""
-FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE, LARGE_ROOM = 6, 100, 0.3, 0.02
-"""Anyone goes to a large room. Small ones are telling if they are several, and hold under this share of the rest."""
+FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE = 6, 100, 0.5
+"""A group tours if it has several stops, and at least this many for each act."""
 
 
 class Verdict(NamedTuple):
     """`words` and `rooms` are hashes, strongest first. `said` has each word's share of the acts, and the acts' share
     of its uses. `common` counts the members that it shares with each of the `others`.
 
-    `site` stands for where its links lead, or is 0, and `route` for its rooms, if they are telling.
+    `site` stands for where its links lead, or is 0, and `route` has some of its stops, if it tours.
     `strength` ranks versions of one group. Its `anchor` may be a whole text.
-    One that is `divisible` would still come apart in two.
+    One that is `divisible` would still come apart in two. One `at_edge` acts in the range's first or last bin.
     """
 
     candidate: int
@@ -38,6 +38,7 @@ class Verdict(NamedTuple):
     repeats: float
     anchor: float
     divisible: bool
+    at_edge: bool
     words: Array
     said: Array
     site: int
@@ -63,6 +64,7 @@ class Verdict(NamedTuple):
             repeats=tally.sums.acts / profile.size,
             anchor=max(profile.anchor, tally.copies / max(tally.sums.sampled_acts, 1)),
             divisible=divisible,
+            at_edge=bool(tally.acts_by_bin[[0, -1]].any()),
             words=profile.words[shown],
             said=np.stack([profile.inside[shown], profile.ours[shown]]).astype(np.float32),
             site=tally.site,
@@ -111,16 +113,18 @@ def from_columns(columns: list[Any]) -> list[Verdict]:
 
 
 def _route(profile: Profile) -> Array:
-    share = profile.tally.rooms.size / profile.index.totals.messages
-    small = share < LARGE_ROOM
-    telling = small.sum() >= FEWEST_ON_ROUTE and share[small].sum() < ROUTE_SHARE * (1 - share[~small].sum())
-    return np.asarray(profile.tally.rooms.room[small][: MOST_ON_ROUTE * int(telling)], np.uint32)
+    stops = profile.tally.stops
+    tours = len(stops) >= max(FEWEST_ON_ROUTE, ROUTE_SHARE * profile.tally.sums.sampled_acts)
+    return np.asarray(stops[: MOST_ON_ROUTE * tours], np.uint32)
 
 
 def _strength(profile: Profile) -> float:
-    """A version with more acts is better, unless they are less alike, or are stray remarks of people who talk a lot."""
+    """A version with more acts is better, unless they are less alike, or are stray remarks of people who talk a lot.
+    One that leaves out people who act is worse, up to a point: beyond it, they are a crowd that the group hides in.
+    """
     likeness, tally = min(float(profile.information.sum()), AMPLE), profile.tally
-    return float(tally.sums.acts * likeness**LIKENESS_POWER * tally.devotion**DEVOTION_POWER)
+    cover = profile.size / (profile.size + min(tally.sums.others, profile.size))
+    return float(tally.sums.acts * likeness**LIKENESS_POWER * tally.devotion**DEVOTION_POWER * cover**COVER_POWER)
 
 
 @dataclass(frozen=True)

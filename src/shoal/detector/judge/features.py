@@ -11,6 +11,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.runs import runs
+from shoal.detector.chance import sigmas
 from shoal.detector.confirm.profile import MOST, Profile
 from shoal.detector.confirm.signature import TICKS_PER_BIN
 from shoal.detector.confirm.split import bits
@@ -19,6 +20,8 @@ IN_MOMENT = 0.4
 """The share of the members that makes two neighbouring ticks a moment."""
 COMMONEST_WORDS = 5
 FEWEST_FOR_SLOPE = 12
+USUAL_SPEAKERS, USUAL_MESSAGES = 30, 120
+"""Added to a room's counts, since a few speakers do not show what is usual in it."""
 
 
 class Sign(IntEnum):
@@ -55,17 +58,48 @@ class Case:
     def scale(self) -> float:
         return self.profile.tally.sums.acts / self.profile.tally.sums.sampled_acts
 
+    @cached_property
+    def room_habit(self) -> float:
+        """The messages that each of the other speakers sends in the members' rooms."""
+        rooms = self.profile.tally.rooms
+        speakers = np.maximum(rooms.speakers - rooms.members * self.scale, 0)
+        messages = np.maximum(rooms.size - (rooms.acts + rooms.chat) * self.scale, speakers)
+        return float(self.room_weights @ ((messages + USUAL_MESSAGES) / (speakers + USUAL_SPEAKERS)))
+
 
 def _unevenness(case: Case) -> float:
-    by_acts = case.profile.tally.by_acts
+    """Without the busiest member, who may be the bot or the regular whose line the others copy.
+
+    With no keywords, whatever a talkative member says at a moment is an act, so their bins are counted instead.
+    """
+    tally = case.profile.tally
+    bins = case.ticks.reshape(len(case.ticks), -1, TICKS_PER_BIN).any(2).sum(1) if tally.by_ticks else None
+    by_acts = tally.by_acts.copy() if bins is None or len(bins) < 2 else np.bincount(bins)
+    by_acts[np.flatnonzero(by_acts)[-1]] -= 1
     acts = np.arange(len(by_acts))
-    mean = case.of_members(int(by_acts @ acts))
-    return float(case.of_members(by_acts @ np.square(acts - mean)) / mean)
+    mean = np.average(acts, weights=by_acts)
+    return float(np.average(np.square(acts - mean), weights=by_acts) / mean)
 
 
 def _outsiders(case: Case) -> float:
     sums = case.profile.tally.sums
     return sums.others / (sums.others + sums.members)
+
+
+def _strangers(case: Case) -> float:
+    """Where people send m messages each, about one in m of them says nothing after their first."""
+    sums = case.profile.tally.sums
+    return float(sigmas(sums.members - sums.at_home, sums.members, 1 / case.room_habit))
+
+
+def _other_scripts(case: Case) -> float:
+    history = case.profile.tally.history
+    return history.scripted / max(history.others, case.profile.tally.sums.sampled_members)
+
+
+def _twins(case: Case) -> float:
+    members = case.profile.tally.texts.members
+    return float(members[members > 1].sum() / members.sum())
 
 
 def _room_talk(case: Case) -> float:
@@ -166,10 +200,23 @@ FEATURES = (
         "These messages are {:.0%} of all that a member says.",
     ),
     Feature(
-        "silent",
-        Sign.CAMPAIGN,
-        lambda c: c.of_members(c.profile.tally.sums.silent),
-        "{:.0%} of the members say nothing else.",
+        "small_talk",
+        Sign.CROWD,
+        lambda c: c.of_sample(c.profile.tally.history.others - c.profile.tally.history.scripted),
+        "Each member sends {:.1f} ordinary messages as well, on average.",
+    ),
+    Feature("other_scripts", Sign.CAMPAIGN, _other_scripts, "{:.0%} of the members' other messages look scripted too."),
+    Feature(
+        "before",
+        Sign.EITHER,
+        lambda c: c.of_sample(c.profile.tally.history.before),
+        "{:.0%} of the members had spoken before they began.",
+    ),
+    Feature(
+        "after",
+        Sign.CROWD,
+        lambda c: c.of_sample(c.profile.tally.history.after),
+        "{:.0%} of the members go on talking afterwards.",
     ),
     # Where
     Feature(
@@ -179,6 +226,15 @@ FEATURES = (
         "{:.0%} of the members also chat in a room where they post this.",
     ),
     Feature("room_talk", Sign.CROWD, _room_talk, "The members write {:.0%} of the other talk in those rooms."),
+    Feature(
+        "room_habit", Sign.CAMPAIGN, lambda c: c.room_habit, "Other people in those rooms send {:.1f} messages each."
+    ),
+    Feature(
+        "strangers",
+        Sign.CAMPAIGN,
+        _strangers,
+        "Members who say nothing else in those rooms are {:.1f} standard deviations more than is usual there.",
+    ),
     Feature("takeover", Sign.EITHER, _takeover, "These messages are {:.0%} of all in their rooms."),
     Feature("busy_room", Sign.EITHER, _room_pace, "Their rooms have {:,.0f} other messages each."),
     Feature("one_room", Sign.CROWD, lambda c: c.room_weights.max(), "{:.0%} of the messages are in one room."),
@@ -200,6 +256,15 @@ FEATURES = (
         Sign.CAMPAIGN,
         lambda c: c.profile.shared_words,
         "Two of the messages have {:.1f} of the group's words in common, on average.",
+    ),
+    Feature(
+        "twins", Sign.EITHER, _twins, "{:.0%} of a member's texts are also sent by another member, letter for letter."
+    ),
+    Feature(
+        "same_again",
+        Sign.EITHER,
+        lambda c: c.profile.tally.sums.sampled_acts / c.profile.tally.texts.members.sum(),
+        "A member sends the same text {:.1f} times, on average.",
     ),
     Feature("vocabulary", Sign.EITHER, lambda c: len(c.profile.words), "The group has {:.0f} words of its own."),
     Feature(
@@ -257,6 +322,30 @@ FEATURES = (
         Sign.CROWD,
         lambda c: c.of_sample(c.profile.tally.manner.tag),
         "{:.0%} of the messages start with a platform's tag for a user.",
+    ),
+    Feature(
+        "quote",
+        Sign.CROWD,
+        lambda c: c.of_sample(c.profile.tally.manner.quote),
+        "{:.0%} of the messages quote someone in order to reply.",
+    ),
+    Feature(
+        "event",
+        Sign.CROWD,
+        lambda c: c.of_sample(c.profile.tally.manner.event),
+        "{:.0%} of the messages report what a user did, as a platform's notices do.",
+    ),
+    Feature(
+        "pitch",
+        Sign.CAMPAIGN,
+        lambda c: c.of_sample(c.profile.tally.manner.pitch),
+        "{:.0%} of the messages use the words of selling or recruiting.",
+    ),
+    Feature(
+        "disguise",
+        Sign.CAMPAIGN,
+        lambda c: c.of_sample(c.profile.tally.manner.disguise),
+        "{:.0%} of the messages disguise their letters.",
     ),
     # When
     Feature("waves", Sign.CAMPAIGN, lambda c: c.profile.waves, "Waves in which much of the group posts: {:.0f}."),

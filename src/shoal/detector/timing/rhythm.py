@@ -13,7 +13,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import distinct, firsts, ranges
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.counter import MOMENT_COUNTS
-from shoal.detector.confirm.learn import FEWEST_SAYERS, LIKELIEST, key_of
+from shoal.detector.confirm.learn import FEWEST_SAYERS, key_of
 from shoal.detector.confirm.match import Matches, fixed
 from shoal.detector.confirm.profile import LEAST_SUPPORT, RAREST
 from shoal.detector.confirm.rounds import NO_RIDER, Rider
@@ -31,8 +31,11 @@ FIRST_GUESS = 100
 """The members that a seed is taken to have, which sets the evidence that each must show."""
 LEAST_EVIDENCE = 4.0
 TICK_SIGMAS = 3.0
-FEWEST_KEPT, LEAST_KEPT = 3, 0.4
-"""A member keeps at least so many moments, and this share of what members do on average."""
+EDGE_LIFT = 1.3
+"""A moment spills into the next tick, where few members speak. Without it they would seem to have stayed away."""
+MOST_TURNOUT = 0.95
+FEWEST_KEPT, LEAST_KEPT, KEPT_SIGMAS = 3, 0.4, 4.0
+"""A member keeps at least so many moments, this share of what members do on average, and not far fewer than that."""
 
 
 class Rhythms:
@@ -80,7 +83,10 @@ class Rhythms:
         at = np.flatnonzero(supported & clear)
         if not len(at) or waves_of(at).max() + 1 < FEWEST_WAVES:
             return []
-        return [self._signature(at, (inside - outside)[at] * said / size, outside[at], size, tally.sums.fingerprint)]
+        extra = (inside - outside) * said / size
+        beside = np.convolve(supported & clear, np.ones(3, bool))[1:-1]
+        at = np.flatnonzero(beside & (inside > EDGE_LIFT * outside))
+        return [self._signature(at, extra[at], outside[at], size, tally.sums.fingerprint)]
 
     def _signature(self, ticks: Array, extra: Array, shares: Array, size: int, fingerprint: int) -> Signature:
         """A tick's weights are the extra messages that a member sends in it, and its log share of other talk."""
@@ -108,10 +114,11 @@ class Rhythms:
         """A member speaks once in a wave or stays away, so a missed wave counts against them and a tick does not."""
         index, wave, extra, shares = self._index, waves_of(ticks), weights[:, 0], np.exp(weights[:, 1])
         in_wave = np.bincount(wave, extra)
-        turnout, lengths = np.minimum(in_wave, LIKELIEST), self._volume[ticks]
+        turnout, lengths = np.minimum(in_wave, MOST_TURNOUT), self._volume[ticks]
         tick = np.repeat(np.arange(len(ticks)), lengths)
         user = self._by_tick[ranges(np.cumsum(self._volume)[ticks] - lengths, lengths)]
-        fewest = max(FEWEST_KEPT, LEAST_KEPT * turnout.sum())
+        spread = math.sqrt(turnout @ (1 - turnout))
+        fewest = max(FEWEST_KEPT, LEAST_KEPT * turnout.sum(), turnout.sum() - KEPT_SIGMAS * spread)
         often = free & (np.bincount(user, minlength=len(free)) >= fewest)
         once = np.flatnonzero(often[user] & (firsts(tick) | firsts(user)))
         users, tick = np.flatnonzero(often), tick[once]
