@@ -27,8 +27,8 @@ def scored(facts, findings):
 
 
 @pytest.fixture(scope="module")
-def network():
-    records, facts = generated(Scenario(users=4000, seed=1))
+def network(seed):
+    records, facts = generated(Scenario(users=4000, seed=1 + seed))
     table = Table.of(records)
     return table, facts, central(table)
 
@@ -52,27 +52,29 @@ def test_any_split_and_row_order_gives_the_central_groups(network, seats):
     assert others == [None] * (seats - 1)
 
 
-def test_decoys_alone_give_no_group():
-    assert central(Table.of(generated(Scenario(users=3000, seed=2, groups=0))[0])).groups == []
+def test_decoys_alone_give_no_group(seed):
+    assert central(Table.of(generated(Scenario(users=3000, seed=2 + seed, groups=0))[0])).groups == []
 
 
-def test_more_groups_than_components():
-    scenario = Scenario(users=3000, seed=3, groups=110, kinds=("lockstep", "farm", "raid"), sizes=(8, 12))
+def test_more_groups_than_components(seed):
+    scenario = Scenario(users=3000, seed=3 + seed, groups=110, kinds=("lockstep", "farm", "raid"), sizes=(8, 12))
     records, facts = generated(scenario)
     outcome = scored(facts, central(Table.of(records)))
     assert sum(match.f1 >= 0.9 for match in outcome.matches) == 110
     assert not outcome.false_groups
 
 
-def test_hours_show_a_slow_campaign_that_one_period_does_not():
-    records, facts = generated(replace(PRESETS["slow-campaign"].scenario, users=500, messages=6, sizes=(20,)), 6 * 3600)
+def test_hours_show_a_slow_campaign_that_one_period_does_not(seed):
+    records, facts = generated(
+        replace(PRESETS["slow-campaign"].scenario, users=500, messages=6, sizes=(20,), seed=seed), 6 * 3600
+    )
     table = Table.of(records)
     assert scored(facts, central(table, Question(START, START + 6 * 3600))).mean_f1("hard") >= 0.9
     assert central(table.take(table.ts < PERIOD.end)).groups == []
 
 
-def test_drill_down_recovers_a_rooms_subgroups():
-    records, facts = generated(PRESETS["one-room"].scenario)
+def test_drill_down_recovers_a_rooms_subgroups(seed):
+    records, facts = generated(replace(PRESETS["one-room"].scenario, seed=seed))
     table = Table.of(records)
     question = Question(PERIOD.start, PERIOD.end, rooms=(table.message(0).room,))
     findings = central(table, question)
@@ -80,8 +82,8 @@ def test_drill_down_recovers_a_rooms_subgroups():
     assert spread(table, 5, question)[0].groups == findings.groups
 
 
-def test_only_the_drill_down_reports_ordinary_conversations():
-    chat = Chat(users=30, seed=4)
+def test_only_the_drill_down_reports_ordinary_conversations(seed):
+    chat = Chat(users=30, seed=4 + seed)
     circles = [chat.newcomers(6, "#den") for _ in range(4)]
     for circle in circles:
         subject = chat.rare(20)
@@ -122,8 +124,8 @@ def test_bots_with_no_background_over_any_range(seconds, crews):
     assert spread(table_of(lines), 4, question)[0].groups == groups
 
 
-def test_a_stray_early_message_does_not_blur_the_times():
-    chat = Chat(users=500, seed=5)
+def test_a_stray_early_message_does_not_blur_the_times(seed):
+    chat = Chat(users=500, seed=5 + seed)
     people = chat.chatters(15)
     chat.lockstep(people, chat.rare(6), chat.turns(6))
     chat.records.append(encode(Message("early", "e", START - 30 * 86_400.0, "#r", "hello")))
@@ -135,8 +137,8 @@ def test_twenty_thousand_people_saying_one_word_are_no_group():
     assert central(table_of([(f"u{n}", 300 + n % 60, "goal") for n in range(20_000)])).groups == []
 
 
-def test_a_group_shows_its_keywords_rooms_and_times():
-    chat = Chat(users=500, seed=6)
+def test_a_group_shows_its_keywords_rooms_and_times(seed):
+    chat = Chat(users=500, seed=6 + seed)
     people = chat.newcomers(10)
     for person in people:
         for second in (65, 245, 605, 785):
@@ -152,8 +154,8 @@ def test_a_group_shows_its_keywords_rooms_and_times():
     assert {at: n for at, n in enumerate(group.timeline.counts) if n} == {2: 10, 8: 10, 20: 10, 26: 10}
 
 
-def test_more_members_and_more_turns_score_higher():
-    chat = Chat(users=1000, seed=7)
+def test_more_members_and_more_turns_score_higher(seed):
+    chat = Chat(users=1000, seed=7 + seed)
     crews = [(chat.chatters(size), turns) for size, turns in ((20, 8), (10, 8), (10, 4))]
     for people, turns in crews:
         chat.lockstep(people, chat.rare(6), chat.turns(turns))

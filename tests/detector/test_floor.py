@@ -13,7 +13,7 @@ def test_a_small_network_gets_the_sizes_that_fit(capsys):
     assert "| 6 turns, rare words | 0 | 1 | 1 |" in lines
 
 
-def test_faint_moments_are_found_though_noise_ranks_above_them():
-    found, false = run_floor(size=20, seed=302, users=10_000)
+def test_faint_moments_are_found_though_noise_ranks_above_them(seed):
+    found, false = run_floor(size=20, seed=302 + seed, users=10_000)
     assert "7 moments of 3 s, no keyword" in found
     assert not false

@@ -26,8 +26,8 @@ def spread(table, seats, question, run=detect_in_range):
     return run_team(seats, lambda team: (run(table.take(seat == team.seat), question, team), team.hops))[0]
 
 
-def test_hours_show_each_quick_group_once_on_any_seats():
-    records, facts = generated(Scenario(users=500, seed=3), 6 * 3600)
+def test_hours_show_each_quick_group_once_on_any_seats(seed):
+    records, facts = generated(Scenario(users=500, seed=3 + seed), 6 * 3600)
     table = Table.of(records)
     groups = detect_in_range(table, HOURS, Team.solo()).groups
     outcome = score(facts, [group.members for group in groups])
@@ -37,15 +37,17 @@ def test_hours_show_each_quick_group_once_on_any_seats():
     assert spread(table, 3, HOURS)[0].groups == groups
 
 
-def test_hours_still_show_a_slow_campaign():
-    records, facts = generated(replace(PRESETS["slow-campaign"].scenario, users=500, messages=6, sizes=(20,)), 6 * 3600)
+def test_hours_still_show_a_slow_campaign(seed):
+    records, facts = generated(
+        replace(PRESETS["slow-campaign"].scenario, users=500, messages=6, sizes=(20,), seed=seed), 6 * 3600
+    )
     groups = detect_in_range(Table.of(records), HOURS, Team.solo()).groups
     assert score(facts, [group.members for group in groups]).mean_f1("hard") >= 0.9
 
 
-def test_a_slow_campaign_is_found_among_its_members_many_habits():
+def test_a_slow_campaign_is_found_among_its_members_many_habits(seed):
     preset = PRESETS["slow-campaign"]
-    records, facts = generated(replace(preset.scenario, seed=302), preset.seconds)
+    records, facts = generated(replace(preset.scenario, seed=302 + seed), preset.seconds)
     groups = central(Table.of(records), HOURS).groups
     assert min(match.f1 for match in score(facts, [group.members for group in groups]).matches) >= 0.9
 

@@ -96,8 +96,8 @@ def test_the_list_is_bounded_and_the_same_on_any_seats():
 
 
 @pytest.fixture
-def chat():
-    chat = Chat(1000, seed=4)
+def chat(seed):
+    chat = Chat(1000, seed=4 + seed)
     chat.lockstep(chat.chatters(12), chat.rare(8), chat.turns(6))
     return chat
 

@@ -49,6 +49,30 @@ def one_asks_and_another_answers(chat):
     return [askers + sellers]
 
 
+def one_asks_and_another_answers_in_the_usual_rooms(chat):
+    askers, sellers, question, answer = chat.newcomers(15), chat.newcomers(15), chat.rare(8), chat.rare(8)
+    for asker, seller in 2 * list(zip(askers, sellers, strict=True)):
+        chat.say(asker, second := chat.any_time(), question, room := chat.any_room())
+        chat.say(seller, second + 9, answer, room)
+    return [askers + sellers]
+
+
+def two_adverts_in_the_same_rooms(chat):
+    crews = [chat.newcomers(30), chat.newcomers(30)]
+    for crew in crews:
+        line = chat.rare(8)
+        post(chat, crew, lambda line=line: line, times=2)
+    return crews
+
+
+def a_playbook_whose_lines_share_no_word(chat):
+    people, lines = chat.newcomers(40), [" ".join(chat.rare(8)) for _ in range(14)]
+    for person in people:
+        for line in chat.pick(lines, 4):
+            chat.say(person, chat.any_time(), [line], chat.any_room())
+    return [people]
+
+
 def two_campaigns_with_a_few_words_in_common(chat):
     crews, common = [chat.newcomers(120), chat.newcomers(30)], chat.rare(3)
     for crew in crews:
@@ -139,6 +163,9 @@ def a_link_from_half_of_the_network(chat):
         two_pitches_and_one_link_in_half_of_the_messages,
         two_pitches_and_a_new_link_each_to_one_site,
         one_asks_and_another_answers,
+        one_asks_and_another_answers_in_the_usual_rooms,
+        two_adverts_in_the_same_rooms,
+        a_playbook_whose_lines_share_no_word,
         two_campaigns_with_a_few_words_in_common,
         two_scripts_with_one_word_in_common_and_their_own_waves,
         bots_that_copy_somebody,
@@ -153,14 +180,14 @@ def a_link_from_half_of_the_network(chat):
         a_link_from_half_of_the_network,
     ],
 )
-def test_each_campaign_is_exactly_one_group(campaign):
-    chat = Chat(users=1200, seed=0)
+def test_each_campaign_is_exactly_one_group(campaign, seed):
+    chat = Chat(users=1200, seed=seed)
     crews = campaign(chat)
     assert sorted(group.members for group in central(chat.table()).groups) == sorted(map(sorted, crews))
 
 
-def test_a_crowd_is_rejected_with_reasons_and_no_names_on_any_number_of_seats():
-    chat = Chat(users=1200, seed=0)
+def test_a_crowd_is_rejected_with_reasons_and_no_names_on_any_number_of_seats(seed):
+    chat = Chat(users=1200, seed=seed)
     for person in chat.newcomers(20):
         for room in chat.pick(chat.rooms, 4):
             chat.say(person, chat.any_time(), [f"<@{person}>", "has joined the channel"], room)
@@ -172,7 +199,7 @@ def test_a_crowd_is_rejected_with_reasons_and_no_names_on_any_number_of_seats():
     assert group.reasons
     [notices] = [one for one in findings.rejected if "joined" in one.keywords]
     assert notices.size == 20
-    assert notices.probability < 0.3
+    assert notices.probability < 0.1
     assert any("name their own sender" in reason for reason in notices.reasons)
     on_seats = spread(table, 21)[0]
     assert (on_seats.groups, on_seats.rejected) == (findings.groups, findings.rejected)

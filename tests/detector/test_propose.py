@@ -20,9 +20,9 @@ CROWD = 3000
 
 
 @pytest.fixture(scope="module")
-def network():
+def network(seed):
     """300 groups of six, beside one campaign of thousands."""
-    chat = Chat(users=2500, seed=0)
+    chat = Chat(users=2500, seed=seed)
     groups = [chat.chatters(6) for _ in range(300)] + [chat.newcomers(CROWD)]
     for people in groups:
         chat.lockstep(people, chat.rare(8), chat.turns(5))
@@ -74,6 +74,19 @@ def test_a_team_proposes_the_central_seeds_in_ten_hops(network, central):
     assert max(hops) == 10
 
 
+def test_the_factors_name_each_groups_members(network, central):
+    table, groups = network
+    model = factors_of(Index.of(table, PERIOD, Team.solo()))
+    assert model.fit == central[2]
+    components = [
+        {table.names[user] for user in block.users[scores > 0.4 * scores.max()]}
+        for block in model.blocks
+        for scores in block.user_factor.T
+    ]
+    for group in map(set, groups):
+        assert any(users <= group and 2 * len(users) >= len(group) for users in components)
+
+
 def test_the_user_factors_span_each_group(network, central):
     table, groups = network
     model = factors_of(Index.of(table, PERIOD, Team.solo()))
@@ -100,8 +113,8 @@ def test_only_keywords_whose_users_are_alike_have_company(timed):
     assert alike[~member].mean() < 0.3
 
 
-def test_a_room_query_finds_subjects_that_are_a_small_part_of_a_busy_rooms_talk():
-    chat = Chat(users=200, seed=1)
+def test_a_room_query_finds_subjects_that_are_a_small_part_of_a_busy_rooms_talk(seed):
+    chat = Chat(users=200, seed=1 + seed)
     people = chat.newcomers(200, "#den", messages=25)
     circles = [people[first : first + 20] for first in range(0, 60, 20)]
     for circle in circles:

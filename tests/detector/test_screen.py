@@ -36,8 +36,8 @@ def screened(chat):
 
 
 @pytest.fixture(scope="module")
-def planted():
-    chat = Chat(2000, seed=6)
+def planted(seed):
+    chat = Chat(2000, seed=6 + seed)
     common = chat.pick([word for word, share in chat.ordinary_words().items() if share > 0.005], 7)
     people = {kind: chat.newcomers(12) for kind in [*TEXTS, "stock phrase"]}
     texts = TEXTS | {"stock phrase": lambda chat, common: padded(chat, common[:1:-1])}
@@ -66,8 +66,8 @@ def test_lines_are_kept_in_a_network_too_large_to_search_whole(planted, monkeypa
     assert screened(chat).issuperset(people["common words in padding"])
 
 
-def test_padding_does_not_dilute_a_link():
-    chat = Chat(600, seed=6)
+def test_padding_does_not_dilute_a_link(seed):
+    chat = Chat(600, seed=6 + seed)
     accounts = chat.newcomers(20)
     for turn, person in enumerate(accounts):
         chat.say(person, 44 * turn, padded(chat, ["watches.example/sale"]))

@@ -29,6 +29,15 @@ def a_dozen_accounts_flooding_in_turn(chat):
     return [people]
 
 
+def five_accounts_that_say_hello_and_flood_until_banned(chat):
+    people, text, room = chat.newcomers(5), chat.rare(6), chat.any_room()
+    for person, times in zip(people, (2, 3, 5, 8, 11), strict=True):
+        chat.say(person, chat.random.uniform(0, 500), chat.filler(5), room)
+        for _ in range(times):
+            chat.say(person, 500 + chat.random.uniform(0, 60), text, room)
+    return [people]
+
+
 def one_text_once_each_from_new_accounts(chat):
     people, text = chat.newcomers(30), chat.rare(5) + chat.filler(4)
     for person in people:
@@ -124,6 +133,18 @@ def a_help_desk(chat):
         chat.say(person, chat.random.uniform(300, 500), helper + chat.filler(8))
 
 
+def regulars_who_quote_a_lure_to_report_it(chat):
+    [spammer], lure = chat.newcomers(1, "#den"), [*chat.rare(8), "https://stall.example"]
+    chat.say(spammer, 300, lure)
+    for person in chat.newcomers(40, "#den", messages=5)[:9]:
+        chat.say(person, chat.random.uniform(305, 380), [">", *lure, "\n", *chat.filler(3)])
+
+
+def notices_of_joining_that_name_nobody(chat):
+    for person in chat.newcomers(40, chat.any_room()):
+        chat.say(person, chat.any_time(), ["Joined the server by invite link."])
+
+
 def speakers_of_another_language(chat):
     words, shares = np.array(chat.rare(3000)), 1 / np.arange(3, 3003)
     for person in chat.newcomers(100) * 10:
@@ -142,6 +163,7 @@ def a_relay_that_flushes_every_minute(chat):
         one_flood_of_one_word,
         a_flood_after_some_small_talk,
         a_dozen_accounts_flooding_in_turn,
+        five_accounts_that_say_hello_and_flood_until_banned,
         one_text_once_each_from_new_accounts,
         one_link_in_ordinary_sentences,
         a_new_hashtag_in_every_wave,
@@ -153,8 +175,8 @@ def a_relay_that_flushes_every_minute(chat):
         a_third_of_the_network,
     ],
 )
-def test_a_campaign_is_found(campaign):
-    chat = Chat(users=1200, seed=0)
+def test_a_campaign_is_found(campaign, seed):
+    chat = Chat(users=1200, seed=seed)
     crews = campaign(chat)
     groups = central(chat.table()).groups
     assert min(best_f1(crew, groups) for crew in crews) >= 0.9
@@ -170,12 +192,14 @@ def test_a_campaign_is_found(campaign):
         a_room_that_cheers_every_goal,
         a_room_that_chants,
         a_help_desk,
+        regulars_who_quote_a_lure_to_report_it,
+        notices_of_joining_that_name_nobody,
         speakers_of_another_language,
         a_relay_that_flushes_every_minute,
     ],
 )
-def test_a_crowd_is_not_a_group(crowd):
-    chat = Chat(users=1200, seed=0)
+def test_a_crowd_is_not_a_group(crowd, seed):
+    chat = Chat(users=1200, seed=seed)
     crowd(chat)
     assert central(chat.table()).groups == []
 
@@ -190,8 +214,8 @@ def test_a_crowd_is_not_a_group(crowd):
     ],
     ids=["neighbouring turns", "half their turns in common", "both small", "one small"],
 )
-def test_two_groups_with_the_same_words_stay_apart(sizes, ours, theirs):
-    chat = Chat(users=1200, seed=0)
+def test_two_groups_with_the_same_words_stay_apart(sizes, ours, theirs, seed):
+    chat = Chat(users=1200, seed=seed)
     crews, words = [chat.chatters(size) for size in sizes], chat.rare(5)
     for crew, bins in zip(crews, (ours, theirs), strict=True):
         chat.lockstep(crew, words, 30 * np.array(bins) + 5, says=3)
@@ -201,8 +225,8 @@ def test_two_groups_with_the_same_words_stay_apart(sizes, ours, theirs):
     assert spread(table, 3)[0].groups == groups
 
 
-def test_members_who_join_late_stay_in_their_group():
-    chat = Chat(users=1200, seed=0)
+def test_members_who_join_late_stay_in_their_group(seed):
+    chat = Chat(users=1200, seed=seed)
     people, words, turns = chat.chatters(100), chat.rare(6), np.arange(35, 900, 120)
     chat.lockstep(people[:88], words, turns[:3], turnout=0.95)
     chat.lockstep(people, words, turns[3:], turnout=0.95)
@@ -211,16 +235,15 @@ def test_members_who_join_late_stay_in_their_group():
 
 @pytest.mark.parametrize(
     ("second", "strangers", "floods"),
-    [(0, 0, 0), (889, 0, 0), (450, 0, 0), (889, 10, 1)],
-    ids=["cut by the start", "cut by the end", "in the middle", "with other people"],
+    [(0, 0, 0), (889, 0, 0), (450, 0, 1), (889, 10, 1)],
+    ids=["cut by the start", "cut by the end", "not cut", "with other people"],
 )
-def test_a_wave_that_few_members_join_is_not_a_second_group(second, strangers, floods):
-    chat = Chat(users=1200, seed=0)
+def test_a_wave_that_the_range_cuts_is_not_a_second_group(second, strangers, floods, seed):
+    chat = Chat(users=1200, seed=seed)
     people = chat.newcomers(60)
     for turn in range(100, 800, 160):
         chat.lockstep(people, chat.rare(8), [turn], says=8, filler=0)
-    turns = [second] * (2 if strangers else 1)  # Once each, in their own rooms, might be word of mouth.
-    chat.lockstep(people[:12] + chat.newcomers(strangers), chat.rare(8), turns, says=8, filler=0)
+    chat.lockstep(people[:12] + chat.newcomers(strangers), chat.rare(8), [second], says=8, filler=0)
     group, *others = central(chat.table()).groups
     assert (group.members, group.pattern) == (sorted(people), "lockstep")
     assert [other.pattern for other in others] == ["flood"] * floods

@@ -1,0 +1,38 @@
+"""A test that takes `seed` runs on several networks, so that none passes by the luck of one.
+
+`DETECTOR_SEEDS=20 pytest tests/detector` tries more. Some tests plant groups at the edge of what can be found, and ask
+for every member. The networks on which the detector is known to fall short of that are listed here with the cause,
+and each must go on failing until it is taken off the list.
+"""
+
+import os
+
+import pytest
+
+CAPPED = "One member is a service bot, whose sample holds only two of its acts."
+ONE_OF_300 = "The screen keeps too little of one of the 300 groups of six."
+NO_SEED = "One of the two slow campaigns gives no seed."
+KNOWN_MISSES = {
+    "test_a_few_who_share_only_their_moments_stand_out_from_spells_of_talk[seed2]": "A talker joins them by chance.",
+    "test_a_phrase_is_not_swamped_by_those_who_repeat_its_words_alone[seed1]": CAPPED,
+    "test_two_groups_are_parted_when_the_usual_leader_once_falls_just_behind[seed2]": CAPPED,
+    "test_two_groups_with_the_same_words_stay_apart[seed2-neighbouring turns]": CAPPED,
+    "test_faint_moments_are_found_though_noise_ranks_above_them[seed1]": "Seven moments give no candidate.",
+    "test_drill_down_recovers_a_rooms_subgroups[seed2]": "One subgroup is wrong by one member.",
+    "test_hours_show_a_slow_campaign_that_one_period_does_not[seed4]": NO_SEED,
+    "test_hours_still_show_a_slow_campaign[seed4]": NO_SEED,
+    "test_no_group_pushes_out_another[seed4]": ONE_OF_300,
+    "test_the_factors_name_each_groups_members[seed4]": ONE_OF_300,
+    "test_the_user_factors_span_each_group[seed4]": ONE_OF_300,
+}
+
+
+@pytest.fixture(scope="module", params=range(int(os.environ.get("DETECTOR_SEEDS", "5"))), ids="seed{}".format)
+def seed(request):
+    return request.param
+
+
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if cause := KNOWN_MISSES.get(item.name):
+            item.add_marker(pytest.mark.xfail(reason=cause, raises=AssertionError, strict=True))
