@@ -13,7 +13,6 @@ from shoal.refresh.archive.entries import Failure, Head
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.lead import retention, review
 from shoal.refresh.lead.failures import uncounted
-from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.queries import NotSealed
 from shoal.windows.seal.seals import MOST_LATE_RUNS, Seal, as_runs
 from shoal.windows.settings import Settings, Window
@@ -204,7 +203,7 @@ def test_a_result_that_misses_a_day_of_1000_lanes_fits_in_the_ledger():
     async def script(stage):
         async def publish(node):
             result = uncounted(EPOCH + 10, replace(node.calendar.settings, lanes=1000, horizon_s=1000))
-            head = await Publisher(node.keeper, node.archive).publish(await node.archive.fresh_head(), result, Memory())
+            head = await node.results.publisher.publish(await node.archive.fresh_head(), result, Memory())
             pointer = await node.archive.pointer(head.version)
             return len(pointer.missing), len(await node.archive.missing(pointer))
 

@@ -7,7 +7,7 @@ import pytest
 
 from shoal.records.question import Question
 from shoal.refresh.work.plan import Job
-from shoal.refresh.work.region import lanes_to_keep_ready, plan_for
+from shoal.refresh.work.region import Planner
 from shoal.windows.calendar import Page, Span
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member, Settings, Window
@@ -32,6 +32,18 @@ def keeper_of(name, zones=3, trip_s=0.1, records=4_000, nodes=NODES):
             known={Window(lane, 0): SimpleNamespace(records=records) for lane in layout.lanes_of(name)}
         ),
     )
+
+
+def planner_of(keeper):
+    return Planner(keeper.name, keeper.calendar, keeper.liveness, keeper.seals)
+
+
+def plan_for(attempt, job, keeper, absent):
+    return planner_of(keeper).plan_for(attempt, job, absent)
+
+
+def lanes_to_keep_ready(keeper):
+    return planner_of(keeper).lanes_to_keep_ready()
 
 
 @pytest.mark.parametrize("lead", ["n0", "n1", "n2"])

@@ -7,8 +7,6 @@ from msgspec.structs import replace
 
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Replaced
-from shoal.refresh.lead.publishing import Publisher
-from shoal.refresh.lead.review import Review
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.runtime.network import Unavailable
 from shoal.windows.store.objects import Objects
@@ -56,7 +54,7 @@ def test_a_lead_whose_calendar_is_behind_still_finds_the_late_records():
         async def review_after_a_pause(node):
             node.keeper.calendar.page, node.keeper.calendar._revision = old_page, 0
             head = replace(await node.archive.fresh_head(), reviewed=EPOCH + 10)
-            return await Review(node.keeper, node.archive).after_refresh(head)
+            return await node.results.review.after_refresh(head)
 
         assert (await stage.on(stage.a, review_after_a_pause)).stale == (EPOCH + 10,)
 
@@ -147,7 +145,7 @@ def test_a_lead_that_has_been_replaced_publishes_nothing():
 
         async def publish(node):
             with pytest.raises(Replaced):
-                await Publisher(node.keeper, node.archive).publish(head, result, Memory())
+                await node.results.publisher.publish(head, result, Memory())
             return True
 
         assert await stage.on(stage.a, publish)
@@ -166,7 +164,7 @@ def test_a_range_whose_windows_are_back_is_reissued_before_one_with_late_records
             return [True]
 
         async def stale(node):
-            review = Review(node.keeper, node.archive)
+            review = node.results.review
             review.recovered = back
             return (await review.after_refresh(head)).stale
 

@@ -37,7 +37,7 @@ async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
     ("closed", "with_words", "without"),
     [(11, range(6, 12), []), (12, [12], range(6, 12)), (16, range(12, 17), range(6, 12))],
 )
-async def test_the_next_refreshs_tables_and_stubs_are_made_once_for_own_lanes(closed, with_words, without, monkeypatch):
+async def test_the_next_refreshs_tables_and_stubs_are_made_once_for_own_lanes(closed, with_words, without):
     settings, fetched = Settings(lanes=3), []
     page = Page(settings=settings, first=0, closed=-1, floor=0, clock=None).opening(range(18))
     seals = {
@@ -53,11 +53,10 @@ async def test_the_next_refreshs_tables_and_stubs_are_made_once_for_own_lanes(cl
     async def run(work, niceness):
         return work()
 
-    monkeypatch.setattr(tables, "lanes_to_keep_ready", lambda keeper: [0, 2])
-    calendar = SimpleNamespace(page=msgspec.structs.replace(page, closed=closed), settings=settings, urls={})
+    planner = SimpleNamespace(lanes_to_keep_ready=lambda: [0, 2], own_cores=lambda: 1)
+    calendar = SimpleNamespace(page=msgspec.structs.replace(page, closed=closed), settings=settings)
     objects, known = SimpleNamespace(fetch=fetch), SimpleNamespace(known=seals)
-    keeper = SimpleNamespace(name="a", calendar=calendar, seals=known, objects=objects)
-    made = tables.Tables(keeper, SimpleNamespace(run=run))
+    made = tables.Tables(calendar, objects, known, None, planner, SimpleNamespace(run=run))
     made._prepare_next()
     await asyncio.sleep(0.01)
     wanted = [seals[lane, slot] for slot in reversed([*without, *with_words]) for lane in (0, 2)]

@@ -6,13 +6,8 @@ import msgspec
 import xxhash
 
 from shoal.records.record import decode
-from shoal.refresh.archive.catalog import ResultCatalog
-from shoal.refresh.archive.versions import Archive
-from shoal.refresh.lead.far_clocks import ClockWatch
-from shoal.refresh.lead.leading import Lead
-from shoal.refresh.queries import Queries
 from shoal.refresh.result import Coverage, Result
-from shoal.refresh.work.reading import Reader
+from shoal.refresh.service import Results
 from shoal.runtime.tasks import first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
@@ -59,15 +54,17 @@ class Node(Process):
             await asyncio.sleep(0.5)
             await keep_trying(calendar.refresh, "read the ledger")
         keeper = self.keeper = Keeper(me, calendar, ledger, Links(world, self), Disk(world, self), self.wall)
-        self.archive, self._reader = Archive(keeper), Reader(keeper)
-        lead = Lead(keeper, self.archive, self._count)
-        self.queries = Queries(keeper, self.archive, self._count)
-        self.lead = lead
-        keeper.repair.catalogs.append(ResultCatalog(self.archive, calendar.settings.founding_lanes))
-        self.handlers = keeper.handlers | lead.handlers | ClockWatch(keeper).handlers
+        results = self.results = Results(keeper, self._count)
+        self.archive, self._reader, self.queries, self.lead = (
+            results.archive,
+            results.reader,
+            results.queries,
+            results.lead,
+        )
+        self.handlers = keeper.handlers | results.handlers
         self.calls = tuple(self.handlers)
         world.joined(self)
-        duties = [*keeper.duties(), self.archive.follow(), lead.run()]
+        duties = [*keeper.duties(), *results.duties()]
         await first_done(keeper.until_retired(), together(duties))
 
     def _ended(self, life):

@@ -22,14 +22,16 @@ from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.work.reading import Reader, Scope, look_ahead
 from shoal.refresh.work.tables import Tables
-from shoal.runtime.network import Call, Handlers
+from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.tasks import first_answer, together
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import messages_among, unpack
 from shoal.windows.seal.open_windows import OpenSlots
-from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.sealer import Sealer
+from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.sources import Source, sources_of
 from shoal.windows.settings import Window
+from shoal.windows.store.objects import Objects
 
 HOLDER_PATIENCE_S = 0.5
 WINDOWS_AT_ONCE = 4
@@ -56,9 +58,21 @@ class ReadNames(Call[Excerpt]):
 
 
 class Excerpts:
-    def __init__(self, keeper: Keeper, reader: Reader, tables: Tables) -> None:
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Network,
+        objects: Objects,
+        seals: Seals,
+        sealer: Sealer,
+        reader: Reader,
+        tables: Tables,
+    ) -> None:
+        self._name, self._calendar, self._network = name, calendar, network
+        self._objects, self._seals, self._sealer = objects, seals, sealer
         self.handlers: Handlers = {ReadNames: self._read_names}
-        self._keeper, self._reader, self._tables = keeper, reader, tables
+        self._reader, self._tables = reader, tables
         self._room = asyncio.Semaphore(WINDOWS_AT_ONCE)
 
     async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Table:
@@ -80,7 +94,7 @@ class Excerpts:
             records += excerpt.messages  # whether such a name spoke, in any room, decides who was who
 
         def count() -> Table:
-            settings, question = self._keeper.calendar.settings, Question(result.start, result.end, rooms)
+            settings, question = self._calendar.settings, Question(result.start, result.end, rooms)
             until = look_ahead(result.end, result.read_through, settings)
             nearby = Nearby(result.since, until, (), result.coverage.wrong_clocks, result.coverage.copies_elsewhere)
             table = counted([Table.of(records)], aliases, question, settings.alias_life_s, Team.solo(), nearby).table
@@ -89,14 +103,14 @@ class Excerpts:
         return await asyncio.to_thread(count)
 
     async def require_retained(self, result: Result) -> None:
-        page = await self._keeper.calendar.refresh()
+        page = await self._calendar.refresh()
         if page.settings.slot(result.since) < page.floor:
             raise NotRetained("the messages behind this result are no longer retained")
 
     async def _ask(
         self, names: Iterable[str], result: Result, rooms: tuple[str, ...] | None, *, with_messages: bool
     ) -> list[Excerpt]:
-        calendar = self._keeper.calendar
+        calendar = self._calendar
         last = calendar.settings.slot(result.read_through - 1)
         await calendar.require(lambda page: page.closed >= last, "the range is not closed")
         settings, unread = calendar.settings, defaultdict[int, list[int]](list)
@@ -107,7 +121,7 @@ class Excerpts:
         def scope(lane: int) -> Scope:
             elsewhere = result.coverage.copies_elsewhere
             peeked = (each for each in result.coverage.open_windows if each.lane == lane and each.state == "open")
-            slots = OpenSlots(tuple(settings.slot(each.start) for each in peeked), self._keeper.calendar.page.roster)
+            slots = OpenSlots(tuple(settings.slot(each.start) for each in peeked), self._calendar.page.roster)
             return Scope(result.start, result.end, result.read_through, result.since, slots, elsewhere)
 
         calls = (
@@ -116,14 +130,14 @@ class Excerpts:
         return await together(map(self.ask_crew, calls))
 
     async def ask_crew(self, call: ReadNames) -> Excerpt:
-        network = self._keeper.network
-        crew = sorted(self._keeper.calendar.placement().crews[call.lane], key=network.is_down)
-        nodes = dict.fromkeys((*crew, self._keeper.name))
+        network = self._network
+        crew = sorted(self._calendar.placement().crews[call.lane], key=network.is_down)
+        nodes = dict.fromkeys((*crew, self._name))
         return await first_answer((partial(network.call, name, call) for name in nodes), HOLDER_PATIENCE_S)
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
-        settings, scope = self._keeper.calendar.settings, call.scope
-        seals, names = await self._seals(call), set(call.names)
+        settings, scope = self._calendar.settings, call.scope
+        seals, names = await self._seals_for(call), set(call.names)
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
         stretches = scope.stretches(settings) if call.with_messages else []
         sources = {source for slots in stretches for source in sources_of(seals, slots, settings)}
@@ -138,15 +152,15 @@ class Excerpts:
             [alias for some in aliases for alias in some if alias.user in names],
         )
 
-    async def _seals(self, call: ReadNames) -> list[Seal]:
-        keeper, scope = self._keeper, call.scope
-        settings = keeper.calendar.settings
+    async def _seals_for(self, call: ReadNames) -> list[Seal]:
+        scope = call.scope
+        settings = self._calendar.settings
         span = settings.slots(scope.since - settings.alias_life_s, scope.read_through)
-        await keeper.calendar.require(lambda page: page.closed >= span[-1], "the range is not closed")
-        opened = keeper.calendar.settings.slots_with(call.lane, keeper.calendar.page.opened_in(span.start, span.stop))
+        await self._calendar.require(lambda page: page.closed >= span[-1], "the range is not closed")
+        opened = self._calendar.settings.slots_with(call.lane, self._calendar.page.opened_in(span.start, span.stop))
         slots = sorted(set(opened).difference(call.unread))
-        await keeper.seals.catch_up(call.lane, slots)
-        return [await keeper.sealer.settled(Window(call.lane, slot)) for slot in slots]
+        await self._seals.catch_up(call.lane, slots)
+        return [await self._sealer.settled(Window(call.lane, slot)) for slot in slots]
 
     async def _messages(self, source: Source, names: Set[str], rooms: tuple[str, ...] | None) -> list[bytes]:
         """A table that a refresh has left in memory is ten times as quick to search as the sealed object."""
@@ -163,7 +177,7 @@ class Excerpts:
         async with self._room:
             if ready := self._tables.if_ready(source):
                 return await asyncio.to_thread(lambda: [r for shard in ready.tables() for r in from_table(shard.table)])
-            blob = await source.fetch(self._keeper.objects)
+            blob = await source.fetch(self._objects)
             return await asyncio.to_thread(from_object, blob)
 
 

@@ -34,11 +34,12 @@ MOST_QUERIES_KEPT = 4
 
 class Casework:
     def __init__(self, keeper: Keeper, refresher: Refresher, folder: Path, wall: Callable[[], float]) -> None:
-        excerpts = Excerpts(keeper, refresher.reader, refresher.tables)
+        storage = keeper.name, keeper.calendar, keeper.network, keeper.objects, keeper.seals, keeper.sealer
+        excerpts = Excerpts(*storage, refresher.reader, refresher.tables)
         self._search = Search(keeper.name, keeper.calendar, keeper.network, keeper.disk, refresher.archive)
         self.sightings = Sightings(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar)
-        self._nicks = Nicks(keeper)
+        self._nicks = Nicks(*storage, keeper.member, lambda: keeper.is_refreshing)
         self._names = Names(keeper.calendar, excerpts, self._nicks)
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)

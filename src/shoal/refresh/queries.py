@@ -10,7 +10,8 @@ from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.reading import Scope, doubt_gaps, look_back_retained, look_elsewhere
 from shoal.runtime.terminal import counted, moment
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
+from shoal.windows.liveness import Liveness
 from shoal.windows.seal.open_windows import OpenSlots
 
 MISSING_RETRY_S = 5
@@ -27,8 +28,9 @@ class NotRetained(Exception):
 
 
 class Queries:
-    def __init__(self, keeper: Keeper, archive: Archive, run_job: RunJob) -> None:
-        self._keeper, self._archive, self._run_job = keeper, archive, run_job
+    def __init__(self, calendar: Calendar, liveness: Liveness, archive: Archive, run_job: RunJob) -> None:
+        self._calendar, self._liveness = calendar, liveness
+        self._archive, self._run_job = archive, run_job
 
     async def answer(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
@@ -37,23 +39,23 @@ class Queries:
         assert result is not None
         coverage = result.coverage
         if not allow_missing:
-            doubt_gaps(self._keeper, coverage, started)
+            doubt_gaps(self._liveness, coverage, started)
         await self.confirm(scope, 0 if allow_missing else len(coverage.missing))
         coverage.open_windows = [window for window in coverage.windows if window.start >= scope.read_through]
         coverage.windows = [window for window in coverage.windows if window.start < scope.read_through]
-        coverage.outages = self._keeper.calendar.page.outages_in(start, end)
+        coverage.outages = self._calendar.page.outages_in(start, end)
         (await self._archive.memory(await self._archive.fresh_head())).apply_to(result)
         return result
 
     async def scope(self, start: int, end: int) -> Scope:
         """Every window, closed or open, that may hold a record of the range that has been acknowledged by now."""
-        page = await self._keeper.calendar.refresh()
+        page = await self._calendar.refresh()
         settings = page.settings
         slots, closed_through = settings.slots(start, end), (page.closed + 1) * settings.window_s
         kept_from = max(page.floor, page.lost_before, page.closed + 1 - len(settings.slots(0, settings.retain_s)))
         if slots[-1] > page.closed:
             closes_at = slots.stop * settings.window_s + settings.grace_s
-            wait_s = math.ceil(closes_at - self._keeper.liveness.now()) if settings.clock is None else 1
+            wait_s = math.ceil(closes_at - self._liveness.now()) if settings.clock is None else 1
             raise NotSealed(
                 f"the range is not sealed: its last window closes at {moment(closes_at)}; "
                 f"ask again then, or end the range by {moment(closed_through)}",
@@ -67,7 +69,7 @@ class Queries:
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""
-        page = await self._keeper.calendar.refresh()
+        page = await self._calendar.refresh()
         if page.settings.slot(scope.since) < page.floor:
             raise NotRetained("the range expired while it was being read")
         if missing:

@@ -1,6 +1,7 @@
 """One node's part in making and serving results, wired together."""
 
 from collections.abc import Coroutine
+from functools import partial
 from typing import Any
 
 from shoal.refresh.archive.catalog import ResultCatalog
@@ -8,9 +9,13 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.attempts import Attempts
 from shoal.refresh.lead.far_clocks import ClockWatch
 from shoal.refresh.lead.leading import Lead
+from shoal.refresh.lead.publishing import Publisher
+from shoal.refresh.lead.ranges import Ranges, RunJob
+from shoal.refresh.lead.review import Review
 from shoal.refresh.queries import Queries
-from shoal.refresh.work.cores import own_cores
+from shoal.refresh.work.precedence import Precedence
 from shoal.refresh.work.reading import Reader
+from shoal.refresh.work.region import Planner
 from shoal.refresh.work.tables import Tables
 from shoal.refresh.work.worker import Worker
 from shoal.runtime.network import Handlers
@@ -19,16 +24,48 @@ from shoal.runtime.processes.pool import Pool
 from shoal.windows.keeper import Keeper
 
 
-class Refresher:
-    def __init__(self, keeper: Keeper, forker: Forker) -> None:
-        pool = self.pool = Pool(forker, lambda: own_cores(keeper.name, keeper.calendar.urls))
-        self.archive, self.reader, self.tables = Archive(keeper), Reader(keeper), Tables(keeper, pool)
-        attempts = Attempts(keeper)
-        self.queries = Queries(keeper, self.archive, attempts.run)
-        self.lead = Lead(keeper, self.archive, attempts.run)
-        self.handlers: Handlers = self.lead.handlers | Worker(keeper, self.reader, self.tables, pool).handlers
-        self.handlers |= ClockWatch(keeper).handlers
-        keeper.repair.catalogs.append(ResultCatalog(self.archive, keeper.calendar.settings.founding_lanes))
+class Results:
+    """All but the analysis, which `run_job` does: reading windows, leading, the archive and queries."""
+
+    def __init__(self, keeper: Keeper, run_job: RunJob) -> None:
+        name, calendar, network, liveness = keeper.name, keeper.calendar, keeper.network, keeper.liveness
+        objects, seals, second_opinion = keeper.objects, keeper.seals, keeper.second_opinion
+        archive = self.archive = Archive(name, calendar, keeper.ledger, network, objects, second_opinion)
+        self.reader = Reader(calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion)
+        self.queries = Queries(calendar, liveness, archive, run_job)
+        self.review = Review(calendar, network, objects, seals, liveness, archive)
+        self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
+        ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, run_job)
+        self.lead = Lead(name, calendar, network, liveness, archive, self.review, self.publisher, ranges)
+        self.handlers: Handlers = self.lead.handlers | ClockWatch(calendar, objects, seals).handlers
+        keeper.repair.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self.archive.follow(), self.tables.keep_ready(), self.lead.run()]
+        return [self.archive.follow(), self.lead.run()]
+
+
+class Refresher(Results):
+    """With the analysis, in child processes."""
+
+    def __init__(self, keeper: Keeper, forker: Forker) -> None:
+        name, calendar, network, objects = keeper.name, keeper.calendar, keeper.network, keeper.objects
+        planner = Planner(name, calendar, keeper.liveness, keeper.seals)
+        super().__init__(keeper, Attempts(name, calendar, network, planner).run)
+        self.pool = Pool(forker, planner.own_cores)
+        self.tables = Tables(calendar, objects, keeper.seals, keeper.sealer, planner, self.pool)
+        precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
+        self.handlers |= Worker(
+            name,
+            calendar,
+            network,
+            objects,
+            keeper.seals,
+            keeper.liveness,
+            self.reader,
+            self.tables,
+            self.pool,
+            precedence,
+        ).handlers
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        return [*super().duties(), self.tables.keep_ready()]

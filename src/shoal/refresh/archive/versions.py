@@ -9,20 +9,19 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from shoal.ledger.interface import Entry
+from shoal.ledger.interface import Entry, Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
 from shoal.refresh.result import Result
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import Network, Unavailable
 from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
-from shoal.windows.calendar import Outage
-from shoal.windows.keeper import Keeper
-from shoal.windows.seal.second_opinion import CanFetch
+from shoal.windows.calendar import Calendar, Outage
+from shoal.windows.seal.second_opinion import CanFetch, SecondOpinion
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
-from shoal.windows.store.objects import Holds
+from shoal.windows.store.objects import Holds, Objects
 
 MOST_CACHED = 8
 MEMORY_PATIENCE_S = 20.0
@@ -38,16 +37,26 @@ class Replaced(Exception):
 
 
 class Archive:
-    def __init__(self, keeper: Keeper) -> None:
-        self.head, self.changed, self.restored = Head(), Signal(), RestoredIds(keeper.ledger)
-        self._keeper, self._ledger, self._revision = keeper, keeper.ledger, 0
-        self.ruled = RuledGroups(keeper.ledger, self.restored)
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        ledger: Ledger,
+        network: Network,
+        objects: Objects,
+        second_opinion: SecondOpinion,
+    ) -> None:
+        self._name, self._calendar, self._ledger = name, calendar, ledger
+        self._network, self._objects, self._second_opinion = network, objects, second_opinion
+        self.head, self.changed, self.restored = Head(), Signal(), RestoredIds(self._ledger)
+        self._revision = 0
+        self.ruled = RuledGroups(self._ledger, self.restored)
         self._cache = OrderedDict[int, Published]()
         self._reading = Once[int, Published]()
 
     @property
     def outages(self) -> Sequence[Outage]:
-        return self._keeper.calendar.page.outages
+        return self._calendar.page.outages
 
     async def follow(self) -> None:
         while True:
@@ -101,7 +110,7 @@ class Archive:
     async def missing(self, pointer: Pointer) -> tuple[Window, ...]:
         """All that the version could not read; or only the pointer's list, while the version cannot be read."""
         if pointer.more_missing and (result := await self.result(pointer.version)):
-            return result.coverage.unread_windows(self._keeper.calendar.settings)
+            return result.coverage.unread_windows(self._calendar.settings)
         return pointer.missing
 
     async def latest(self) -> Published | None:
@@ -113,7 +122,7 @@ class Archive:
 
     async def load(self, copy: Copy, holders: Sequence[str]) -> Published:
         """Leaves the cache alone, for a reader that goes through many versions."""
-        blob = await self._keeper.objects.fetch(copy.digest, holders, copy.lane)
+        blob = await self._objects.fetch(copy.digest, holders, copy.lane)
         return msgspec.json.decode(await asyncio.to_thread(zstandard.decompress, blob), type=Published)
 
     async def _fetch(self, pointer: Pointer) -> Published:
@@ -151,7 +160,7 @@ class Archive:
             if (pointer := await self.pointer(head.version)) is None:
                 raise Replaced
             question, what = CanFetch(pointer.digest, pointer.holders, pointer.lane), f"version {head.version}"
-            if not await self._keeper.second_opinion.confirm_loss(question, what):
+            if not await self._second_opinion.confirm_loss(question, what):
                 raise Unavailable(f"{what} cannot be read, but this node is cut off")
             if loop.time() > give_up_at:
                 log.warning("Version %d cannot be read. Until it can, some groups may have other ids.", head.version)
@@ -172,12 +181,12 @@ class Archive:
 
     async def _held(self, versions: range) -> list[int]:
         """Those that may be readable, newest first. It takes one scan of the ledger, and one call to each holder."""
-        keeper, asked = self._keeper, defaultdict[str, list[str]](list)
-        pointers, crews = await self.pointers(versions) if versions else [], keeper.calendar.placement().crews
+        asked = defaultdict[str, list[str]](list)
+        pointers, crews = await self.pointers(versions) if versions else [], self._calendar.placement().crews
         for pointer in pointers:
-            for name in dict.fromkeys((keeper.name, *pointer.holders, *crews[pointer.lane])):
+            for name in dict.fromkeys((self._name, *pointer.holders, *crews[pointer.lane])):
                 asked[name].append(pointer.digest)
-        answers = await together(or_none(keeper.network.call(name, Holds(some))) for name, some in asked.items())
+        answers = await together(or_none(self._network.call(name, Holds(some))) for name, some in asked.items())
         held = {digest for answer in answers for digest in answer or ()}
         return [each.version for each in reversed(pointers) if each.digest in held or each.version in self._cache]
 

@@ -17,13 +17,13 @@ from shoal.refresh.everyone import Route
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job, Plan
-from shoal.refresh.work.region import plan_for
+from shoal.refresh.work.region import Planner
 from shoal.refresh.work.tables import TooLarge
 from shoal.refresh.work.worker import Outcome, RollCall, Work
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import Network, Unavailable
 from shoal.runtime.tasks import first_value
 from shoal.runtime.terminal import moment
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
 from shoal.windows.settings import Settings
 
 MOST_ATTEMPTS = 5
@@ -40,20 +40,21 @@ def patience_s(job: Job, settings: Settings) -> float:
 
 
 class Attempts:
-    def __init__(self, keeper: Keeper) -> None:
-        self._keeper = keeper
-        self._ids = (f"{keeper.name}-{time.time_ns()}-{number}" for number in itertools.count())
+    def __init__(self, name: str, calendar: Calendar, network: Network, planner: Planner) -> None:
+        self._name, self._calendar, self._network = name, calendar, network
+        self._planner = planner
+        self._ids = (f"{self._name}-{time.time_ns()}-{number}" for number in itertools.count())
 
     async def run(self, job: Job) -> Result | None:
         """None only if the result would have the signature that the job excepts."""
-        name, network, calendar = self._keeper.name, self._keeper.network, self._keeper.calendar
+        name, network, calendar = self._name, self._network, self._calendar
         layout = calendar.placement()
         if name not in layout.seats:
             raise Unavailable(f"{name} has left the cluster")
         absent, dropped, errors = set[str](), set[str](), 0
         for number in range(1, MOST_ATTEMPTS + 1):
             left_out = {*absent, *dropped, *calendar.page.avoided, *filter(network.is_down, layout.names)}
-            outcome = await self._attempt(plan_for(next(self._ids), job, self._keeper, left_out), is_first=number == 1)
+            outcome = await self._attempt(self._planner.plan_for(next(self._ids), job, left_out), is_first=number == 1)
             if outcome.too_large:
                 raise TooLarge(outcome.too_large)
             if outcome.busy:
@@ -77,12 +78,12 @@ class Attempts:
 
     async def _attempt(self, plan: Plan, is_first: bool) -> Outcome:
         """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""
-        work = self._keeper.network.call(self._keeper.name, Work(plan, Route.from_root(plan.hosts, plan.root).seats))
+        work = self._network.call(self._name, Work(plan, Route.from_root(plan.hosts, plan.root).seats))
         return await first_value(work, self._time_limit(plan.job), *([self._straggler(plan)] if is_first else []))
 
     async def _time_limit(self, job: Job) -> NoReturn:
         """It counts from the close, in this node's own ticks, so that neither a pause nor a lost ledger uses it up."""
-        calendar = self._keeper.calendar
+        calendar = self._calendar
         await calendar.until_closed(job.read_through)
         for _ in range(math.ceil(limit_s := patience_s(job, calendar.settings))):
             await asyncio.sleep(1)
@@ -90,7 +91,7 @@ class Attempts:
 
     async def _straggler(self, plan: Plan) -> Outcome:
         """Waits until a host other than the lead is no longer well."""
-        calendar = self._keeper.calendar
-        while not (unwell := calendar.page.avoided.intersection(plan.hosts) - {self._keeper.name}):
+        calendar = self._calendar
+        while not (unwell := calendar.page.avoided.intersection(plan.hosts) - {self._name}):
             await calendar.changed.after(calendar.changed.count)
         return Outcome(dropped=min(unwell))

@@ -19,14 +19,15 @@ from shoal.arrays import Array
 from shoal.identity.clocks import AGREE_S, mistimed
 from shoal.records.record import Stamp
 from shoal.refresh.archive.entries import FarClock
-from shoal.runtime.network import Call, Handlers
+from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.tasks import first_answer, or_none, together
-from shoal.windows.calendar import Page
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.placement import Placement
 from shoal.windows.seal.contents import unpack
-from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.sources import Source, sources_in
 from shoal.windows.settings import Window
+from shoal.windows.store.objects import Objects
 
 WATCHED_LANES = 12  # at Lanternet's load, each has a stamp from most relays in each slot
 STAMPS_KEPT = 256  # of each object: those with the lowest hashes, so that different objects keep the same messages
@@ -76,9 +77,9 @@ def _voted(new: Sequence[_Sample], retained: Sequence[_Sample], least_error_s: i
     return list(combined(far))
 
 
-async def shown_by(seals: Sequence[Seal], page: Page, keeper: Keeper) -> tuple[FarClock, ...]:
+async def shown_by(seals: Sequence[Seal], page: Page, layout: Placement, network: Network) -> tuple[FarClock, ...]:
     """A lane whose crew does not answer is passed over, since the others show the same."""
-    settings, network = page.settings, keeper.network
+    settings = page.settings
     horizon = settings.horizon_s // settings.window_s
     is_far_late = any(seal.late and seal.late_runs[0].start <= seal.slot - horizon for seal in seals)
     if settings.clock is None and not is_far_late:  # a fast clock's lines are refused, and a slow one's come late
@@ -87,7 +88,7 @@ async def shown_by(seals: Sequence[Seal], page: Page, keeper: Keeper) -> tuple[F
     async def ask(lane: int) -> list[FarClock] | None:
         if not (slots := [seal.slot for seal in seals if seal.lane == lane and seal.records]):
             return None
-        crew = sorted(keeper.calendar.placement().crews[lane], key=network.is_down)
+        crew = sorted(layout.crews[lane], key=network.is_down)
         calls = (partial(network.call, name, CompareClocks(lane, slots)) for name in crew)
         with contextlib.suppress(TimeoutError):
             return await or_none(asyncio.wait_for(first_answer(calls, PATIENCE_S), 2 * PATIENCE_S))
@@ -99,16 +100,17 @@ async def shown_by(seals: Sequence[Seal], page: Page, keeper: Keeper) -> tuple[F
 class ClockWatch:
     """Answers for this node's lanes, and remembers a sample of each object's stamps."""
 
-    def __init__(self, keeper: Keeper) -> None:
+    def __init__(self, calendar: Calendar, objects: Objects, seals: Seals) -> None:
+        self._calendar, self._objects, self._seals = calendar, objects, seals
         self.handlers: Handlers = {CompareClocks: self._compare}
-        self._keeper, self._samples = keeper, dict[int, dict[Hashable, _Sample]]()
+        self._samples = dict[int, dict[Hashable, _Sample]]()
 
     async def _compare(self, call: CompareClocks) -> list[FarClock]:
-        keeper, lane, page = self._keeper, call.lane, self._keeper.calendar.page
+        lane, page = call.lane, self._calendar.page
         retained = range(page.floor, max(page.closed, *call.slots) + 1)
         slots = page.settings.slots_with(lane, page.opened_in(retained.start, retained.stop))
-        await keeper.seals.catch_up(lane, slots)
-        seals = [seal for slot in reversed(slots) if (seal := keeper.seals.known.get(Window(lane, slot)))]
+        await self._seals.catch_up(lane, slots)
+        seals = [seal for slot in reversed(slots) if (seal := self._seals.known.get(Window(lane, slot)))]
         sources = [source for seal in seals for source in sources_in(seal, retained, page.settings)]
         new = [source for source in sources if source.slot in call.slots]
         known = self._samples.get(lane, {})
@@ -121,5 +123,5 @@ class ClockWatch:
 
     async def _read(self, sources: list[Source], samples: dict[Hashable, _Sample]) -> None:
         for source in sources:
-            if source.key not in samples and (stored := await or_none(source.fetch(self._keeper.objects))):
+            if source.key not in samples and (stored := await or_none(source.fetch(self._objects))):
                 samples[source.key] = await asyncio.to_thread(_Sample.of, stored)

@@ -15,11 +15,12 @@ from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive, Replaced
 from shoal.refresh.lead import retention, schedule
 from shoal.refresh.lead.publishing import Publisher
-from shoal.refresh.lead.ranges import Ranges, RunJob
+from shoal.refresh.lead.ranges import Ranges
 from shoal.refresh.lead.review import Review
-from shoal.runtime.network import Call, Handlers
+from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.tasks import PASSING, first_done, keep_trying, or_none
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
+from shoal.windows.liveness import Liveness
 from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES
 from shoal.windows.standing import Standing
 
@@ -37,11 +38,22 @@ class IsLeading(Call[bool]):
 
 
 class Lead:
-    def __init__(self, keeper: Keeper, archive: Archive, run_job: RunJob) -> None:
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Network,
+        liveness: Liveness,
+        archive: Archive,
+        review: Review,
+        publisher: Publisher,
+        ranges: Ranges,
+    ) -> None:
+        self._name, self._calendar, self._network = name, calendar, network
+        self._liveness = liveness
         self.handlers: Handlers = {IsLeading: self._is_leading}
-        self._keeper, self._calendar, self._archive = keeper, keeper.calendar, archive
-        self._review, self._publisher = Review(keeper, archive), Publisher(keeper, archive)
-        self._ranges = Ranges(keeper, archive, self._review, self._publisher, run_job)
+        self._archive = archive
+        self._review, self._publisher, self._ranges = review, publisher, ranges
         self._term: int | None = None
         self._setback: tuple[object, str] | None = None
 
@@ -54,7 +66,7 @@ class Lead:
 
     @property
     def overdue_s(self) -> float:
-        return schedule.overdue_s(self._archive.head.done, self._calendar.page, self._keeper.liveness.now())
+        return schedule.overdue_s(self._archive.head.done, self._calendar.page, self._liveness.now())
 
     async def _is_leading(self, call: IsLeading) -> bool:
         return call.term == self._term
@@ -69,7 +81,7 @@ class Lead:
 
     def _until_lead_in_s(self, head: Head) -> float:
         is_reissuing = bool(head.stale or head.gapped) or head.reviewed < head.done
-        return schedule.lead_in_at(self._calendar.page, is_reissuing) - self._keeper.liveness.now()
+        return schedule.lead_in_at(self._calendar.page, is_reissuing) - self._liveness.now()
 
     async def run(self) -> None:
         await keep_trying(self._archive.fresh_head, "read the results")
@@ -98,24 +110,24 @@ class Lead:
 
     async def _claim(self, duty: int) -> Head | None:
         """A first result is never taken from a lead that is at work on it, even for a newer range."""
-        keeper, loop = self._keeper, asyncio.get_running_loop()
+        loop = asyncio.get_running_loop()
         names, avoided = self._calendar.placement().names, self._calendar.page.avoided
         candidates = [name for name in names if name not in avoided] or names
-        until = loop.time() + TURN_S * schedule.turn(keeper.name, candidates, duty // self._calendar.settings.every_s)
-        if self._calendar.page.standing(keeper.name) is Standing.SLOW:
+        until = loop.time() + TURN_S * schedule.turn(self._name, candidates, duty // self._calendar.settings.every_s)
+        if self._calendar.page.standing(self._name) is Standing.SLOW:
             until += TURN_S * len(candidates)
         while loop.time() < until and self._duty(self._archive.head) == duty:
             await self._any_change(until - loop.time())
         if self._duty(self._archive.head) != duty or self._duty(head := await self._archive.fresh_head()) != duty:
             return None
         must_ask = head.claimed_for == duty or head.claimed_for > head.done or self._must_reissue(head)
-        is_led = must_ask and await or_none(keeper.network.call(head.lead, IsLeading(head.term)))
-        if is_led or not keeper.liveness.has_company:
+        is_led = must_ask and await or_none(self._network.call(head.lead, IsLeading(head.term)))
+        if is_led or not self._liveness.has_company:
             await asyncio.sleep(TURN_S)
             return None
         self._term = head.term + 1  # set first: a stand-in may ask before the swap's answer arrives
         try:
-            return await self._archive.advance(head, replace(head, lead=keeper.name, term=self._term, claimed_for=duty))
+            return await self._archive.advance(head, replace(head, lead=self._name, term=self._term, claimed_for=duty))
         except BaseException:
             self._term = None
             raise
@@ -156,7 +168,7 @@ class Lead:
     async def _let_go(self, head: Head) -> Head:
         """Expires the messages that no range needs any more, and the results that have outlived theirs."""
         page, settings = self._calendar.page, self._calendar.settings
-        if (floor := retention.floor(head, page, self._keeper.liveness.now())) <= page.floor:
+        if (floor := retention.floor(head, page, self._liveness.now())) <= page.floor:
             return head
         await self._calendar.forget_below(floor)
         before = min(head.done - RESULTS_OUTLIVE_MESSAGES * settings.retain_s, floor * settings.window_s)

@@ -4,29 +4,33 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
+from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import or_none, spawn
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.settings import CREW_SIZE
+from shoal.windows.store.objects import Objects
 
 LAST_COPY_WAIT_S = 0.1  # readers are waiting, and repair lists a third holder that comes later
 
 
 class Publisher:
-    def __init__(self, keeper: Keeper, archive: Archive) -> None:
-        self._keeper, self._archive = keeper, archive
+    def __init__(self, name: str, calendar: Calendar, ledger: Ledger, objects: Objects, archive: Archive) -> None:
+        self._name, self._calendar, self._ledger = name, calendar, ledger
+        self._objects = objects
+        self._archive = archive
 
     async def publish(self, head: Head, result: Result, memory: Memory, after: Head | None = None) -> Head:
         """Stores the result as the next version, then moves the head in the same write that adds its pointer.
 
         `after` is the head with the lead's other changes, if there are any.
         """
-        settings, version, end = self._keeper.calendar.settings, head.version + 1, result.end
+        settings, version, end = self._calendar.settings, head.version + 1, result.end
         result.version = version
         memory = memory.after(result, settings)
         published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(msgspec.json.encode(memory)))
@@ -65,21 +69,21 @@ class Publisher:
 
     async def _store(self, pointer: Pointer, blob: bytes) -> tuple[str, ...]:
         for nodes in self._places(pointer.lane):
-            storing = self._keeper.objects.store([(pointer.copies[0], blob)], nodes, LAST_COPY_WAIT_S)
+            storing = self._objects.store([(pointer.copies[0], blob)], nodes, LAST_COPY_WAIT_S)
             if holders := await or_none(storing):
                 return holders
         raise Unavailable("no two nodes could store the result")
 
     def _places(self, lane: int) -> list[list[str]]:
         """The lane's crew, then the nodes one step along the ring, then this node with its neighbours on each side."""
-        layout, away = self._keeper.calendar.placement(), self._keeper.calendar.page.away
+        layout, away = self._calendar.placement(), self._calendar.page.away
         crew = layout.crews[lane]
 
         def staying_from(name: str) -> list[str]:
             return [other for other in layout.ring_from(name) if other not in layout.roster.draining]
 
         ring = sorted(dict.fromkeys((*crew, *staying_from(crew[0]))), key=lambda name: name in away)
-        here, *onward = staying_from(self._keeper.name)
+        here, *onward = staying_from(self._name)
         choices = ring, [*ring[1:], ring[0]], [here, *onward], [here, *reversed(onward)]
         return [nodes[:CREW_SIZE] for nodes in choices]
 
@@ -91,6 +95,6 @@ class Publisher:
         if oldest == head.oldest:
             return head
         head = await self._archive.advance(head, replace(head, oldest=oldest))
-        await self._keeper.ledger.delete(pointer_key(0), pointer_key(oldest))
-        await self._keeper.ledger.delete(range_key(0), range_key(before))
+        await self._ledger.delete(pointer_key(0), pointer_key(oldest))
+        await self._ledger.delete(range_key(0), range_key(before))
         return head

@@ -18,7 +18,8 @@ from shoal.refresh.work.plan import Job, JobKind
 from shoal.refresh.work.reading import doubt_gaps, look_elsewhere
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
+from shoal.windows.liveness import Liveness
 
 RunJob = Callable[[Job], Awaitable[Result | None]]
 
@@ -26,8 +27,17 @@ log = logging.getLogger(__name__)
 
 
 class Ranges:
-    def __init__(self, keeper: Keeper, archive: Archive, review: Review, publisher: Publisher, run_job: RunJob) -> None:
-        self._keeper, self._calendar, self._archive = keeper, keeper.calendar, archive
+    def __init__(
+        self,
+        calendar: Calendar,
+        liveness: Liveness,
+        archive: Archive,
+        review: Review,
+        publisher: Publisher,
+        run_job: RunJob,
+    ) -> None:
+        self._calendar, self._liveness = calendar, liveness
+        self._archive = archive
         self._review, self._publisher, self._run_job = review, publisher, run_job
 
     async def refresh(self, head: Head, end: int) -> Head:
@@ -61,7 +71,7 @@ class Ranges:
     async def _examine(self, job: Job) -> Result | None:
         started = asyncio.get_running_loop().time()
         if result := await self._run_job(job):
-            doubt_gaps(self._keeper, result.coverage, started)
+            doubt_gaps(self._liveness, result.coverage, started)
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)
         return result
 

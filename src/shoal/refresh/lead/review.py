@@ -12,26 +12,32 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
 from shoal.refresh.lead.far_clocks import combined, shown_by
 from shoal.refresh.work.reading import look_back
+from shoal.runtime.network import Network
 from shoal.runtime.tasks import or_none, together
-from shoal.windows.calendar import Page
-from shoal.windows.keeper import Keeper
-from shoal.windows.seal.seals import Seal
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.liveness import Liveness
+from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.settings import Settings, Window
+from shoal.windows.store.objects import Objects
 
 WINDOWS_A_STEP = 20_000  # a few seconds' reading from a distant ledger
 GAPS_AT_ONCE = 8
 
 
 class Review:
-    def __init__(self, keeper: Keeper, archive: Archive) -> None:
-        self._keeper, self._archive = keeper, archive
+    def __init__(
+        self, calendar: Calendar, network: Network, objects: Objects, seals: Seals, liveness: Liveness, archive: Archive
+    ) -> None:
+        self._calendar, self._network, self._objects = calendar, network, objects
+        self._seals, self._liveness = seals, liveness
+        self._archive = archive
 
     async def after_refresh(self, head: Head) -> Head:
         """The head after one step of looking at the windows up to the newest range's end.
 
         The lead stores each step, so a long review that is cut short goes on where it was, on any node.
         """
-        page = await self._keeper.calendar.refresh()  # a lead that was paused may have a newer head than page
+        page = await self._calendar.refresh()  # a lead that was paused may have a newer head than page
         settings = page.settings
         if head.rechecked < head.reviewed:
             return await self._recheck(head, page)
@@ -42,7 +48,8 @@ class Review:
         windows.update(window for window in head.unsealed if window.slot >= page.floor)
         seals = await self._seals_of(windows)
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
-        unlisted, far_clocks = unsealed[MOST_UNSEALED:], await shown_by(seals, page, self._keeper)
+        unlisted = unsealed[MOST_UNSEALED:]
+        far_clocks = await shown_by(seals, page, self._calendar.placement(), self._network)
         still_wrong = (each for each in head.far_clocks if settings.slot(each.last + settings.horizon_s) >= page.floor)
         head = replace(
             head,
@@ -56,7 +63,7 @@ class Review:
         touched = [*await self._touched_by(seals, head, page), *await self._mistimed_by(far_clocks, head, settings)]
         queue = await self._queue(head, page, touched)
         is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
-        held_since = int(self._keeper.liveness.now()) if head.held_since is None else head.held_since
+        held_since = int(self._liveness.now()) if head.held_since is None else head.held_since
         return replace(
             head,
             reviewed=reviewed,
@@ -90,7 +97,7 @@ class Review:
         spans: dict[int, range] = {}
         for lane, slot in sorted(windows):
             spans[lane] = range(spans[lane].start if lane in spans else slot, slot + 1)
-        scans = await together(self._keeper.seals.scan(lane, slots) for lane, slots in spans.items())
+        scans = await together(self._seals.scan(lane, slots) for lane, slots in spans.items())
         return [seal for found in scans for seal in found if seal.window in windows]
 
     async def _touched_by(self, seals: list[Seal], head: Head, page: Page, unless_read: bool = False) -> list[int]:
@@ -136,14 +143,14 @@ class Review:
     async def recovered(self, end: int) -> list[bool]:
         """For each lane that a range is missing, whether its newest missing window can now be read."""
         pointer = await self.newest(end)
-        missing, floor = await self._archive.missing(pointer) if pointer else (), self._keeper.calendar.page.alias_floor
+        missing, floor = await self._archive.missing(pointer) if pointer else (), self._calendar.page.alias_floor
         newest = dict(sorted(window for window in missing if window.slot >= floor))
         return await together(self._is_readable(Window(lane, slot)) for lane, slot in newest.items())
 
     async def _is_readable(self, window: Window) -> bool:
-        if (seal := await self._keeper.seals.get(window)) is None:
+        if (seal := await self._seals.get(window)) is None:
             return False
-        kept, locate = seal.retained(self._keeper.calendar.page), self._keeper.objects.locate
+        kept, locate = seal.retained(self._calendar.page), self._objects.locate
         return all([await or_none(locate(copy.digest, seal.holders, seal.lane)) for copy in kept])
 
 

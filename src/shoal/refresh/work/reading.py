@@ -18,14 +18,16 @@ from shoal.refresh.archive.entries import FarClock
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import or_none, together
-from shoal.windows.calendar import Page
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.liveness import Liveness
 from shoal.windows.seal.contents import Contents, unpack
-from shoal.windows.seal.open_windows import OpenSlots, Peek
-from shoal.windows.seal.seals import Seal
-from shoal.windows.seal.second_opinion import CanPeek, CanRead
+from shoal.windows.seal.open_windows import OpenSlots, OpenWindows, Peek
+from shoal.windows.seal.sealer import Sealer
+from shoal.windows.seal.seals import Seal, Seals
+from shoal.windows.seal.second_opinion import CanPeek, CanRead, SecondOpinion
 from shoal.windows.seal.sources import Source, merged, sources_in
 from shoal.windows.settings import MOST_SKIPPED, Settings, Window
+from shoal.windows.store.objects import Objects
 
 T = TypeVar("T")
 E = TypeVar("E")
@@ -110,12 +112,12 @@ class Reading(Generic[T, E]):
     drafts: list[Seal] = field(default_factory=list)
 
 
-def doubt_gaps(keeper: Keeper, coverage: Coverage, started: float) -> None:
+def doubt_gaps(liveness: Liveness, coverage: Coverage, started: float) -> None:
     """To a node that has just started or been cut off, every window looks missing, so its word is not taken.
 
     `started` is the loop's time when the reading began.
     """
-    if coverage.unread and keeper.liveness.company_s < asyncio.get_running_loop().time() - started + WARM_UP_S:
+    if coverage.unread and liveness.company_s < asyncio.get_running_loop().time() - started + WARM_UP_S:
         raise Unavailable("windows are missing, but this node has only just started or been cut off")
 
 
@@ -126,13 +128,22 @@ def _name_of(window: Window) -> str:
 class Reader:
     """A window is missing only after attempts to seal or fetch it have kept failing. Slowness is never enough."""
 
-    def __init__(self, keeper: Keeper) -> None:
-        self._keeper = keeper
+    def __init__(
+        self,
+        calendar: Calendar,
+        objects: Objects,
+        seals: Seals,
+        sealer: Sealer,
+        open_windows: OpenWindows,
+        second_opinion: SecondOpinion,
+    ) -> None:
+        self._calendar, self._objects, self._seals = calendar, objects, seals
+        self._sealer, self._open_windows, self._second_opinion = sealer, open_windows, second_opinion
         self._aliases: dict[tuple[int, str], list[Alias]] = {}  # by slot and digest
 
     async def until_readable(self, scope: Scope, from_drafts: bool) -> None:
         """Once its last slot is open, a range's lanes are fixed, and the rest of it can be read before that closes."""
-        calendar = self._keeper.calendar
+        calendar = self._calendar
         is_early = from_drafts and calendar.page.span(calendar.settings.slot(scope.read_through - 1))
         await calendar.until_closed(scope.read_through - (calendar.settings.window_s if is_early else 0))
 
@@ -145,7 +156,7 @@ class Reader:
         from_drafts: bool = False,
     ) -> Reading[T, E]:
         """With `from_drafts` the last window is read while its seal is being written, and the caller must `confirm`."""
-        calendar, known = self._keeper.calendar, self._keeper.seals.known
+        calendar, known = self._calendar, self._seals.known
         settings = calendar.settings
         own, closed = settings.slots(scope.start, scope.end), settings.slots(scope.start, scope.read_through)
         listed = listed_in_full(scope.start, scope.end, scope.read_through, settings)
@@ -162,7 +173,7 @@ class Reader:
         opened_in = calendar.page.opened_in
         earlier = with_lane(opened_in(settings.slot(scope.since - settings.alias_life_s), own.start))
         later = with_lane(opened_in(listed.stop, closed.stop))
-        await self._keeper.seals.catch_up(lane, [*earlier, *with_lane(opened_in(closed.start, closed.stop - 1))])
+        await self._seals.catch_up(lane, [*earlier, *with_lane(opened_in(closed.start, closed.stop - 1))])
         reading, room = Reading[T, E](), asyncio.Semaphore(MOST_AT_ONCE)
         late_sources = list[Source]()
 
@@ -179,7 +190,7 @@ class Reader:
                 reading.nearby.append(await load_nearby(source))
 
         async def read(slot: int) -> Seal:
-            sealer, is_draft = self._keeper.sealer, from_drafts and slot == closed[-1]
+            sealer, is_draft = self._sealer, from_drafts and slot == closed[-1]
             if is_draft:
                 await calendar.until_closed(scope.read_through)
             async with room:
@@ -188,7 +199,7 @@ class Reader:
                 sources = dict.fromkeys(source for each in stretches for source in sources_in(seal, each, settings))
                 its_late = [source for source in sources if source.is_late]
                 for source in its_late:
-                    await source.locate(self._keeper.objects)
+                    await source.locate(self._objects)
                 for source in sources:
                     if not source.is_late:
                         await take(source)
@@ -207,7 +218,7 @@ class Reader:
         async def read_open(slot: int) -> None:
             window = Window(lane, slot)
             if (late := await self._within(MISSING_AFTER_S, lambda: self.late(window, scope))) is None:
-                await self._keeper.second_opinion.confirm_loss(CanPeek(self._peek(window, scope)), _name_of(window))
+                await self._second_opinion.confirm_loss(CanPeek(self._peek(window, scope)), _name_of(window))
                 reading.windows.append(self._covered(window, None))
             elif any(late):
                 reading.late.append(late)
@@ -239,17 +250,17 @@ class Reader:
 
     async def confirm(self, readings: Iterable[Reading[T, E]]) -> None:
         """Raises Unavailable unless what was read is what was sealed."""
-        await together(self._keeper.sealer.confirm(draft) for reading in readings for draft in reading.drafts)
+        await together(self._sealer.confirm(draft) for reading in readings for draft in reading.drafts)
 
     async def late(self, window: Window, scope: Scope) -> Contents:
         """The scope's records in a window that was open when it was asked for, and may have closed since."""
-        keeper, peek = self._keeper, self._peek(window, scope)
-        if (late := await keeper.open_windows.read(peek)) is not None:
+        peek = self._peek(window, scope)
+        if (late := await self._open_windows.read(peek)) is not None:
             return late
-        return await keeper.open_windows.read_sealed(peek, await keeper.sealer.settled(window))
+        return await self._open_windows.read_sealed(peek, await self._sealer.settled(window))
 
     def _peek(self, window: Window, scope: Scope) -> Peek:
-        until = look_ahead(scope.end, scope.read_through, self._keeper.calendar.settings)
+        until = look_ahead(scope.end, scope.read_through, self._calendar.settings)
         return Peek(window, scope.open.roster, scope.since, until)
 
     async def _within(self, patience_s: float, attempt: Callable[[], Awaitable[T]]) -> T | None:
@@ -260,24 +271,24 @@ class Reader:
                 return await attempt()
             give_up_at = give_up_at or loop.time() + patience_s
             await asyncio.sleep(RETRY_PAUSE_S)
-        await self._keeper.calendar.refresh()
+        await self._calendar.refresh()
         return await or_none(attempt())
 
     async def _doubt_loss(self, window: Window, with_messages: bool) -> None:
-        await self._keeper.second_opinion.confirm_loss(CanRead(window, with_messages), _name_of(window))
+        await self._second_opinion.confirm_loss(CanRead(window, with_messages), _name_of(window))
 
     async def aliases(self, seal: Seal) -> list[Alias]:
         if seal.aliases is None:
             return []
         if (key := (seal.slot, seal.aliases)) not in self._aliases:
-            blob = await self._keeper.objects.fetch(seal.aliases, seal.holders, seal.lane)
-            floor = self._keeper.calendar.page.alias_floor
+            blob = await self._objects.fetch(seal.aliases, seal.holders, seal.lane)
+            floor = self._calendar.page.alias_floor
             self._aliases = {other: some for other, some in self._aliases.items() if other[0] >= floor}
             self._aliases[key] = unpack(blob).aliases
         return self._aliases[key]
 
     def _covered(self, window: Window, seal: Seal | None) -> CoveredWindow:
-        calendar = self._keeper.calendar
+        calendar = self._calendar
         start = window.slot * calendar.settings.window_s
         if seal is None:
             return CoveredWindow(

@@ -13,8 +13,10 @@ from msgspec.structs import replace
 from shoal.refresh.work.cores import cores_for, own_cores
 from shoal.refresh.work.plan import Job, Plan
 from shoal.runtime.grid import DIRECT_UP_TO
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
+from shoal.windows.liveness import Liveness
 from shoal.windows.placement import Placement
+from shoal.windows.seal.seals import Seals
 from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import CREW_SIZE, Window
 
@@ -25,20 +27,78 @@ ONE_ROW_S_A_RECORD = 13e-6  # a single row has half the hops; the two plans tied
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
 
 
-def _zone_trips_s(keeper: Keeper) -> dict[str, float]:
-    """The round trip to each zone that this node has had a mate in. Ring neighbours are in different zones."""
-    trips_s, zones = keeper.liveness.round_trips_s | {keeper.name: 0.0}, dict[str, float]()
-    for member in keeper.calendar.roster.members:
-        if member.name in trips_s:
-            zones[member.zone] = min(trips_s[member.name], zones.get(member.zone, trips_s[member.name]))
-    return zones
+class Planner:
+    def __init__(self, name: str, calendar: Calendar, liveness: Liveness, seals: Seals) -> None:
+        self._name, self._calendar, self._liveness, self._seals = name, calendar, liveness, seals
 
+    def own_cores(self) -> int:
+        return own_cores(self._name, self._calendar.urls)
 
-def _near(keeper: Keeper) -> list[str]:
-    """The nodes of this one's region, in ring order. None if no zone is far, or the region is too small for a job."""
-    trips_s, members = _zone_trips_s(keeper), keeper.calendar.roster.members
-    near = [member.name for member in members if trips_s.get(member.zone, FAR_S) < FAR_S]
-    return near if max(trips_s.values(), default=0) >= FAR_S and len(near) >= LEAST_SHARE * len(members) else []
+    def plan_for(self, attempt: str, job: Job, absent: Collection[str]) -> Plan:
+        """With this node at the root."""
+        slots = self._calendar.settings.slots(job.question.start, job.question.end)
+        cores = cores_for(self._records_a_lane(slots), self.own_cores())
+        return replace(self._seated(attempt, job, absent), cores=cores)
+
+    def lanes_to_keep_ready(self) -> list[int]:
+        """Those that this node reads in a job over the whole cluster, or over its region."""
+        layout = self._calendar.placement()
+        lanes = {lane for lane, home in enumerate(layout.roster.homes) if home == self._name}
+        page = self._calendar.page
+        horizon = range(page.closed + 1 - page.settings.horizon_s // page.settings.window_s, page.closed + 1)
+        if (near := self._near()) and self._is_light(horizon, len(near)):
+            lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == self._name)
+        return sorted(lanes)
+
+    def _seated(self, attempt: str, job: Job, absent: Collection[str]) -> Plan:
+        layout = self._calendar.placement()
+        if plan := self._plan_in_region(attempt, job, absent):
+            return plan
+        if layout.by_zone and max(self._zone_trips_s().values(), default=0) >= FAR_S:
+            return _plan_by_zone(attempt, job, layout, layout.by_zone, self._name, absent)
+        return Plan.made(attempt, job, layout, self._name, absent)
+
+    def _plan_in_region(self, attempt: str, job: Job, absent: Collection[str]) -> Plan | None:
+        layout = self._calendar.placement()
+        names = [name for name in self._near() if name == self._name or name not in absent]
+        present = sum(name not in absent for name in layout.names)
+        if not names or len(names) < LEAST_SHARE * present:
+            return None
+        if not self._is_light(self._calendar.settings.slots(job.question.start, job.question.end), len(names)):
+            return None
+        seats = {name: seat for seat, name in enumerate(names)}
+        hosts, usual_hosts = _hosts(layout, names), _hosts(layout, self._near())
+        plan = Plan(attempt, job, names, [seats[host] for host in hosts], seats[self._name])
+        return plan.splitting({lane for lane, host in enumerate(usual_hosts) if host not in seats})
+
+    def _near(self) -> list[str]:
+        """The nodes of this one's region, in ring order. None if no zone is far, or the region is too small."""
+        trips_s, members = self._zone_trips_s(), self._calendar.roster.members
+        near = [member.name for member in members if trips_s.get(member.zone, FAR_S) < FAR_S]
+        return near if max(trips_s.values(), default=0) >= FAR_S and len(near) >= LEAST_SHARE * len(members) else []
+
+    def _zone_trips_s(self) -> dict[str, float]:
+        """The round trip to each zone that this node has had a mate in. Ring neighbours are in different zones."""
+        trips_s, zones = self._liveness.round_trips_s | {self._name: 0.0}, dict[str, float]()
+        for member in self._calendar.roster.members:
+            if member.name in trips_s:
+                zones[member.zone] = min(trips_s[member.name], zones.get(member.zone, trips_s[member.name]))
+        return zones
+
+    def _is_light(self, slots: range, region: int) -> bool:
+        """Whether the hops that a region of this size saves would take longer than the work that it adds."""
+        layout = self._calendar.placement()
+        added_lanes = len(layout.crews) * (1 / region - 1 / len(layout.names))
+        record_s = ONE_ROW_S_A_RECORD if region <= DIRECT_UP_TO else SEAT_S_A_RECORD
+        added_s = added_lanes * self._records_a_lane(slots) * record_s
+        return added_s < ROUND_TRIPS * max(self._zone_trips_s().values())
+
+    def _records_a_lane(self, range_slots: range) -> float:
+        """Going by this node's own lanes, and their windows that are sealed already."""
+        page, lanes = self._calendar.page, self._calendar.placement().lanes_of(self._name)
+        slots = list(page.opened_in(range_slots.start, range_slots.stop))
+        seals = [seal for lane in lanes for slot in slots if (seal := self._seals.known.get(Window(lane, slot)))]
+        return len(slots) * sum(seal.records for seal in seals) / max(len(seals), 1)
 
 
 def _holder(layout: Placement, lane: int, among: Collection[str]) -> str | None:
@@ -57,33 +117,6 @@ def _hosts(layout: Placement, names: list[str]) -> list[str]:
         hosts.append(holder or min(names, key=load.__getitem__))
         load[hosts[-1]] += holder is None
     return hosts
-
-
-def lanes_to_keep_ready(keeper: Keeper) -> list[int]:
-    """Those that this node reads in a job over the whole cluster, or over its region."""
-    layout = keeper.calendar.placement()
-    lanes = {lane for lane, home in enumerate(layout.roster.homes) if home == keeper.name}
-    page = keeper.calendar.page
-    horizon = range(page.closed + 1 - page.settings.horizon_s // page.settings.window_s, page.closed + 1)
-    if (near := _near(keeper)) and _is_light(horizon, keeper, len(near)):
-        lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == keeper.name)
-    return sorted(lanes)
-
-
-def plan_for(attempt: str, job: Job, keeper: Keeper, absent: Collection[str]) -> Plan:
-    """With this node at the root."""
-    slots = keeper.calendar.settings.slots(job.question.start, job.question.end)
-    cores = cores_for(_records_a_lane(slots, keeper), own_cores(keeper.name, keeper.calendar.urls))
-    return replace(_seated(attempt, job, keeper, absent), cores=cores)
-
-
-def _seated(attempt: str, job: Job, keeper: Keeper, absent: Collection[str]) -> Plan:
-    layout = keeper.calendar.placement()
-    if plan := _plan_in_region(attempt, job, keeper, absent):
-        return plan
-    if layout.by_zone and max(_zone_trips_s(keeper).values(), default=0) >= FAR_S:
-        return _plan_by_zone(attempt, job, layout, layout.by_zone, keeper.name, absent)
-    return Plan.made(attempt, job, layout, keeper.name, absent)
 
 
 def _plan_by_zone(
@@ -111,34 +144,3 @@ def _plan_by_zone(
             extra_lanes[lanes[-1] % grid.width] += 1
     plan = Plan(attempt, job, hosts, lanes, seats[lead], width=grid.width)
     return plan.splitting({lane for lane, home in enumerate(homes) if home not in present}, within_columns=True)
-
-
-def _plan_in_region(attempt: str, job: Job, keeper: Keeper, absent: Collection[str]) -> Plan | None:
-    layout = keeper.calendar.placement()
-    names = [name for name in _near(keeper) if name == keeper.name or name not in absent]
-    present = sum(name not in absent for name in layout.names)
-    if not names or len(names) < LEAST_SHARE * present:
-        return None
-    if not _is_light(keeper.calendar.settings.slots(job.question.start, job.question.end), keeper, len(names)):
-        return None
-    seats = {name: seat for seat, name in enumerate(names)}
-    hosts, usual_hosts = _hosts(layout, names), _hosts(layout, _near(keeper))
-    plan = Plan(attempt, job, names, [seats[host] for host in hosts], seats[keeper.name])
-    return plan.splitting({lane for lane, host in enumerate(usual_hosts) if host not in seats})
-
-
-def _is_light(slots: range, keeper: Keeper, region: int) -> bool:
-    """Whether the hops that a region of this size saves would take longer than the work that it adds."""
-    layout = keeper.calendar.placement()
-    added_lanes = len(layout.crews) * (1 / region - 1 / len(layout.names))
-    record_s = ONE_ROW_S_A_RECORD if region <= DIRECT_UP_TO else SEAT_S_A_RECORD
-    added_s = added_lanes * _records_a_lane(slots, keeper) * record_s
-    return added_s < ROUND_TRIPS * max(_zone_trips_s(keeper).values())
-
-
-def _records_a_lane(range_slots: range, keeper: Keeper) -> float:
-    """Going by this node's own lanes, and their windows that are sealed already."""
-    page, lanes = keeper.calendar.page, keeper.calendar.placement().lanes_of(keeper.name)
-    slots = list(page.opened_in(range_slots.start, range_slots.stop))
-    seals = [seal for lane in lanes for slot in slots if (seal := keeper.seals.known.get(Window(lane, slot)))]
-    return len(slots) * sum(seal.records for seal in seals) / max(len(seals), 1)

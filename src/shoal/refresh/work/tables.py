@@ -7,18 +7,20 @@ from functools import partial
 from typing import NamedTuple, Protocol, TypeVar
 
 from shoal.native import blobs
-from shoal.refresh.work.cores import own_cores
 from shoal.refresh.work.prepared import Prepared, prepare
 from shoal.refresh.work.reading import look_back_retained
-from shoal.refresh.work.region import lanes_to_keep_ready
+from shoal.refresh.work.region import Planner
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.processes.pool import Pool
 from shoal.runtime.tasks import Once, spawn
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
 from shoal.windows.save.quota import ROW_BYTES
 from shoal.windows.seal.contents import Contents
+from shoal.windows.seal.sealer import Sealer
+from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.sources import Source, sources_of
 from shoal.windows.settings import Window
+from shoal.windows.store.objects import Objects
 
 QUERY_SLACK = 4  # times what the analysis needs, since a node has other work
 QUERY_BYTES_A_RECORD = QUERY_SLACK * ROW_BYTES
@@ -76,11 +78,15 @@ class Tables:
     Late records are kept by their own time, as one table that is made again when another window adds to them.
     """
 
-    def __init__(self, keeper: Keeper, pool: Pool) -> None:
-        self._keeper, self._pool = keeper, pool
+    def __init__(
+        self, calendar: Calendar, objects: Objects, seals: Seals, sealer: Sealer, planner: Planner, pool: Pool
+    ) -> None:
+        self._calendar, self._objects, self._seals = calendar, objects, seals
+        self._sealer, self._planner = sealer, planner
+        self._pool = pool
         self._ready: dict[Hashable, _Kept] = {}
         self._making = Once[tuple[Hashable, int, bool], Prepared]()
-        self._room = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(self._own_cores()))
+        self._room = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(self._planner.own_cores()))
         self._cores_asked = 1
 
     def room(self, niceness: int) -> asyncio.Semaphore:
@@ -102,21 +108,21 @@ class Tables:
         self._cores_asked = max(self._cores_asked, cores)
         if (ready := self._kept(source)) and len(ready.shards) >= cores and ready.has_words >= with_words:
             return ready
-        shards = max(self._own_cores(), self._cores_asked)
+        shards = max(self._planner.own_cores(), self._cores_asked)
         return await self._making.run(
             (source.key, shards, with_words), partial(self._make, source, shards, niceness, with_words)
         )
 
     async def _make(self, source: Source, shards: int, niceness: int, with_words: bool) -> Prepared:
         async with self.room(niceness):
-            stored = await source.fetch(self._keeper.objects)
+            stored = await source.fetch(self._objects)
             prepared = await prepare(self._pool, stored, shards, with_words, niceness)
         if with_words or not self.if_ready(source):
             self._keep(source, prepared)
         return prepared
 
     def _place(self, source: Source) -> Hashable:
-        lanes = self._keeper.calendar.settings.lanes_in(source.slot)
+        lanes = self._calendar.settings.lanes_in(source.slot)
         return source.lane, lanes, source.first if source.is_late else source.slot, source.is_late
 
     def _kept(self, source: Source) -> Prepared | None:
@@ -132,29 +138,29 @@ class Tables:
             if sum(kept.nbytes for kept in self._ready.values()) + (nbytes := prepared.nbytes) <= MOST_KEPT_BYTES:
                 self._ready[place] = _Kept(source, prepared, nbytes)
 
-    def _own_cores(self) -> int:
-        return own_cores(self._keeper.name, self._keeper.calendar.urls)
-
     def _oldest_kept(self) -> int:
-        page = self._keeper.calendar.page
+        page = self._calendar.page
         return page.closed + 1 - 2 * page.settings.horizon_s // page.settings.window_s
 
     async def keep_ready(self) -> None:
         while True:
-            seen, oldest = self._keeper.sealer.sealed.count, self._oldest_kept()
+            seen, oldest = self._sealer.sealed.count, self._oldest_kept()
             self._ready = {place: kept for place, kept in self._ready.items() if kept.source.last >= oldest}
             self._prepare_next()
-            await self._keeper.sealer.sealed.after(seen)
+            await self._sealer.sealed.after(seen)
 
     def _prepare_next(self) -> None:
         """What the next refresh will read, newest first. Between refreshes, that includes what it will look back at."""
-        keeper, page, settings = self._keeper, self._keeper.calendar.page, self._keeper.calendar.settings
+        page, settings = self._calendar.page, self._calendar.settings
         closed_through = (page.closed + 1) * settings.window_s
         wait_s = -closed_through % settings.every_s
         start = closed_through + wait_s - settings.horizon_s
-        first, lanes = settings.slot(look_back_retained(start, page) if wait_s else start), lanes_to_keep_ready(keeper)
+        first, lanes = (
+            settings.slot(look_back_retained(start, page) if wait_s else start),
+            self._planner.lanes_to_keep_ready(),
+        )
         windows = (Window(lane, slot) for slot in page.opened_in(first, page.closed + 1) for lane in lanes)
-        seals = filter(None, map(keeper.seals.known.get, windows))
+        seals = filter(None, map(self._seals.known.get, windows))
         for source in sorted(sources_of(seals, range(first, page.closed + 1), settings), key=lambda each: -each.last):
             if source.within is None and not self._kept(source):
                 spawn((self.load if source.last >= settings.slot(start) else self.stubs)(source))

@@ -25,13 +25,16 @@ from shoal.refresh.work.seat import sit
 from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described
-from shoal.runtime.network import Call, Handlers
+from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Correspondent, Pool
 from shoal.runtime.tasks import PASSING, first_value, or_none, spawn, together
-from shoal.windows.keeper import Keeper
+from shoal.windows.calendar import Calendar
+from shoal.windows.liveness import Liveness
+from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Window
+from shoal.windows.store.objects import Objects
 
 log = logging.getLogger(__name__)
 
@@ -64,23 +67,37 @@ class RollCall(Call[list[str]]):
 
 
 class Worker:
-    def __init__(self, keeper: Keeper, reader: Reader, tables: Tables, pool: Pool) -> None:
-        self._keeper, self._reader, self._tables, self._pool = keeper, reader, tables, pool
-        self._mail = Mail(keeper.network)
-        self._precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Network,
+        objects: Objects,
+        seals: Seals,
+        liveness: Liveness,
+        reader: Reader,
+        tables: Tables,
+        pool: Pool,
+        precedence: Precedence,
+    ) -> None:
+        self._name, self._calendar, self._network = name, calendar, network
+        self._objects, self._seals, self._liveness = objects, seals, liveness
+        self._reader, self._tables, self._pool = reader, tables, pool
+        self._mail = Mail(self._network)
+        self._precedence = precedence
         self.handlers: Handlers = {Work: self._work, RollCall: self._roll_call}
 
     async def _roll_call(self, call: RollCall) -> list[str]:
-        return [self._keeper.name, *await ask_the_rest(self._keeper.network, call.route, RollCall)]
+        return [self._name, *await ask_the_rest(self._network, call.route, RollCall)]
 
     async def _work(self, call: Work) -> Outcome:
         plan, seat = call.plan, call.seats[0]
         if seat == plan.root:
-            plan = replace(plan, job=plan.job.looking_back(self._keeper.calendar.page))
+            plan = replace(plan, job=plan.job.looking_back(self._calendar.page))
         if plan.job.kind == "query" and not self._precedence.has_room_for(plan):
-            return Outcome(busy=self._keeper.name)
+            return Outcome(busy=self._name)
         for neighbour in plan.neighbours(seat):  # a link to another region takes most of a second to open
-            self._keeper.network.sound(plan.hosts[neighbour])
+            self._network.sound(plan.hosts[neighbour])
         lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         with self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
             others = (self._delegate(plan, some) for some in branches(plan.grid, plan.root, call.seats))
@@ -93,10 +110,10 @@ class Worker:
 
     async def _delegate(self, plan: Plan, seats: list[int]) -> Outcome:
         host = plan.hosts[seats[0]]
-        return await or_none(self._keeper.network.call(host, Work(plan, seats))) or Outcome(dropped=host)
+        return await or_none(self._network.call(host, Work(plan, seats))) or Outcome(dropped=host)
 
     async def _fill(self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str]) -> Outcome:
-        name = self._keeper.name
+        name = self._name
         try:
             result = await self._run_seat(plan, seat, boxes, lost)
         except TooLarge as error:
@@ -112,7 +129,7 @@ class Worker:
         return Outcome(result)
 
     async def _run_seat(self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str]) -> Result | None:
-        job, calendar = plan.job, self._keeper.calendar
+        job, calendar = plan.job, self._calendar
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
         await self._reader.until_readable(job.scope, from_drafts=job.kind == "refresh")
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
@@ -134,7 +151,7 @@ class Worker:
         return (await together([*map(run, boxes), confirm()]))[0]
 
     async def _read(self, plan: Plan, seat: int, lanes: list[int]) -> list[SeatReading]:
-        job, settings, memory = plan.job, self._keeper.calendar.settings, QueryMemory()
+        job, settings, memory = plan.job, self._calendar.settings, QueryMemory()
         seating, niceness = Seating(plan, settings), NICENESS[job.kind]
 
         async def load_or_deal(
@@ -144,7 +161,7 @@ class Worker:
             if source.lane not in plan.split and settings.lanes_in(source.slot) == seating.lanes:
                 return await load(source, plan.cores, niceness)
             async with self._tables.room(niceness):
-                stored = await source.fetch(self._keeper.objects)
+                stored = await source.fetch(self._objects)
                 return await deal(self._pool, stored, seating, seat * plan.cores, niceness)
 
         load, load_nearby = partial(load_or_deal, self._tables.load), partial(load_or_deal, self._tables.stubs)
@@ -157,12 +174,12 @@ class Worker:
 
     async def _await_close(self, lanes: list[int], scope: Scope, cores: int) -> float:
         """Returns the time of the close, from which a result's seconds count."""
-        calendar, known = self._keeper.calendar, self._keeper.seals.known
+        calendar, known = self._calendar, self._seals.known
         settings = calendar.settings
         if settings.slot(scope.read_through - 1) > calendar.page.closed:
             slots = settings.slots(scope.start, scope.end)
             records = sum(seal.records for lane in lanes for slot in slots if (seal := known.get(Window(lane, slot))))
-            until = time.monotonic() + scope.read_through + settings.grace_s - self._keeper.liveness.now()
+            until = time.monotonic() + scope.read_through + settings.grace_s - self._liveness.now()
             for _ in range(cores):
                 spawn(self._pool.run(partial(warm_up, records // cores, until)))
         await calendar.until_closed(scope.read_through)
