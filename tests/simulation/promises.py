@@ -156,7 +156,8 @@ class Promises:
             uncounted = history.uncounted(page.floor)
             self._check(not uncounted or self._has_waited(), UNCOUNTED, uncounted, "and has expired")
         for outage in set(page.outages[-1:]) - set(before.outages):
-            self._check(history.was_up_between(outage.start, outage.end) <= NOTICED_WITHIN_S, INVENTED, outage)
+            most_s = min(NOTICED_WITHIN_S, outage.end - outage.start - 1)
+            self._check(history.was_up_between(outage.start, outage.end) <= most_s, INVENTED, outage)
         history.page = page
         history.opened |= opened
 

@@ -118,7 +118,7 @@ def test_only_the_variant_loses_the_race(variant, race, broken):
         perform(race)
 
 
-@pytest.mark.parametrize("variant", ["idleness-is-an-outage", "empty-is-down"])
+@pytest.mark.parametrize("variant", ["idleness-is-an-outage", "every-rest-is-an-outage", "empty-is-down"])
 def test_an_invented_outage_is_caught_though_the_calendar_agrees_with_it(variant):
     async def a_quiet_cluster_is_asked(world):
         await asyncio.sleep(200)

@@ -73,6 +73,7 @@ VARIANTS = {
     ),
     "publish-the-draft": partial(patch.object, Sealer, "confirm", _trust_the_draft),
     "idleness-is-an-outage": partial(patch.object, outages, "BEAT_EVERY_S", 60.0),
+    "every-rest-is-an-outage": partial(patch.object, outages, "DOWN_AFTER_S", 1.0),
     "empty-is-down": partial(patch.object, Page, "was_down_in", lambda *_: True),
     "query-only-the-closed": partial(patch.object, Page, "open_to_late_records", lambda _: ()),
 }

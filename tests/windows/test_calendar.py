@@ -17,6 +17,7 @@ from shoal.windows.calendar import (
     decode_page,
     encode_page,
 )
+from shoal.windows.outages import _noting_outage
 from shoal.windows.settings import Settings
 
 SETTINGS = Settings(lanes=1, window_s=10, every_s=10, horizon_s=10, grace_s=2, retain_s=50)
@@ -79,3 +80,10 @@ def test_an_outage_is_listed_once_and_the_oldest_merge():
     for step in range(1, 2 * MOST_OUTAGES):
         page = page.with_outage(Outage(1000 * step, 1000 * step + 20))
     assert (len(page.outages), page.outages[0].start) == (MOST_OUTAGES, 5)
+
+
+def test_a_slot_that_has_closed_is_never_found_to_have_been_down():
+    page = replace(NEW, clock=None)
+    assert _noting_outage(1.0, 35.0, page).outages == (Outage(1, 35),)
+    assert _noting_outage(1.0, 35.0, page.closing_at(22)).outages == (Outage(20, 35),)
+    assert _noting_outage(1.0, 35.0, page.closing_at(32)).outages == _noting_outage(None, 21.0, page).outages == ()

@@ -3,18 +3,30 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.tasks import PASSING, Once
-from shoal.windows.calendar import Calendar, Outage
+from shoal.windows.calendar import Calendar, Outage, Page
 
 HEARTBEAT_KEY = "heartbeat"
 BEAT_EVERY_S = 3.0
 DOWN_AFTER_S = 10.0
 STAND_INS, STAND_IN_DELAY_S = 8, 0.5  # each of the first nodes looks well within DOWN_AFTER_S, and the rest seldom
 _RETRY_S = 0.5
+
+
+def _noting_outage(last_beat: float | None, now: float, page: Page) -> Page:
+    """A slot's closing is a sign of life too, so no closed slot is ever found to have been down afterwards."""
+    settings = page.settings
+    closed_through = (page.closed + 1) * settings.window_s
+    if last_beat is None:  # the cluster is new, or of a release with no heartbeat, so only an overdue slot tells
+        start, least_s = closed_through + settings.window_s, DOWN_AFTER_S + settings.grace_s
+    else:
+        start, least_s = int(max(last_beat, closed_through)), DOWN_AFTER_S
+    return page.with_outage(Outage(start, int(now))) if now - start > least_s else page
 
 
 class OutageWatch:
@@ -40,12 +52,11 @@ class OutageWatch:
         entry = await self._ledger.get(HEARTBEAT_KEY)
         if (now := self._now()) is None:
             return
-        page, settings = self._calendar.page, self._calendar.settings
-        closed_through = (page.closed + 1) * settings.window_s  # a slot's closing is a sign of life too
-        last = msgspec.json.decode(entry.value, type=float) if entry else closed_through + settings.window_s
-        if now - (start := max(last, closed_through)) > DOWN_AFTER_S + (0 if entry else settings.grace_s):
-            await self._calendar.update(lambda page: page.with_outage(Outage(int(start), int(now))))
-        if entry is None or abs(now - last) >= BEAT_EVERY_S - STAND_IN_DELAY_S / 2:
+        last = entry and msgspec.json.decode(entry.value, type=float)
+        noting = partial(_noting_outage, last, now)
+        if noting(self._calendar.page) != self._calendar.page:
+            await self._calendar.update(noting)
+        if last is None or abs(now - last) >= BEAT_EVERY_S - STAND_IN_DELAY_S / 2:
             await self._ledger.swap(HEARTBEAT_KEY, entry.revision if entry else 0, msgspec.json.encode(now))
         self.has_beaten = True
 
