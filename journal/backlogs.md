@@ -30,6 +30,10 @@ Everything now goes by the slot of a record's own time: the filter, the quota, t
 Reading a sealed slot costs about as much as sealing it, and stragglers come after every close, just when a refresh starts. So an
 owner reads only once the late records number a sixteenth of the sealed ones, or if those are under 20,000.
 
+Charging a batch to its names takes about 40 µs however few records it has, which was most of the cost of a small batch. So while no
+limit is in reach, records are charged 16 KiB at a time. The owner's cost for a new record fell from 9.6 µs to between 1.2 and 2.3 in
+batches of 30, and from 34 µs to 3.8 in batches that are scattered over a day.
+
 ## Figures
 
 One run each, on five shared cores of one machine. Memory is the largest node process's peak, without its analysis processes.
@@ -41,7 +45,6 @@ The changes were made together, so these do not say what each gains alone.
 | The same: memory | Killed at 1.8 GiB | 220 MiB |
 | An hour's backlog in each of 20 windows: memory | 3.2 GB | 342 MiB |
 | 800 MB of pastes under twenty names: memory | Killed at 1.8 GiB | 677 MiB |
-@DAY@
 
 Three nodes, each with the load of one of 24 at Lanternet, took 15 minutes of backlog from 400 relays at once, with a result due every 60 s.
 The relays had caught up within three minutes. Lags were 6.5, 10.4, 8.0, 5.9 and 5.6 s, and no node passed 927 MiB. Under a backlog that never ended, a

@@ -28,6 +28,7 @@ TIMES_HELD = 4  # a record's bytes are in memory for three horizons, and once mo
 SLOT_SHARE = 1 / 6  # of a node's memory, since a horizon usually has six slots
 ALIAS_SHARE = 1 / 8  # of a node's memory
 LEAST_ALIAS_BYTES = 256 << 10  # a window takes about 800 aliases, however little room is left
+MOST_COST_A_BYTE = TIMES_HELD + ROW_BYTES // 15 + 1  # no record that is charged is shorter
 
 _SLOT_MIXER = np.uint64(0x9E3779B97F4A7C15)
 
@@ -74,6 +75,8 @@ class Bill:
 
     def without(self, is_refused: NDArray[np.bool_]) -> bytes:
         """The blob, less the records of some accounts."""
+        if not is_refused.any():
+            return self._blob
         return joined(self._blob, np.delete(self._rows, self._charged[is_refused[self._places]]))
 
 
@@ -82,12 +85,18 @@ class Quota:
 
     def __init__(self, most_of_name: int, most_of_lane: int) -> None:
         self._most_of_name, self._most_of_lane, self._lane_bytes = most_of_name, most_of_lane, 0
+        self._loudest_bytes = 0
         self._accounts = np.array([2**64 - 1], np.uint64)  # ascending, and ending in one that every search can find
         self._spent = np.zeros(1, np.int64)
 
     @property
     def nbytes(self) -> int:
         return self._accounts.nbytes + self._spent.nbytes
+
+    def surely_takes(self, size: int) -> bool:
+        """Whether no records of so many bytes could be refused, whoever's they are."""
+        most = size * MOST_COST_A_BYTE
+        return self._loudest_bytes + most < self._most_of_name and 2 * (self._lane_bytes + most) <= self._most_of_lane
 
     def refusals(self, bill: Bill) -> tuple[NDArray[np.bool_], Limit]:
         """Which of the bill's accounts are refused, and why."""
@@ -107,3 +116,4 @@ class Quota:
         if is_new.any():
             self._accounts = np.insert(self._accounts, places[is_new], bill.accounts[is_new])
             self._spent = np.insert(self._spent, places[is_new], bill.bytes[is_new])
+        self._loudest_bytes = int(self._spent.max())

@@ -26,6 +26,7 @@ from shoal.windows.store.objects import Objects
 
 MEMORY_SHARE = 1 / 6  # on a node of 2 GiB, a day of 125 messages a second
 CHEAP_RECORDS, READ_FOR_EACH_LATE = 20_000, 16  # sealed records are read only once enough late ones have come
+MOST_UNBILLED_BYTES = 16 << 10  # a bill costs as much for one record as for hundreds
 READ_WAIT_S = 0.25
 LAST_WINDOW_BYTES_A_SECOND, LEAST_LAST_WINDOW_BYTES = 2 << 20, 32 << 20
 
@@ -36,27 +37,40 @@ class Tally:
     def __init__(self, slot: int, quota: Quota) -> None:
         self.slot, self.quota, self.saved = slot, quota, RecordSet()
         self.offered = self.sources_read = self.alias_bytes = 0
+        self._unbilled = bytearray()
 
     @property
     def nbytes(self) -> int:
-        return self.saved.nbytes + self.quota.nbytes
+        return self.saved.nbytes + self.quota.nbytes + len(self._unbilled)
 
     def admit(self, records: bytes, is_put_off: bool, has_alias_room: bool) -> tuple[bytes, dict[int, Limit]]:
         """The records that are to be saved, and the accounts that are refused."""
         if not (fresh := self.saved.lacking(records)):
             return b"", {}
-        is_refused, limit = self.quota.refusals(bill := Bill(fresh, self.slot))
+        refused: dict[int, Limit] = {}
+        if is_put_off or not has_alias_room or not self.quota.surely_takes(len(self._unbilled) + len(fresh)):
+            self._charge()
+            fresh, refused = self._within_limits(Bill(fresh, self.slot), is_put_off, has_alias_room)
+        self._unbilled += self.saved.meet(fresh)  # the others are under way already, or were in a save that failed
+        if len(self._unbilled) > MOST_UNBILLED_BYTES:
+            self._charge()
+        return fresh, refused
+
+    def _within_limits(self, bill: Bill, is_put_off: bool, has_alias_room: bool) -> tuple[bytes, dict[int, Limit]]:
+        is_refused, limit = self.quota.refusals(bill)
         if is_put_off:
             is_refused, limit = np.ones_like(is_refused), "later"
         refused = dict.fromkeys(bill.accounts[is_refused].tolist(), limit)
         if not (has_alias_room or is_put_off):
             is_refused[bill.of_aliases] = True
             refused.update((account, "aliases") for account in bill.accounts[bill.of_aliases].tolist())
-        admitted = bill.without(is_refused) if refused else fresh
-        if new := self.saved.meet(admitted):  # the others are under way already, or were in a save that failed
-            self.quota.charge(bill := bill if len(new) == len(fresh) else Bill(new, self.slot))
+        return bill.without(is_refused), refused
+
+    def _charge(self) -> None:
+        if self._unbilled:
+            self.quota.charge(bill := Bill(bytes(self._unbilled), self.slot))
             self.alias_bytes += bill.alias_bytes
-        return admitted, refused
+            self._unbilled.clear()
 
 
 class _OpenWindow:
