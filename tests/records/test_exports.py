@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import random
 import tracemalloc
 
 import pytest
@@ -268,3 +269,11 @@ def test_a_rare_line_is_converted_wherever_it_is(read, tmp_path, place):
         pool = pooled(workers, [str(tmp_path / "export")], 2, 150, 900, lambda *why: rejected.append(why[1]), int)
     assert sum(sum(lane.periods.values()) for lane in pool.lanes) == len(messages) == 2002
     assert rejected == [place + 3]
+
+
+@pytest.mark.parametrize("text", ["", "..."])
+def test_chat_with_no_words_is_counted_and_has_no_group(text):
+    rng = random.Random(1)
+    rows = [f"{TS + rng.uniform(0, 899):.2f},u{rng.randrange(300)},r{n % 8},{text}\n" for n in range(3000)]
+    result = shoal_json("analyze", "-", "--central", stdin="ts,user,room,text\n" + "".join(rows))
+    assert (result["messages"], result["groups"]) == (3000, [])

@@ -214,7 +214,8 @@ def _agree(table: Table, by_activity: Array, question: Question, team: Team) -> 
     ticks, users, words, most = team.agree(own, merge)
     bins = Bins(*Bins.widened(ticks, question))
     messages, quiet = int(bins.messages.sum()), 1 << int((np.cumsum(words)[1:] <= QUIET_WORDS).sum())
-    return bins, Totals(users, messages, int(words.sum()) / max(messages, 1), most // TOKENS_AT_ONCE + 1, quiet)
+    length = int(words.sum()) / max(messages, 1) or 1.0  # it is a divisor, also in chat that has no words
+    return bins, Totals(users, messages, length, most // TOKENS_AT_ONCE + 1, quiet)
 
 
 def _ordered(table: Table, bins: Bins) -> tuple[Array, Array, Array]:
