@@ -184,8 +184,6 @@ def check_marks(rng):
     counts, shares = rng.geometric(rng.choice([0.9, 0.3, 0.02]), len(keys)), rng.dirichlet(np.full(bins, 9))
     given = keys, counts, shares, rng.choice([1e-6, 1e-2])
     assert marks(*given).tolist() == plain_marks(*given).tolist()
-    with contextlib.suppress(ValueError):
-        marks(rng.integers(0, 2**30, len(keys), np.uint64), *given[1:])
 
 
 def plain_odds(index, talk, signature):

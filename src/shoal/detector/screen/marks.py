@@ -8,11 +8,10 @@ from enum import IntEnum, IntFlag
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import ranges
+from shoal.arrays.runs import ranges, runs
 from shoal.detector.chance import sigmas
 from shoal.detector.index.bins import BIN_BITS
-from shoal.detector.index.tokens import MESSAGE_BITS, word_of
-from shoal.native import sums
+from shoal.detector.index.tokens import MESSAGE_BITS
 
 HABIT_CHANCE = 0.03
 SUBJECT_REPEATS = 0.2
@@ -26,7 +25,6 @@ DENSE = 3
 """A word can be a room's own talk only if the room says it at this many times the other rooms' rate."""
 MOST_DEVOTED = 0.4
 """Nor is it talk if this share of those who say it there say little else."""
-FEWEST_TALKERS = 2
 
 _ROLE_BITS = 2
 _SIZE_BITS = 5
@@ -74,24 +72,23 @@ def marks(keys: Array, counts: Array, bin_shares: Array, second_use: float) -> A
     """Each sorted key's `Mark`. `second_use` times a word's uses is the chance that its user says it again."""
     if not len(keys):
         return np.zeros(0, np.uint8)
-    words, bins = 1 + np.count_nonzero(np.diff(word_of(keys)) > 0), len(bin_shares)
-    cell, rooms = np.empty(len(keys), np.int64), np.empty((len(keys), 3 + len(Role)), np.int32)
-    by_bin, by_role = np.zeros((words, bins), np.int64), np.zeros((words, len(Role)), np.int64)
-    counts = counts.astype(np.int64, copy=False)
-    found = sums.by_room(keys, counts, MESSAGE_BITS, _ROOM_SHIFT, FEWEST_TALKERS, cell, by_bin, by_role, rooms)
-    word, starts, ends, _, once, habitual, devoted = rooms[:found].T
-    everywhere, repeaters = by_bin.astype(np.float64), by_role[:, Role.HABIT] + by_role[:, Role.DEVOTED]
-    halvings = (keys.take(starts) >> np.uint64(_ROOM_SHIFT + _HASH_BITS)).astype(np.int32) & (1 << _SIZE_BITS) - 1
-    sayers = by_role[:, Role.FIRST] + repeaters
-    at, sayers = _room_talk(word.astype(np.intp), halvings, once + habitual + devoted, devoted, sayers)
-    talk = ranges(starts[at], ends[at] - starts[at])
+    low = keys.astype(np.uint8)
+    role, keys_of_word = low & (1 << _ROLE_BITS) - 1, runs(keys >> np.uint64(MESSAGE_BITS))[1]
+    words, bins = len(keys_of_word), len(bin_shares)
+    word = np.repeat(np.arange(words), keys_of_word)
+    cell = word * bins + (low >> _ROLE_BITS)
+    everywhere = np.bincount(cell, counts, words * bins).reshape(words, bins)
+    talk, sayers = _room_talk(keys, word, role, counts)
 
-    repeaters = repeaters - np.bincount(word[at], habitual[at] + devoted[at], words)
-    habits = _habits(repeaters, sayers, np.minimum(HABIT_CHANCE, second_use * by_role.sum(1)))
+    is_habit = role >= Role.HABIT.value
+    is_habit[talk] = False
+    repeating = np.flatnonzero(is_habit)
+    repeaters = np.bincount(word[repeating], counts[repeating], words)
+    habits = _habits(repeaters, sayers, np.minimum(HABIT_CHANCE, second_use * everywhere.sum(1)))
 
     bursts = _bursts(everywhere, bin_shares)
     in_any_room = _flags(Mark.ANY_BURST, Mark.CLEAR_ANY_BURST).take(bursts)
-    talked = np.flatnonzero(np.bincount(word[at], minlength=words))
+    talked = np.flatnonzero(np.bincount(word[talk], minlength=words))
     in_talk = np.bincount(cell[talk], counts[talk], words * bins).reshape(words, bins)
     bursts[talked] = _bursts(everywhere[talked] - in_talk[talked], bin_shares)
 
@@ -105,20 +102,31 @@ def _flags(plain: Mark, clear: Mark) -> Array:
     return np.array([0, plain, plain | clear], np.uint8)
 
 
-def _room_talk(word: Array, halvings: Array, users: Array, devoted: Array, sayers: Array) -> tuple[Array, Array]:
-    """The rooms that say a word far more than others do, and how many of each word's `sayers` are in other rooms.
+def _room_talk(keys: Array, word: Array, role: Array, counts: Array) -> tuple[Array, Array]:
+    """The keys of the rooms that say a word far more than others do, and each word's users in the other rooms.
 
     The second pass sets aside the rooms that the first found, so that a large room's jargon hides no small one's.
     """
-    share, found = np.ldexp(2.0, -halvings), []
-    may_be_talk = (halvings > 1) & (devoted < MOST_DEVOTED * users)
+    starts, lengths = runs(keys >> np.uint64(_ROOM_SHIFT))
+    users_before = np.cumulative_sum(counts * (role >= Role.FIRST.value), include_initial=True)
+    users = np.diff(users_before.take(starts), append=users_before[-1])
+    sayers = np.diff(users_before.take(runs(word)[0]), append=users_before[-1])
+    rooms = np.flatnonzero(users >= 2)
+    starts, lengths, users = starts.take(rooms), lengths.take(rooms), users.take(rooms)
+    halvings = (keys.take(starts) >> np.uint64(_ROOM_SHIFT + _HASH_BITS)).astype(np.int32) & (1 << _SIZE_BITS) - 1
+    word, share, is_talk = word.take(starts), np.ldexp(2.0, -halvings), np.zeros(len(rooms), bool)
     for _ in range(2):
         total = sayers.take(word)
-        at = np.flatnonzero(((users - 1) * (1 - share) > DENSE * share * (total - users)) & may_be_talk)
-        found.append(at := at[sigmas(users[at] - 1, total[at] - 1, share[at]) > ROOM_SIGMAS])
-        may_be_talk[at] = False
-        sayers = sayers - np.bincount(word[at], users[at], len(sayers))
-    return np.concatenate(found), sayers
+        at = np.flatnonzero(((users - 1) * (1 - share) > DENSE * share * (total - users)) & (halvings > 1) & ~is_talk)
+        at = at[sigmas(users[at] - 1, total[at] - 1, share[at]) > ROOM_SIGMAS]
+        if not len(at):
+            break
+        own = ranges(starts[at], lengths[at])
+        devoted = np.add.reduceat(counts[own] * (role[own] == Role.DEVOTED.value), lengths[at].cumsum() - lengths[at])
+        at = at[devoted < MOST_DEVOTED * users[at]]
+        is_talk[at] = True
+        np.subtract.at(sayers, word[at], users[at])
+    return ranges(starts[is_talk], lengths[is_talk]), sayers
 
 
 def _habits(repeaters: Array, sayers: Array, chance: Array) -> Array:
