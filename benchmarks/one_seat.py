@@ -5,7 +5,8 @@
     python -m benchmarks.one_seat seat.pickle
 
 A replay prints a digest of all that the seat sent, so a change that should alter nothing can be checked against the
-code before it. Record again after any change to what travels. A seat of 83,000 users needs about 2 GB.
+code before it, with the same PYTHONHASHSEED. Record again after any change to what travels.
+A seat of 83,000 users needs about 2 GB.
 """
 
 import argparse

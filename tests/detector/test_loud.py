@@ -7,7 +7,7 @@ import pytest
 from shoal.casework.report import Report
 from shoal.cli.render import describe
 from shoal.collectives.team import Team
-from shoal.detector.index.loud import MOST_LISTED, CappedUser, capped_in, merged, within_caps
+from shoal.detector.index.loud import MOST_LISTED, CappedUser, capped_in, merged
 from shoal.detector.index.tokens import Index
 from shoal.detector.screen.entries import screen
 from shoal.detector.screen.strongest import WORDS_A_MESSAGE, WORDS_A_USER
@@ -29,14 +29,14 @@ def said(user, count, text, seconds=900, first=0):
 
 
 def analysed(table):
-    return sorted(table.id[within_caps(table)].tolist()), capped_in(table)
+    return sorted(table.id[table.within_caps].tolist()), capped_in(table)
 
 
 def test_each_cap_is_counted_and_named():
     records = said("calm", MESSAGES_A_QUARTER, "a few words") + said("quick", 1000, "hi")
     records += said("wordy", 200, "word " * 64) + said("paster", 2, "word " * 5000)
     table = Table.of(records)
-    table, capped = table.take(within_caps(table)), capped_in(table)
+    table, capped = table.take(table.within_caps), capped_in(table)
     assert capped.loudest == [
         CappedUser("quick", 1000, MESSAGES_A_QUARTER, 0),
         CappedUser("wordy", 200, KEYWORDS_A_QUARTER // 64, 0),
@@ -135,3 +135,11 @@ def test_a_cluster_counts_every_message_and_says_who_was_capped():
     assert result["capped"] == {"users": 1, "left_out": 3700, "loudest": [loud]}
     assert result["messages"] == len(records)
     assert "  loud: 300 of 4,000 messages analysed" in describe(msgspec.convert(result, Report)).splitlines()
+
+
+def test_messages_beyond_the_caps_are_not_indexed_and_the_table_is_not_copied():
+    table = Table.of(said("loud", 2000, "the same few words", seconds=600) + said("quiet", 5, "hello", seconds=600))
+    index = Index.of(table, PERIOD, Team.solo())
+    assert index.table is table
+    assert sorted(index.row.tolist()) == np.flatnonzero(table.within_caps).tolist()
+    assert (index.totals.messages, sorted(index.activity.tolist()), len(index.tokens)) == (305, [5, 300], 1205)

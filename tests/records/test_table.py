@@ -50,7 +50,6 @@ def test_take_by_number_or_mask():
     assert_holds(table.take([]), [])
     for size in (0, 3, 2000):
         assert_holds(table.take(np.arange(2500) < size), MESSAGES[:size])
-    assert np.shares_memory(table.take(np.arange(2500) < 3).words, table.words)
     assert_holds(table, MESSAGES)
 
 

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from shoal.central.shelf import mapped, shelved
 from shoal.collectives.team import Team
-from shoal.detector.index.loud import within_caps
 from shoal.identity import clocks
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
@@ -91,18 +90,9 @@ def recounted(lanes: Sequence[list[Path]], scope: RecountScope, team: Team) -> C
 
 
 def _on_disk(table: Table, folder: Path) -> Table:
-    """With the rows that the detector will leave out last, so that it can take the others without a copy."""
-    keep, lengths = within_caps(table), np.diff(table.word_starts)
-    columns: dict[str, Any] = {
-        name: mapped(getattr(table, name), folder, keep) for name in ("user", "id", "ts", "room", "text", "places")
-    }
-    word_starts = np.cumsum(np.concatenate([[0], lengths[keep], lengths[~keep]]))
-    return replace(
-        table,
-        word_starts=mapped(word_starts, folder),
-        words=mapped(table.words, folder, np.repeat(keep, lengths)),
-        **columns,
-    )
+    names = "user", "id", "ts", "room", "text", "word_starts", "words", "places"
+    columns: dict[str, Any] = {name: mapped(getattr(table, name), folder) for name in names}
+    return replace(table, **columns)
 
 
 def _counted(lanes: Sequence[list[Path]], scope: RecountScope, team: Team) -> Counted:

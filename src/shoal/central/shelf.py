@@ -14,17 +14,12 @@ from shoal.arrays import Array
 from shoal.records.table import RecordStore
 
 BLOCK_BYTES = 1 << 14  # read back in about 20 microseconds
-_ITEMS_AT_ONCE = 1 << 18
 
 
-def mapped(column: Array, folder: Path, first: Array | None = None) -> Array:
-    """In a file, so that the system can drop it from memory. The items where the mask is true come `first`."""
-    first = np.ones(len(column), np.bool_) if first is None else first
+def mapped(column: Array, folder: Path) -> Array:
+    """In a file, so that the system can drop it from memory."""
     with tempfile.TemporaryFile(dir=folder) as file:
-        for wanted in (True, False):
-            for start in range(0, len(column), _ITEMS_AT_ONCE):
-                at = slice(start, start + _ITEMS_AT_ONCE)
-                file.write(column[at][first[at] == wanted].data)
+        file.write(np.ascontiguousarray(column).data)
         file.flush()
         return np.asarray(np.memmap(file, column.dtype, "r")) if len(column) else column
 

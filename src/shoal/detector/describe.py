@@ -76,7 +76,7 @@ def _part(index: Index, found: Found) -> _Part:
     message = message_of(index.tokens[at])
     word = np.repeat(np.arange(len(lengths)), lengths)
     by_members = np.bincount(word[np.isin(index.user[message], users)], minlength=len(lengths))
-    said = np.array([[*by_members, index.activity[users].sum()], [*lengths, len(table)]], np.int64)
+    said = np.array([[*by_members, index.activity[users].sum()], [*lengths, len(index.row)]], np.int64)
     words = spellings(index, acts, verdict.words)
     rooms = _rooms(index, acts, verdict.rooms)
     names = [table.names[user] for user in users.tolist()]

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 from itertools import chain, compress, count, pairwise
 from typing import Any, NamedTuple
 
@@ -10,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.native import blobs, columns, spans
-from shoal.records.caps import beyond_rate
+from shoal.records.caps import beyond_rate, beyond_share
 from shoal.records.keywords import keyword_hashes
 from shoal.records.record import Message, decode_message
 
@@ -124,11 +125,18 @@ class Table:
         words[is_gained], words[~is_gained] = gained, kept
         return replace(self, text=text, word_starts=_offsets(lengths), words=words)
 
+    @cached_property
+    def within_caps(self) -> NDArray[np.bool_]:
+        """Which rows the detector sees. The table must hold all of each person's rows."""
+        keep, order = self.text != UNREAD, (self.id, self.room, self.ts, self.text)
+        keep[beyond_share(self.user, self.ts, order, np.diff(self.word_starts), keep, self.record)] = False
+        return np.asarray(keep)
+
     def take(self, rows: NDArray[Any] | Sequence[int]) -> "Table":
         """The rows with these numbers, or where this mask is true. Names that are left with no row are dropped."""
         rows = np.asarray(rows) if len(rows) else np.empty(0, np.intp)
-        if rows.dtype == np.bool_ and rows[: (size := int(np.count_nonzero(rows)))].all():
-            return self if size == len(self) else self._first(size)
+        if rows.dtype == np.bool_ and len(rows) == len(self) and rows.all():
+            return self
         lengths = np.diff(self.word_starts)[rows]
         word_starts = _offsets(lengths)
         words = np.empty(word_starts[-1], np.uint64)
@@ -146,19 +154,6 @@ class Table:
             places=self.places[rows],
             stores=self.stores,
         )
-
-    def _first(self, size: int) -> "Table":
-        """Copies nothing, so a table that is mapped from a file stays there."""
-        names, user = _in_use(self.names, self.user[:size])
-        id_, ts, room, text, places = (
-            self.id[:size],
-            self.ts[:size],
-            self.room[:size],
-            self.text[:size],
-            self.places[:size],
-        )
-        word_starts, words = self.word_starts[: size + 1], self.words[: self.word_starts[size]]
-        return Table(names, user, id_, ts, room, text, word_starts, words, places, self.stores)
 
     def record(self, row: int) -> bytes:
         store, number = divmod(int(self.places[row]), _STORE)

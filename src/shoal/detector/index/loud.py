@@ -1,14 +1,12 @@
-"""The messages that the detector sees once loud senders are capped, and the list of who was."""
+"""The list of the loud senders who were capped."""
 
 from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
-from shoal.arrays import Array
-from shoal.records.caps import beyond_share
 from shoal.records.keywords import MOST_KEYWORDS
-from shoal.records.table import UNREAD, Table
+from shoal.records.table import Table
 
 MOST_LISTED = 100
 
@@ -30,17 +28,8 @@ class Capped(msgspec.Struct):
     loudest: list[CappedUser] = []
 
 
-def within_caps(table: Table) -> Array:
-    """Which rows to analyse. A person's rows are all on one seat."""
-    lengths = np.diff(table.word_starts)
-    keep = table.text != UNREAD
-    order = table.id, table.room, table.ts, table.text
-    keep[beyond_share(table.user, table.ts, order, lengths, keep, table.record)] = False
-    return np.asarray(keep)
-
-
 def capped_in(table: Table) -> Capped:
-    keep, lengths = within_caps(table), np.diff(table.word_starts)
+    keep, lengths = table.within_caps, np.diff(table.word_starts)
     messages, left_out, shortened = (
         np.bincount(user, minlength=len(table.names))
         for user in (table.user, table.user[~keep], table.user[keep & (lengths == MOST_KEYWORDS)])

@@ -14,7 +14,6 @@ from shoal.arrays.runs import blocks, distinct, firsts, merge_rows, ranges, runs
 from shoal.collectives.keyed_sum import Ask, narrowed
 from shoal.collectives.team import Team, add
 from shoal.detector.index.bins import BIN_BITS, Bins, Ticks
-from shoal.detector.index.loud import within_caps
 from shoal.native import spans
 from shoal.records.keywords import ADDRESS
 from shoal.records.question import Question
@@ -76,7 +75,7 @@ class LeftOut:
 
     @classmethod
     def of(cls, table: Table) -> "LeftOut":
-        return cls(table, _tokens(table, np.arange(len(table)))[0])
+        return cls(table, _tokens(table, np.arange(len(table)), np.diff(table.word_starts))[0])
 
     def said(self, words: Array, members: list[str]) -> Array:
         """2 x (words + 1): the members' messages and everyone's, with each word and then in all."""
@@ -100,6 +99,7 @@ class Index:
     make a group. `activity` is a user's messages, and `volume` their words in messages of mean length. `draw`, in
     [0, 1), depends only on their name.
     `uses` is the team's messages with each of this seat's sorted `words`, whose tokens lie between `starts`.
+    `row` is a message's row in the `table`, which also has the rows that were `left_out`.
     """
 
     table: Table
@@ -127,15 +127,15 @@ class Index:
     def of(cls, table: Table, question: Question, team: Team) -> "Index":
         if len(table) >> MESSAGE_BITS:
             raise ValueError(f"One node can analyze {1 << MESSAGE_BITS} messages at once. Ask for a shorter range.")
-        keep = within_caps(table)
-        table, left_out = table.take(keep), LeftOut.of(table.take(np.flatnonzero(~keep)))
-        lengths = np.diff(table.word_starts).astype(np.int32)
-        activity = np.bincount(table.user, minlength=len(table.names)).astype(np.int32)
+        keep = table.within_caps
+        left_out = LeftOut.of(table.take(np.flatnonzero(~keep)))
+        lengths = np.diff(table.word_starts).astype(np.int32) * keep
+        activity = np.bincount(table.user.compress(keep), minlength=len(table.names)).astype(np.int32)
         user_words = np.bincount(table.user, lengths, len(table.names))
-        bins, totals = _agree(table, _words_by_activity(activity, user_words), question, team)
-        row, bin_, in_room = _ordered(table, bins)
+        bins, totals = _agree(table.ts.compress(keep), activity, user_words, question, team)
+        row, bin_, in_room = _ordered(table, keep, bins)
         user, room, length = table.user.take(row), table.room.take(row), lengths.take(row)
-        tokens, starts = _tokens(table, row)
+        tokens, starts = _tokens(table, row, lengths)
         said = Ask(key_of(tokens.take(starts[:-1])), narrowed(np.diff(starts)), _as_count)
         asks = _room_sizes(room, in_room), said, _copies(table.text.take(row), user, length)
         rooms, uses, copied = team.ask(*asks, in_all=totals.messages)
@@ -205,12 +205,12 @@ def _words_by_activity(activity: Array, words: Array) -> Array:
     return np.bincount(np.frexp(activity - 1)[1], words, MESSAGE_BITS + 1).astype(np.int64)
 
 
-def _agree(table: Table, by_activity: Array, question: Question, team: Team) -> tuple[Bins, Totals]:
+def _agree(ts: Array, activity: Array, user_words: Array, question: Question, team: Team) -> tuple[Bins, Totals]:
     def merge(parts: list[tuple[Ticks, int, Array, int]]) -> tuple[Ticks, int, Array, int]:
         ticks, users, words, most = zip(*parts, strict=True)
         return merge_rows(ticks), sum(users), add(list(words)), max(most)
 
-    own = Bins.ticks(table.ts, question), len(table.names), by_activity, len(table.words)
+    own = Bins.ticks(ts, question), len(activity), _words_by_activity(activity, user_words), int(user_words.sum())
     ticks, users, words, most = team.agree(own, merge)
     bins = Bins(*Bins.widened(ticks, question))
     messages, quiet = int(bins.messages.sum()), 1 << int((np.cumsum(words)[1:] <= QUIET_WORDS).sum())
@@ -218,20 +218,21 @@ def _agree(table: Table, by_activity: Array, question: Question, team: Team) -> 
     return bins, Totals(users, messages, length, most // TOKENS_AT_ONCE + 1, quiet)
 
 
-def _ordered(table: Table, bins: Bins) -> tuple[Array, Array, Array]:
-    """Rows by user, room and bin; their bins; and the length of each user's run in each room."""
-    bin_ = bins.of(table.ts)
-    room_bits = 64 - MESSAGE_BITS - BIN_BITS
-    key = table.user.astype(np.uint64) << np.uint64(room_bits) | table.room >> np.uint64(64 - room_bits)
-    row = np.argsort(key << np.uint64(BIN_BITS) | bin_)
-    return row.astype(np.int32), bin_.take(row), runs(key.take(row))[1].astype(np.int32)
+def _ordered(table: Table, keep: Array, bins: Bins) -> tuple[Array, Array, Array]:
+    """The rows to keep, by user, room and bin; their bins; and the length of each user's run in each room."""
+    rows, room_bits = np.flatnonzero(keep), 64 - MESSAGE_BITS - BIN_BITS
+    bin_ = bins.of(table.ts.take(rows))
+    key = table.user.take(rows).astype(np.uint64) << np.uint64(room_bits)
+    key |= table.room.take(rows) >> np.uint64(64 - room_bits)
+    order = np.argsort(key << np.uint64(BIN_BITS) | bin_)
+    return rows.take(order).astype(np.int32), bin_.take(order), runs(key.take(order))[1].astype(np.int32)
 
 
-def _tokens(table: Table, row: Array) -> tuple[Array, Array]:
-    """The sorted tokens; and where each word's start, and the last one's end."""
-    number = np.empty(len(row), np.uint64)
+def _tokens(table: Table, row: Array, lengths: Array) -> tuple[Array, Array]:
+    """The sorted tokens; and where each word's start, and the last one's end. Other rows' `lengths` must be 0."""
+    number = np.zeros(len(table), np.uint64)
     number[row] = np.arange(len(row), dtype=np.uint64)
-    tokens = _numbered(table, table.word_starts[:-1], np.diff(table.word_starts), number)
+    tokens = _numbered(table, table.word_starts[:-1], lengths.astype(np.int64), number)
     tokens.sort()
     count, starts_of_words = 0, []
     for at in blocks(tokens, MESSAGE_BITS):
