@@ -25,7 +25,7 @@ LOOK_EVERY_S = 1.0
 TURN_S = 10.0  # longer than etcd takes to stop and start
 
 
-class Revocations:
+class EtcdRevocations:
     """etcd reads its list at each handshake, but never looks again at a connection that is open.
 
     So when the list has grown, the members take turns to start again. Nor does etcd check the members that it calls,

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, etcd_argv, etcd_program
 from shoal.deploy.etcd_peers import TROUBLE, Peers, reporting
-from shoal.deploy.etcd_revocations import Revocations
+from shoal.deploy.etcd_revocations import EtcdRevocations
 from shoal.deploy.etcd_space import Space
 from shoal.ledger.etcd.restart import Report, Step, Waiting, all_blank, without_quorum
 from shoal.ledger.etcd.wal import log_position
@@ -62,7 +62,7 @@ class Supervisor:
         self._state = Waiting(None)
         self._said = ""
         self._space = Space(config, peers)
-        self._revocations = Revocations(config, peers)
+        self._revocations = EtcdRevocations(config, peers)
 
     async def supervise(self) -> None:
         await first_done(self._keep_running(), self._revocations.follow())

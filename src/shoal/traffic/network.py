@@ -14,7 +14,7 @@ from shoal.traffic.chance import About, Bits, Chance, Ints, Mask, happens, mix, 
 from shoal.traffic.population import Population
 from shoal.traffic.scenario import OUTAGES, Scenario
 from shoal.traffic.script import Script
-from shoal.traffic.spelling import Posts, Texts
+from shoal.traffic.spelling import Posts, TokenizedTexts
 from shoal.traffic.styles import PERIOD_S
 from shoal.traffic.weather import Spell, Split, Weather
 
@@ -103,12 +103,12 @@ class Network:
             parts.append(self._aliases(spell.split, spell.split.start if opening else spell.start, spell.end, cohorts))
         return Records(*(np.concatenate(column) for column in zip(*parts, strict=True)))
 
-    def _messages(self, posts: Posts, texts: Texts, spell: Spell) -> Records:
+    def _messages(self, posts: Posts, texts: TokenizedTexts, spell: Spell) -> Records:
         lines = witnessed = np.array(spelling.open_lines(posts, texts), object)
         if spell.split and spell.has_renames:
             renames = spell.split.renames(posts.user, posts.ms)
             rows = np.flatnonzero(renames)
-            theirs = Texts(texts.lengths[rows], texts.tokens[np.repeat(renames > 0, texts.lengths)])
+            theirs = TokenizedTexts(texts.lengths[rows], texts.tokens[np.repeat(renames > 0, texts.lengths)])
             witnessed = lines.copy()
             witnessed[rows] = np.array(spelling.open_lines(posts.take(rows), theirs, renames[rows]), object)
         return Records(posts.key, posts.ms, posts.user % self.people.cohorts, lines, witnessed)

@@ -41,7 +41,7 @@ class Posts(NamedTuple):
         return Posts(self.key[rows], self.ms[rows], self.user[rows], self.room[rows])
 
 
-class Texts(NamedTuple):
+class TokenizedTexts(NamedTuple):
     """Each message's number of tokens (at least 1), and all the tokens end to end."""
 
     lengths: Ints
@@ -112,7 +112,7 @@ def room_names(rooms: Ints) -> list[str]:
     return [f"#{word}" for word in words(_room(rooms))]
 
 
-def open_lines(posts: Posts, texts: Texts, renames: Ints | int = 0) -> list[bytes]:
+def open_lines(posts: Posts, texts: TokenizedTexts, renames: Ints | int = 0) -> list[bytes]:
     """Each message as a JSON object that lacks its closing brace, so that a relay can add its own name."""
     if not len(posts.key):
         return []

@@ -6,7 +6,7 @@ import numpy as np
 
 from shoal.traffic.chance import About, Bits, Chance, Ints, below, happens, mix, pair, quarter, runs
 from shoal.traffic.population import Population
-from shoal.traffic.spelling import CHEERS, COMMON, FIRST_CHEER, VOCABULARY, Posts, Texts, mention
+from shoal.traffic.spelling import CHEERS, COMMON, FIRST_CHEER, VOCABULARY, Posts, TokenizedTexts, mention
 
 LENGTH = NormalDist(1.94, 0.97)  # of the logarithm of a message's words
 LONGEST = 60
@@ -59,7 +59,7 @@ def _pick_words(bits: Bits, content_only: Ints) -> Ints:
     return ranks
 
 
-def chat(posts: Posts, people: Population, chance: Chance) -> Texts:
+def chat(posts: Posts, people: Population, chance: Chance) -> TokenizedTexts:
     """Ordinary text for each post."""
     seed = posts.key.copy()
     is_bot = people.is_bot[posts.user]
@@ -83,7 +83,7 @@ def chat(posts: Posts, people: Population, chance: Chance) -> Texts:
     partners = _partners(posts.take(replies), people, chance)
     others = partners != posts.user[replies]
     tokens[firsts[replies[others]]] = mention(partners[others])
-    return Texts(lengths, tokens)
+    return TokenizedTexts(lengths, tokens)
 
 
 def _contexts(posts: Posts, chance: Chance) -> Ints:
@@ -104,7 +104,7 @@ def _partners(posts: Posts, people: Population, chance: Chance) -> Ints:
     return people.speakers(posts.room, chance.bits(About.PARTNER, pair(posts.user, talk)))
 
 
-def with_keywords(posts: Posts, ordinary: Texts, filler: Ints, keywords: Ints) -> Texts:
+def with_keywords(posts: Posts, ordinary: TokenizedTexts, filler: Ints, keywords: Ints) -> TokenizedTexts:
     """Scatters each row of `keywords` (-1 is none) among the first `filler` words of the post's ordinary text.
 
     With no filler the keywords keep their order. A message addresses one person at most, and at its start.
@@ -118,4 +118,4 @@ def with_keywords(posts: Posts, ordinary: Texts, filler: Ints, keywords: Ints) -
     place = np.concatenate([place[kept], keyword_place + LONGEST])
     order = np.where(filler[row] > 0, quarter(mix(posts.key.view(np.int64)[row] + place), 0), place)
     order[tokens >= VOCABULARY] = -1
-    return Texts(np.bincount(row, minlength=len(filler)), tokens[np.lexsort((order, row))])
+    return TokenizedTexts(np.bincount(row, minlength=len(filler)), tokens[np.lexsort((order, row))])

@@ -10,7 +10,17 @@ from shoal.arrays.runs import counts_of, distinct, firsts, ranges, runs
 from shoal.detector.confirm.manner import Manner, site_of
 from shoal.detector.confirm.match import FIXED_POINT, Matches, id_of
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
-from shoal.detector.confirm.tally import MOST_ACTS, TRAIT_WORDS, History, Rows, Sums, Tallies, keys_of, no_rows, rows_of
+from shoal.detector.confirm.tally import (
+    MOST_ACTS,
+    TRAIT_WORDS,
+    Rows,
+    Sums,
+    Surroundings,
+    Tallies,
+    keys_of,
+    no_rows,
+    rows_of,
+)
 from shoal.detector.index.bins import BIN_BITS
 from shoal.detector.index.tokens import WORD_BITS, Index, message_of, word_of
 from shoal.detector.screen.entries import Entries
@@ -45,7 +55,7 @@ class Counter:
         read = self._read(message, starts) if judging else np.zeros((len(starts), len(Manner._fields) + 1), np.int64)
         manner, site = read[:, :-1], read[:, -1]
         length = np.minimum(index.length[message], _LONGEST_ACT)
-        history = self._history(message, starts) if judging else np.zeros((len(History._fields), len(starts)))
+        history = self._history(message, starts) if judging else np.zeros((len(Surroundings._fields), len(starts)))
         of_token = candidate[message_of(tokens)]
         sample = [
             (candidate[starts], None),
@@ -70,7 +80,7 @@ class Counter:
         )
 
     def _numbers(self, matches: Matches, of_sample: list[Array]) -> Rows:
-        """The `Sums`, the `Manner`, the `History`, and members by acts, members by bin and acts by bin."""
+        """The `Sums`, the `Manner`, the `Surroundings`, and members by acts, members by bin and acts by bin."""
         index, candidates, (candidate, message) = self._index, len(matches.evidence), matches[:2]
         user, bin_ = index.user[message], index.bin[message]
         pair = candidate << 32 | user
@@ -101,7 +111,7 @@ class Counter:
             total(of_member, index.draw[user[starts]] * (1 << _DRAW_BITS)),
             *of_sample,
         ]
-        assert len(sums) == len(Sums._fields) + len(Manner._fields) + len(History._fields)
+        assert len(sums) == len(Sums._fields) + len(Manner._fields) + len(Surroundings._fields)
         tables = [
             table(of_member, np.minimum(acts, MOST_ACTS - 1), MOST_ACTS),
             table(occasions >> 32 + BIN_BITS, occasions & (1 << BIN_BITS) - 1, len(index.bins)),
@@ -121,7 +131,7 @@ class Counter:
         return read.reshape(len(rows), len(Manner._fields) + 1)[place]
 
     def _history(self, message: Array, starts: Array) -> Array:
-        """A row for each field of `History`, and a column for each member."""
+        """A row for each field of `Surroundings`, and a column for each member."""
         index, user = self._index, self._index.user[message[starts]]
         activity = index.activity[user]
         said, own = ranges(np.searchsorted(index.user, user), activity), np.cumsum(activity) - activity

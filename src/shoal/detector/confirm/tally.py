@@ -48,7 +48,7 @@ class Sums(NamedTuple):
     sampled_one_offs: int
 
 
-class History(NamedTuple):
+class Surroundings(NamedTuple):
     """What the sampled members said beside their acts: how many spoke `before` their first and `after` their last,
     their `others` messages, and how many of those are `scripted`: copies, or mostly words that the screen kept.
     """
@@ -142,7 +142,7 @@ class Tally:
     candidate: int
     sums: Sums
     manner: Manner
-    history: History
+    history: Surroundings
     by_acts: Array
     by_bin: Array
     acts_by_bin: Array
@@ -192,7 +192,7 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
     candidates = (keys >> np.uint64(ID_BITS)).astype(np.int64)
     ordered = tallies._replace(traits=tallies.traits[np.lexsort(tallies.traits.T[::-1])])
     bins = signatures.rates.shape[1]
-    ends = np.cumsum([len(Sums._fields), len(Manner._fields), len(History._fields), MOST_ACTS, bins])
+    ends = np.cumsum([len(Sums._fields), len(Manner._fields), len(Surroundings._fields), MOST_ACTS, bins])
     words = signatures.each_words()
     parts = ordered.split(np.append(candidates, candidates[-1] + 1))
     return [
@@ -200,7 +200,7 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
             at,
             Sums(*sums.tolist()),
             Manner(*manner.tolist()),
-            History(*history.tolist()),
+            Surroundings(*history.tolist()),
             by_acts,
             by_bin,
             acts_by_bin,

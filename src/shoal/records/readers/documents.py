@@ -84,10 +84,10 @@ def _arrays(converter: Converter, head: bytes, file: "_Rejoined") -> Iterator[tu
     elif _starts_with_message(head, converter.layout):
         yield None, ijson.items(file, "", multiple_values=True)
     else:
-        yield from _Walk(converter, ijson.parse(file, multiple_values=True)).arrays()
+        yield from _Traversal(converter, ijson.parse(file, multiple_values=True)).arrays()
 
 
-class _Walk:
+class _Traversal:
     """Finds the arrays of messages in an object: those with a usual name, and any other that starts with a message."""
 
     def __init__(self, converter: Converter, events: Iterator[Event]) -> None:

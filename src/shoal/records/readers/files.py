@@ -16,7 +16,7 @@ from shoal.records.readers.chunk import BadFile, Chunk
 from shoal.records.readers.diagnosis import HOPELESS_FILE, HOPELESS_PIPE, diagnosed
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
-from shoal.records.readers.overlaps import Overlaps
+from shoal.records.readers.overlaps import FileOverlaps
 from shoal.records.readers.remarks import OnNote, Remarks
 from shoal.records.readers.rows import Converter
 from shoal.records.receipt import RejectedLine
@@ -52,7 +52,7 @@ class Inputs:
     ) -> None:
         names = {"-": "standard input", **(names or {})}
         self._remarks, self._size_bytes = Remarks(on_note), size_bytes
-        self._overlaps = Overlaps() if len(set(paths)) > 1 else None
+        self._overlaps = FileOverlaps() if len(set(paths)) > 1 else None
         self.converters = list[tuple[str, Converter]]()
         unread = set(paths)
         for path in paths:

@@ -41,7 +41,7 @@ class _File:
         return len(shared) >= SAME_ROOM * texts
 
 
-class Overlaps:
+class FileOverlaps:
     """Each row goes out at once, and its equals in other files merge with it. `further` then makes up for those."""
 
     def __init__(self) -> None:

@@ -14,7 +14,7 @@ from shoal.records.parse import NOT_UTF8
 from shoal.records.readers.cells import name_cell, time_cell
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.layout import DayOrder, Layout, Places, plain
-from shoal.records.readers.overlaps import Overlaps, made_id
+from shoal.records.readers.overlaps import FileOverlaps, made_id
 from shoal.records.readers.paths import room_in
 from shoal.records.readers.remarks import Remarks
 from shoal.records.receipt import RejectedLine
@@ -35,7 +35,7 @@ class Converter:
     """
 
     def __init__(
-        self, source: str, layout: Layout, size_bytes: int, remarks: Remarks, overlaps: Overlaps | None = None
+        self, source: str, layout: Layout, size_bytes: int, remarks: Remarks, overlaps: FileOverlaps | None = None
     ) -> None:
         self.source, self.layout, self.remarks, self._overlaps = source, layout, remarks, overlaps
         self.has_ids = self.has_rooms = False
