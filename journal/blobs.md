@@ -48,7 +48,7 @@ The pyarrow figures leave out making its array from the wire's bytes.
   - Milliseconds still call Python for each line, and cost 632 ns.
 - **The parser keeps the GIL.** It runs on the event loop, for a millisecond or two at a time. Getting the GIL back from
   an analysis thread can take five. Sorting and framing a window release it.
-- **XXH3 is written out**, in 140 lines, since the Python package ships no header. A test holds it to the package's.
+- **XXH3 was written out**, in 140 lines, since the Python package ships no header. [The package now provides it](native-modules.md).
 
 ## What was left was convoys
 

@@ -21,7 +21,7 @@ Relays that stamp one rename with their own clocks would each free the name, and
 new holder. So an alias that repeats within a second is one event.
 
 Two renames at one instant, a to b and b to c, give the same records as b leaving for c while a takes b. They are read as
-the second, since splitting one person is less harmful than joining two.
+the second, since splitting one person is less harmful than joining two. [A later rule](quick-renames.md) tells most apart.
 
 ## Folding
 
