@@ -6,7 +6,7 @@ The C had grown to 3,335 lines in 17 modules. It held the screen's rules and thr
 XXH3 was written out a second time. Several modules had never been measured against numpy. We wanted the rules in Python, no module
 that saves under 2%, at most 2,400 lines, and a refresh and ingest within 5% of their speed.
 
-Ten modules and 2,756 lines are left, each with its reason below. Results are unchanged, and so is ingest. **A seat's analysis needs 4% to
+Twelve modules and 2,756 lines are left, each with its reason below. Results are unchanged, and so is ingest. **A seat's analysis needs 4% to
 12% more CPU, so we missed the 5%.**
 
 ## The analysis
@@ -52,7 +52,7 @@ cuts a blob into records, which flatters it. Six nodes at 30,000 sightings a sec
 
 `blobs`, `columns` and `keywords` work on the last window after it closes, while the refresh waits. The large seat's last window has 310,000
 messages, so by multiplication the first two save it 0.27 s and 0.22 s, against 2.4 s of analysis. `keywords` (697 lines) makes a table
-[five times as quick or more](keywords.md). Shared headers are the other 201 lines.
+[about five times as quick](keywords.md). Shared headers are the other 201 lines.
 
 ## The screen's rules
 
