@@ -71,7 +71,7 @@ def main() -> None:
         its_tables = [table for window, table in tables.items() if window.lane == team.seat]
         its_aliases = [alias for alias in aliases if team.seat_of(stable_hash(alias.user)) == team.seat]
         people = counted(
-            its_tables, its_aliases, QUESTION, SETTINGS.alias_life_s, team, Nearby(since, QUESTION.end, earlier)
+            its_tables, its_aliases, QUESTION, SETTINGS.alias_life, team, Nearby(since, QUESTION.end, earlier)
         )
         return people.messages, people.counted_earlier
 

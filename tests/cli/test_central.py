@@ -34,7 +34,7 @@ def test_any_span_fits_a_few_windows_and_takes_every_record(first, length):
     assert len(settings.slots(start, end)) <= MOST_SLOTS
     assert settings.clock == start
     assert settings.retain_s > end - start
-    assert settings.alias_life_s == 86_400
+    assert settings.alias_life == (86_400, ())
 
 
 def test_no_records_give_an_empty_result(tmp_path):

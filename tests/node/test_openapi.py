@@ -47,6 +47,7 @@ def examples(cluster):
         "listSeals": (span, None),
         "readBackupSeals": (f"?lane=0&closed={END // 150}", None),
         "readObject": (f"?holders={','.join(window['holders'])}", None),
+        "changeSettings": ("", {"retain_s": 90_000}),
         "moveClock": ("", {"now": END + 903}),
         "addNode": ("", {"name": "n3", "url": cluster.url("n3")}),
     }

@@ -39,6 +39,7 @@ def run_seed(seed, variant, story):
         "seals": len(history.seals),
         "results": len(history.results),
         "reissues": len(history.results) - len(history.newest),
+        "changes of settings": history.changes_of_settings,
         "outages": len(history.page.outages),
         "queries that read open windows": history.open_queries,
         "failures": sum(bool(pointer.failure) for pointer in history.pointers.values()),

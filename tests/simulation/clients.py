@@ -72,9 +72,22 @@ class Clients:
                 return
             await asyncio.sleep(random.uniform(0, 3))
 
+    def _retain_s(self):
+        """The one that applies, or one that did or will."""
+        changes = self._promises.history.timetable.changes
+        return (self._random.choice(changes[-3:]) if changes[1:] else changes[0])[1].retain_s
+
+    async def look_far_back_once(self):
+        """A query from about as long ago as the cluster retains."""
+        random = self._random
+        if nodes := self._world.ready():
+            start = int(self.now() - min(self._retain_s(), LONGEST_BACKLOG_S) * random.uniform(0.5, 1.2))
+            end = random.randint(start + 1, max(int(self.now()), start + 1))
+            await self.query(random.choice(nodes), start, end, random.random() < 0.5)
+
     async def backlog_once(self):
         """What a relay has kept through an outage: some of it about as old as the cluster retains, or older."""
-        random, oldest_s = self._random, min(self._world.settings.retain_s, LONGEST_BACKLOG_S)
+        random, oldest_s = self._random, min(self._retain_s(), LONGEST_BACKLOG_S)
         ages_s = [oldest_s * random.choice([random.random(), random.uniform(0.8, 1.1)]) for _ in range(3)]
         if nodes := self._world.ready():
             await self.send(random.choice(nodes), [self.line(self.now() - age_s) for age_s in ages_s])

@@ -76,9 +76,8 @@ def _about_results(history, settings):
         start = slot * settings.window_s
         if history.head.done <= start:
             yield f"no refresh has passed slot {slot}"
-        if settings.horizon_s >= settings.every_s and not any(
-            0 < end - start <= settings.horizon_s for end in history.newest
-        ):
+        terms = history.timetable.at(start + 1)
+        if terms.horizon_s >= terms.every_s and not any(r.start <= start < r.end for r in history.newest.values()):
             yield f"no result covers slot {slot}"
     if history.head.failed:
         yield f"{history.head.failed} have not been made again"
@@ -86,7 +85,7 @@ def _about_results(history, settings):
         yield f"{UNCOUNTED}: {uncounted}"
     saved = set().union(*history.acknowledged.values())
     for result in history.newest.values():
-        if settings.slot(result.start) < history.page.floor + settings.slot(settings.horizon_s):
+        if settings.slot(result.start) < history.page.floor + settings.slot(result.end - result.start):
             continue
         if result.coverage.alias_gaps or any(window.state == "missing" for window in result.coverage.windows):
             yield f"version {result.version} has missing windows, and is the newest of its range"

@@ -9,6 +9,7 @@ import functools
 
 from shoal.runtime.tasks import PASSING
 from shoal.windows.placement import Roster
+from shoal.windows.retuning import NewTiming, retuned
 from shoal.windows.settings import CREW_SIZE, Member
 from tests.simulation.disk import Platter
 from tests.simulation.weather import Storm
@@ -244,6 +245,29 @@ class Faults:
                 Roster.joined_by, (each for each in newcomers if each.name not in _names(roster)), roster
             )
         )
+
+    async def retune(self):
+        """Any of the three settings, often so short that data expires, and at times while a change is pending."""
+        choice, window_s = self._random.choice, self._world.settings.window_s
+        every_s = window_s * choice([1, 2, 3, 5] if window_s > 2 else [2, 3, 4])
+        horizon_s = every_s * choice([1, 1, 2]) + window_s * choice([0, 0, 1])
+        retain_s = choice([horizon_s, horizon_s + 1, 3 * horizon_s, 100, 3600])
+        values = {"every_s": every_s, "horizon_s": horizon_s, "retain_s": retain_s}
+        asked = dict(self._random.sample(sorted(values.items()), choice([1, 2, 3, 3])))
+
+        def allowed(page):
+            try:
+                return retuned(page, NewTiming(**asked))
+            except ValueError:
+                return page
+
+        if nodes := self._world.ready():
+            if self._random.random() < 0.5:
+                await self._world.moment(choice(["calendar", "head"]), 5.0)
+            node = choice(self._world.ready() or nodes)
+            self._world.tell(f"retune {asked}")
+            self._promises.history.timetable.asked.add(tuple(asked.items()))
+            await self._world.ask(node, lambda: node.calendar.update(allowed))
 
     async def abandon(self, machine):
         """It is drained because it has died. It is not started again unless another fault makes that necessary."""

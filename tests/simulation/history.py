@@ -11,11 +11,12 @@ from shoal.records.record import Alias, Message, decode, encode
 from shoal.refresh.archive.entries import Head, Published
 from shoal.refresh.result import Result
 from shoal.windows.seal.contents import unpack
+from tests.simulation.timetable import Timetable
 
 
 class History:
     def __init__(self, settings):
-        self.settings = settings
+        self.settings, self.timetable = settings, Timetable(settings)
         self.page, self.roster, self.head = None, None, Head()
         self.opened = set()  # slots, kept after the calendar forgets them
         self.seals, self.pointers = {}, {}  # by window, and by version
@@ -24,7 +25,7 @@ class History:
         self.synced = defaultdict(set)  # the names of those who ever synced a (window, record), or a digest
         self.acknowledged = defaultdict(set)  # the records of each window
         self.receipted = set()  # the records that a client was told are saved
-        self.open_queries = 0
+        self.open_queries = self.changes_of_settings = 0
         self.up_at = []  # each second at which the machines and the weather let the cluster run
         self._contents = {}
 
@@ -49,7 +50,7 @@ class History:
 
     def countable(self, records, start, end):
         """The labels of those records that a result over the range should count."""
-        records, earliest = list(map(decode, records)), start - self.settings.alias_life_s
+        records, earliest = list(map(decode, records)), self.timetable.aliases_from(start)
         return {each.id for each in records if isinstance(each, Message) and start <= each.ts < end} | {
             each.same_as for each in records if isinstance(each, Alias) and earliest <= each.ts < end
         }
@@ -63,7 +64,7 @@ class History:
             for each in messages
             if isinstance(each, Message)
             and settings.slot(each.ts) < before_slot
-            and (each.ts // settings.every_s + 1) * settings.every_s - settings.horizon_s <= each.ts
+            and self.timetable.is_in_a_range(each.ts)
         }
         return sorted(due.difference(*map(counted_in, self.newest.values())))
 

@@ -78,7 +78,7 @@ class Node(Process):
 
     async def _count(self, job):
         """`other_names` carries what was counted, for the checker."""
-        settings, start, end = self.calendar.settings, job.question.start, job.question.end
+        start, end = job.question.start, job.question.end
         scope, load = job.looking_back(self.calendar.page).scope, self._load
         drafts = job.kind == "refresh"
         await self._reader.until_readable(scope, drafts)
@@ -87,9 +87,10 @@ class Node(Process):
         messages = [decode(record) for lane in lanes for part in lane.parts for record in part]
         messages += [decode(record) for lane in lanes for late in lane.late for record in late.messages]
         aliases = [alias for lane in lanes for alias in lane.aliases]
+        oldest = self.calendar.settings.alias_life.oldest_at(start)
         counted = {
             "messages": sorted({message.id for message in messages if start <= message.ts < end}),
-            "aliases": sorted({alias.same_as for alias in aliases if start - settings.alias_life_s <= alias.ts < end}),
+            "aliases": sorted({alias.same_as for alias in aliases if oldest <= alias.ts < end}),
         }
         windows = sorted((window for lane in lanes for window in lane.windows), key=lambda w: (w.start, w.lane))
         gaps = sorted(gap for lane in lanes for gap in lane.alias_gaps)
@@ -110,6 +111,6 @@ class Node(Process):
             fit=0.0,
             groups=[],
             other_names=counted,
-            coverage=Coverage(windows, [], gaps),
+            coverage=Coverage(windows, [], gaps, scope.since),
             signature=signature,
         )

@@ -14,6 +14,7 @@ from shoal.windows.save.owner import Save
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
 from tests.simulation.history import History, counted_in
+from tests.simulation.timetable import Terms
 
 NOT_IN_SEAL = "an acknowledged record is not in its seal"
 ASTRAY = "a record was acknowledged in another lane than its name's"
@@ -28,6 +29,8 @@ FAILED = "a range was published as failed, though fewer than two nodes had"
 WENT_BACK = "something went back"
 INVENTED = "the cluster is said to have been down while it ran"
 NOTICED_WITHIN_S = 8  # an outage is listed from the last heartbeat before it, to the first one after
+RETUNED = "the settings changed for the past, or to what nobody asked for"
+MISTIMED = "a range does not have the settings of its time"
 UNSEALED = "an unsealed window was answered for"
 
 
@@ -144,7 +147,9 @@ class Promises:
         history, before = self.history, self.history.page or page
         opened = set(page.opened_in(page.alias_floor, 1 << 62))
         self._check(page.closed >= before.closed and page.floor >= before.floor, WENT_BACK, page)
-        kept_from = history.head.done - self._settings.retain_s - self._settings.horizon_s
+        self._check_settings(before, page)
+        kept_from = history.timetable.kept_from(history.head.done)
+        kept_from -= history.timetable.at(kept_from + 1).horizon_s
         self._check(page.floor <= max(before.floor, self._settings.slot(kept_from)), FORGOT_EARLY, page, history.head)
         self._check(all(slot > before.closed for slot in opened - history.opened), WENT_BACK, "a closed slot opened")
         for slot in before.opened_in(page.alias_floor, 1 << 62):
@@ -160,6 +165,25 @@ class Promises:
             self._check(history.was_up_between(outage.start, outage.end) <= most_s, INVENTED, outage)
         history.page = page
         history.opened |= opened
+
+    def _check_settings(self, before, page):
+        """Only the time of a change is taken from the calendar, and no range may have begun that ends after it."""
+        was, now, timetable = before.settings, page.settings, self.history.timetable
+        terms = Terms(now.every_s, now.horizon_s, now.retain_s)
+        if terms == (was.every_s, was.horizon_s, was.retain_s):
+            return self._check(now.earlier_timings == was.earlier_timings, RETUNED, now)
+        begun, known = (before.closed + 2) * now.window_s, dict(timetable.changes)
+        after = now.earlier_timings[-1].until if now.earlier_timings else None
+        if after is None or known.get(after) == terms:  # a change that was still to come is called off
+            kept = [each for each in timetable.changes if each[0] < begun or (after and each[0] <= after)]
+        else:
+            standing = {each.until for each in now.earlier_timings[:-1]}
+            kept = [*(each for each in timetable.changes if each[0] < begun or each[0] in standing), (after, terms)]
+            self._check(after >= begun, RETUNED, now)
+        timetable.changes = kept
+        self.history.changes_of_settings += 1
+        self._check(kept[-1][1] == terms and all(timetable.is_end(time) for time, _ in kept[1:]), RETUNED, now, kept)
+        return self._check(any(all(getattr(terms, k) == v for k, v in each) for each in timetable.asked), RETUNED, now)
 
     def _has_waited(self):
         """For nodes to come back, as long as the floor ever does."""
@@ -204,6 +228,10 @@ class Promises:
         history = self.history
         self._check(result.version == len(history.results) + 1, WENT_BACK, "version", result.version)
         self._check(not result.coverage.open_windows, UNSEALED, "version", result.version)
+        horizon_s = history.timetable.at(result.end).horizon_s
+        is_timed = history.timetable.is_end(result.end) and result.start == result.end - horizon_s
+        self._check(is_timed, MISTIMED, result.start, result.end, history.timetable.changes)
+        self._check(result.failure or result.since == result.start - horizon_s, FORGOT_EARLY, "version", result.version)
         if result.failure:
             by_deaths = "went down" in result.failure and len(self.faulty) > 1
             self._check(self.may_fail or by_deaths, FAILED, result.failure)
@@ -226,6 +254,9 @@ class Promises:
         """`allow_missing` asks for whatever the node can reach, which may be little if its own links have failed."""
         self._check_coverage(result, may_miss=len(self.faulty) > 1 or (allow_missing and node.name in self.unlinked))
         self._check(allow_missing or not result.coverage.missing, UNSEALED, result.coverage.missing)
+        timetable = self.history.timetable
+        horizon_s = min(timetable.at(time).horizon_s for time in range(result.start + 1, result.end + 1))
+        self._check(result.since <= result.start - horizon_s, FORGOT_EARLY, "a query", result.start, result.since)
         unread = result.coverage.unread_windows(self._settings)
         saved = set().union(*(records for window, records in acknowledged_before.items() if window not in unread))
         omitted = self.history.countable(saved, result.start, result.end) - counted_in(result)
@@ -250,7 +281,8 @@ class Promises:
         history, settings = self.history, self._settings
         slots, name = settings.slots(result.start, result.read_through), (result.version, result.start, result.end)
         listed = [Window(each.lane, settings.slot(each.start)) for each in result.coverage.windows]
-        in_full = listed_in_full(result.start, result.end, result.read_through, settings)
+        terms = history.timetable.at(result.end)
+        in_full = listed_in_full(result.start, result.end, result.read_through, replace(settings, **terms._asdict()))
         expected = set(history.page.settings.windows_in(in_full))
         self._check(
             sorted(listed) == sorted(expected.union(listed))

@@ -13,6 +13,7 @@ from tests.simulation.faults import Faults
 from tests.simulation.world import EPOCH, World
 
 FIRST_LARGE_SEED = 1_000_000
+FIRST_RETUNED_SEED = 500_000  # in each million, seeds from here on also change the settings
 
 
 def world_for(seed):
@@ -34,7 +35,9 @@ def world_for(seed):
     if seed >= FIRST_LARGE_SEED:  # with full rows, with a short one, or one node away from having rows at all
         nodes = DIRECT_UP_TO + random.choice([0, 1, 1, 2, 4, 5, 10])
         settings = replace(settings, lanes=random.choice([7, 12, nodes]))
-    return World(seed, settings, nodes, analysis_s)
+    world = World(seed, settings, nodes, analysis_s)
+    world.is_retuned = seed % FIRST_LARGE_SEED >= FIRST_RETUNED_SEED
+    return world
 
 
 async def _keep_starting(world, work, mean_gap_s, for_s):
@@ -54,6 +57,13 @@ async def _one_after_another(world, for_s):
         await recover(world)
 
 
+def _retunings(world, clients, for_s):
+    if world.is_retuned:
+        yield _keep_starting(world, Faults(world, alone=False).retune, world.random.choice([3, 8, 15]), for_s)
+        yield _keep_starting(world, clients.look_far_back_once, 2, for_s + 5)
+        yield _keep_starting(world, clients.backlog_once, 2, for_s + 5)
+
+
 async def _drive_clock(world, clients):
     while True:
         await asyncio.sleep(1)
@@ -65,7 +75,7 @@ async def play(world):
     crowd = max(1, len(world.founders) // 4)  # so that several senders meet at a hub
     if world.settings.clock is not None:
         world.loop.outside.start(_drive_clock(world, clients))
-    for _ in range(random.choice([1, 1, 2])):
+    for _ in range(random.choice([1, 1, 2]) + world.is_retuned):
         whom, for_s = random.choices(["one node", "any nodes", "each in turn"], [3, 5, 2])[0], random.uniform(15, 45)
         world.tell(f"a round of faults, on {whom}")
         await asyncio.gather(
@@ -76,6 +86,7 @@ async def play(world):
             _keep_starting(world, clients.backlog_once, random.choice([5, 20]), for_s + 5),
             _keep_starting(world, clients.own_once, random.choice([0.3, 3]), for_s + 5),
             _keep_starting(world, clients.analyse_once, 1.5, for_s + 5),
+            *_retunings(world, clients, for_s),
         )
         if random.random() < 0.3:
             await Faults(world, alone=False).outage()

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from shoal.runtime import grid
-from tests.simulation.scenario import FIRST_LARGE_SEED, play, world_for
+from tests.simulation.scenario import FIRST_LARGE_SEED, FIRST_RETUNED_SEED, play, world_for
 
 SEEDS_A_TEST = 20
 LARGE_SEEDS_A_TEST = 4
@@ -35,6 +35,17 @@ def test_the_promises_hold_with_hubs(first):
         world.run(play)
         spread += world.answers["Spread"]
     assert spread > 50 * LARGE_SEEDS_A_TEST
+
+
+@pytest.mark.parametrize("first", range(FIRST_RETUNED_SEED, FIRST_RETUNED_SEED + 16, 4))
+def test_the_promises_hold_while_the_settings_change(first):
+    changes = 0
+    for seed in range(first, first + 4):
+        print("seed", seed)
+        world = world_for(seed)
+        world.run(play)
+        changes += world.promises.history.changes_of_settings
+    assert changes > 12
 
 
 def test_a_failed_reissue_of_a_range_that_has_not_changed_is_forgotten():

@@ -35,6 +35,7 @@ class World:
         self.promises = Promises(self)
         self.book.observers += [self.promises.ledger_changed, lambda key, _: self._happened(key.partition("/")[0])]
         self.machines, self.story, self.violation = {}, [], None
+        self.is_retuned = False
         self.answers = Counter()  # by the call's name
         self.abandoned, self._lives, self._waiting = set(), [], {}
         self.founders = [self.new_machine(f"n{number}").member for number in range(nodes)]

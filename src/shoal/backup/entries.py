@@ -59,7 +59,7 @@ def _page(backup: Backup, head: Head) -> Page:
     settings, kept_through = page.settings, page.closed
     if not backup.has_messages:
         if head.done:
-            page = page.forgetting_below(settings.slot(head.done + settings.every_s - 2 * settings.horizon_s))
+            page = page.forgetting_below(settings.floor_for(settings.end_after(head.done)))
         page, kept_through = replace(page, lost_before=page.closed + 1), page.alias_floor - 1
     outages, lost = (
         page.outages,

@@ -97,7 +97,7 @@ class Excerpts:
             settings, question = self._calendar.settings, Question(result.start, result.end, rooms)
             until = look_ahead(result.end, result.read_through, settings)
             nearby = Nearby(result.since, until, (), result.coverage.wrong_clocks, result.coverage.copies_elsewhere)
-            table = counted([Table.of(records)], aliases, question, settings.alias_life_s, Team.solo(), nearby).table
+            table = counted([Table.of(records)], aliases, question, settings.alias_life, Team.solo(), nearby).table
             return table.take(is_of(table, set(people)))
 
         return await asyncio.to_thread(count)
@@ -114,7 +114,7 @@ class Excerpts:
         last = calendar.settings.slot(result.read_through - 1)
         await calendar.require(lambda page: page.closed >= last, "the range is not closed")
         settings, unread = calendar.settings, defaultdict[int, list[int]](list)
-        by_lane = settings.names_by_lane(names, settings.slot(result.since - settings.alias_life_s))
+        by_lane = settings.names_by_lane(names, settings.first_alias_slot(result.since))
         for window in result.coverage.unread_windows(settings):
             unread[window.lane].append(window.slot)
 
@@ -155,7 +155,7 @@ class Excerpts:
     async def _seals_for(self, call: ReadNames) -> list[Seal]:
         scope = call.scope
         settings = self._calendar.settings
-        span = settings.slots(scope.since - settings.alias_life_s, scope.read_through)
+        span = settings.slots(settings.alias_life.oldest_at(scope.since), scope.read_through)
         await self._calendar.require(lambda page: page.closed >= span[-1], "the range is not closed")
         opened = self._calendar.settings.slots_with(call.lane, self._calendar.page.opened_in(span.start, span.stop))
         slots = sorted(set(opened).difference(call.unread))

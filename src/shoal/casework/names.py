@@ -42,7 +42,7 @@ class Names:
     async def people_behind(self, names: Set[str]) -> dict[str, set[Person]]:
         """For each folded name that is or was an alias, the other people who have held it."""
         page = await self._calendar.refresh()
-        window_s, life_s = page.settings.window_s, page.settings.alias_life_s
+        window_s, life = page.settings.window_s, page.settings.alias_life
         open_slots = OpenSlots(tuple(page.opened_in(page.closed + 1, sys.maxsize)), page.roster)
         closed_through, end = ((slot + 1) * window_s for slot in (page.closed, max((page.closed, *open_slots.slots))))
         scope = Scope(end, end, closed_through, min(closed_through, page.floor * window_s), open_slots)
@@ -51,7 +51,7 @@ class Names:
             asked |= further
             aliases += await self._aliases_of(further, scope)
             further = {alias.same_as for alias in aliases} - asked
-        known, asked_about = Aliases(aliases, life_s), [each for each in aliases if each.user in names]
+        known, asked_about = Aliases(aliases, life), [each for each in aliases if each.user in names]
         holders = known.people([*asked_about, *known.retakings(end)], Team.solo())
         people = defaultdict[str, set[Person]](set)
         for alias in asked_about:

@@ -51,7 +51,7 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
     windows = result.coverage.windows
     listed = sorted((window.start, window.lane) for window in windows)
     slots = listed_in_full(result.start, result.end, result.read_through, settings)
-    earliest = max(0, settings.slot(result.since - settings.alias_life_s) * settings.window_s)
+    earliest = max(0, settings.first_alias_slot(result.since) * settings.window_s)
     seals = await cluster.get("/v1/seals", list[SealedWindow], {"from": earliest, "to": result.read_through})
     owed = {(slot * settings.window_s, lane) for lane, slot in settings.windows_in(slots)}
     own = range(slots.start * settings.window_s, result.end)

@@ -101,7 +101,7 @@ def _counted(lanes: Sequence[list[Path]], scope: RecountScope, team: Team) -> Co
     wrong_clocks = team.agree(clocks.outvoted(stamps, scope.nearby.spans), clocks.joined)
     nearby = scope.nearby._replace(stubs=[lane.outside for lane in read], clocks=wrong_clocks)
     aliases = [alias for lane in read for alias in lane.aliases]
-    return counted([lane.table for lane in read], aliases, scope.question, scope.settings.alias_life_s, team, nearby)
+    return counted([lane.table for lane in read], aliases, scope.question, scope.settings.alias_life, team, nearby)
 
 
 class _Lane(NamedTuple):

@@ -49,7 +49,7 @@ def _examine(
     question: Question, settings: Settings, heard: list[Heard], stamps: list[Stamp], lanes: list[Lane], team: Team
 ) -> Result | None:
     tables, aliases = [lane.table.open() for lane in lanes], [alias for lane in lanes for alias in lane.aliases]
-    nearby = Nearby(look_back(question.start, settings), question.end)
+    nearby = Nearby(look_back(question.start, question.end, settings), question.end)
     windows = _windows(tables, aliases, settings, settings.slots(question.start, question.end), team)
     if not team.is_root:
         heard, stamps, windows = [], [], []

@@ -16,6 +16,7 @@ COMMANDS = {
     "init": "write the folders that run a cluster on real machines",
     "host": "run one machine's part of such a cluster",
     "nodes": "add, replace or drain a node",
+    "settings": "show the settings, or change the retention, period or horizon",
     "upgrade": "show each node's release, or finish an upgrade",
     "backup": "copy what cannot be recomputed from a running cluster",
     "restore": "write the folder of a new cluster from a backup",

@@ -57,7 +57,7 @@ def add_json(parser: argparse.ArgumentParser) -> None:
 
 
 def add_settings(parser: argparse.ArgumentParser) -> None:
-    group = parser.add_argument_group("settings, fixed when the cluster is made")
+    group = parser.add_argument_group("a new cluster's settings (`shoal settings` changes some later)")
 
     def add(field: str, kind: Any, metavar: str, meaning: str) -> None:
         group.add_argument(SETTING_FLAGS[field], dest=field, type=kind, metavar=metavar, help=meaning)

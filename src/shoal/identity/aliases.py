@@ -26,6 +26,7 @@ from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
 from shoal.identity.names import former_holder
+from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hashes
 
 # Most aliases are old and most chains short, so at first only the aliases that are asked about walk. A walk then gains
@@ -126,7 +127,7 @@ def contested(aliases: Iterable[Alias]) -> set[str]:
     return {name for name, _ in freed.intersection(given)}
 
 
-def _with_passings(history: list[Alias], spoken: Spoken, retain_s: int) -> list[Alias]:
+def _with_passings(history: list[Alias], spoken: Spoken, life: Lifetime) -> list[Alias]:
     """Where one person passed through the name, its freeing moves to just after they were given it."""
     instants, passed = [list(together) for _, together in groupby(history, _time_of)], list[Alias]()
     for now, after in zip(instants, [*instants[1:], []], strict=True):
@@ -134,7 +135,7 @@ def _with_passings(history: list[Alias], spoken: Spoken, retain_s: int) -> list[
         if len(now) == 2 and _frees(now[0]) and ts >= spoken.since:
             just_after = math.nextafter(ts, math.inf)
             is_held = (
-                (before and not _frees(before) and ts < before.ts + retain_s)
+                (before and not _frees(before) and ts < life.end_of(before.ts))
                 or (len(after) == 1 and _frees(after[0]))
                 or spoken.between(name, before.ts if before else -math.inf, ts)
                 or spoken.between(name, just_after, after[0].ts if after else math.inf)
@@ -146,10 +147,10 @@ def _with_passings(history: list[Alias], spoken: Spoken, retain_s: int) -> list[
 
 
 class Aliases:
-    """One seat's aliases. Each applies from its `ts` for `retain_s` seconds, or until its name's next one."""
+    """One seat's aliases. Each applies from its `ts` for its `life`, or until its name's next one."""
 
-    def __init__(self, aliases: Iterable[Alias], retain_s: int, spoken: Spoken = NOTHING_KNOWN) -> None:
-        self._retain_s = retain_s
+    def __init__(self, aliases: Iterable[Alias], life: Lifetime | int, spoken: Spoken = NOTHING_KNOWN) -> None:
+        self._life = Lifetime.of(life)
         self._by_name: dict[str, list[Alias]] = {}
         self._freed_at: dict[str, list[float]] = {}
         self._first_given: dict[Alias, float] = {}
@@ -157,7 +158,7 @@ class Aliases:
             self._by_name.setdefault(alias.user, []).append(alias)
         for name, some in self._by_name.items():
             if len(some) > 1 or _frees(some[0]):
-                some[:] = _with_passings(self._history(some), spoken, retain_s)
+                some[:] = _with_passings(self._history(some), spoken, self._life)
                 if times := [alias.ts for alias in some if _frees(alias)]:
                     self._freed_at[name] = [*times, math.inf]
                     some.append(Alias(name, math.inf, name))  # so that each of its holders has a freeing ahead
@@ -202,9 +203,10 @@ class Aliases:
         """
         begins = np.empty(len(aliases), np.complex128)  # these sort by real part, then imaginary
         begins.real, begins.imag = owners, np.fromiter(map(_time_of, aliases), np.float64, len(aliases))
+        ends = np.fromiter(map(self._life.end_of, map(_time_of, aliases)), np.float64, len(aliases))
         frees = np.fromiter(map(_frees, aliases), np.bool_, len(aliases))
         latest = np.searchsorted(begins, user + 1j * ts, side="right") - 1
-        is_lent = (owners[latest] == user) & (ts < begins.imag[latest] + self._retain_s) & ~frees[latest]
+        is_lent = (owners[latest] == user) & (ts < ends[latest]) & ~frees[latest]
         freeings = np.append(np.flatnonzero(frees), -1)
         ahead = freeings[np.searchsorted(freeings[:-1], latest, side="right")]
         return np.where(is_lent & (latest >= 0), latest, np.where(owners[ahead] == user, ahead, -1))
@@ -215,7 +217,7 @@ class Aliases:
         is_freed_then = freed_at[bisect_left(freed_at, ts)] == ts
         begun = (bisect_left if is_freed_then else bisect_right)(history, ts, key=_time_of)
         latest = history[begun - 1] if begun else None
-        return latest if latest and not _frees(latest) and ts < latest.ts + self._retain_s else None
+        return latest if latest and not _frees(latest) and ts < self._life.end_of(latest.ts) else None
 
     def retakings(self, end: float) -> list[Alias]:
         """The aliases by which a name that was freed may be back with a former holder at `end`."""

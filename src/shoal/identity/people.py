@@ -13,6 +13,7 @@ from shoal.identity.aliases import Aliases, Holder, Spoken, contested
 from shoal.identity.clocks import without_mistimed
 from shoal.identity.copies import copies_among, message_keys, roughly_among
 from shoal.identity.nearby import Nearby, Outside
+from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
 from shoal.records.record import Alias, decode_stub, mixed, stable_hashes
 from shoal.records.stubs import Stubs
@@ -67,7 +68,7 @@ def counted(
     tables: Sequence[Table],
     aliases: Sequence[Alias],
     question: Question,
-    retain_s: int,
+    alias_life: Lifetime | int,
     team: Team,
     nearby: Nearby | None = None,
 ) -> Counted:
@@ -76,9 +77,9 @@ def counted(
         stack, nearby = Stack(tables), nearby or Nearby(question.start, question.end)
         inside = stack.each(lambda part: (part.ts >= question.start) & (part.ts < question.end))
         seat = _Seat(stack, inside, Outside([*map(Stubs.of_table, tables), *nearby.stubs], stack, nearby, question))
-        earliest = nearby.since - retain_s
+        earliest = Lifetime.of(alias_life).oldest_at(nearby.since)
         known = without_mistimed([alias for alias in aliases if earliest <= alias.ts < question.end], nearby.clocks)
-        resolver = Aliases(known, retain_s, _spoken(seat, contested(known), nearby.since, question.end))
+        resolver = Aliases(known, alias_life, _spoken(seat, contested(known), nearby.since, question.end))
         # A wrong time may give a copy to another of its name's holders, so those are dropped first.
         counted_earlier = _drop_copies(seat, nearby) if any(nearby.clocks.values()) else 0
         _put_under_people(seat, resolver, question.end, team)

@@ -31,6 +31,7 @@ from shoal.node.http import console as api_console
 from shoal.node.http import peers as api_peers
 from shoal.node.http import records as api_records
 from shoal.node.http import results as api_results
+from shoal.node.http import settings as api_settings
 from shoal.node.http import webhooks as api_webhooks
 from shoal.node.http.auditing import audit_answer
 from shoal.node.http.web import errors_as_json, runner_of
@@ -90,6 +91,7 @@ def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
         api_records,
         api_results,
         api_cluster,
+        api_settings,
         api_peers,
         api_access,
         api_casework,

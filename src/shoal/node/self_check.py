@@ -122,10 +122,11 @@ class SelfCheck:
         self._readings.add(Trip(peer, self._loop.time() - sent_at, measures, self._overslept_s[-1]))
 
     async def _watch_core(self) -> None:
-        before_end_s, every_s = random.uniform(*CORE_BEFORE_END_S), self._calendar.settings.every_s
+        before_end_s = random.uniform(*CORE_BEFORE_END_S)
         while True:
             wait_s = CORE_EVERY_S * random.uniform(0.8, 1.2)
             if self._calendar.page.clock is None:
+                every_s = self._calendar.page.timing.every_s
                 until_s = -(self._liveness.now() + before_end_s + CORE_AGAIN_S) % every_s + CORE_AGAIN_S
                 wait_s = until_s if until_s < wait_s + CORE_AGAIN_S else wait_s
             due = self._loop.time() + wait_s

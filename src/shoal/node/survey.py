@@ -121,7 +121,7 @@ async def cluster_status(parts: Parts) -> Status:
     signs = Signs(
         members_down=[url for url, is_up in ledger_members.items() if not is_up],
         stopped_relays=lately_stopped(silent_relays, now),
-        far_clocks=[each for each in head.far_clocks if each.seen_at >= head.done - 2 * settings.horizon_s],
+        far_clocks=[each for each in head.far_clocks if each.seen_at >= head.done - 2 * page.timing.horizon_s],
         failed=failed,
         missing_windows=missing,
         overdue_s=parts.refresher.lead.overdue_s,
@@ -137,7 +137,7 @@ async def cluster_status(parts: Parts) -> Status:
         now=now,
         closed_through=closed_through,
         latest_version=head.latest or None,
-        next_refresh=schedule.due(head.done, page) or (closed_through // settings.every_s + 1) * settings.every_s,
+        next_refresh=schedule.due(head.done, page) or settings.end_after(closed_through),
         missing_windows=missing,
         failed=failed,
         outages=list(page.outages),

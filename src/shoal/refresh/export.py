@@ -86,7 +86,7 @@ async def lines(
         inside = Table.of([encode(each) for each in messages if scope.start <= each.ts < scope.end])
         outside = Stubs.of([encode(each) for each in messages if not scope.start <= each.ts < scope.end])
         nearby = around._replace(stubs=[outside], clocks=wrong_clocks)
-        table = counted([inside], known, question, settings.alias_life_s, Team.solo(), nearby).table
+        table = counted([inside], known, question, settings.alias_life, Team.solo(), nearby).table
         people = table.user.tolist()
         return [replace(table.message(row), user=table.names[person]) for row, person in enumerate(people)]
 

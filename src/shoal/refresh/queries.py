@@ -52,7 +52,7 @@ class Queries:
         page = await self._calendar.refresh()
         settings = page.settings
         slots, closed_through = settings.slots(start, end), (page.closed + 1) * settings.window_s
-        kept_from = max(page.floor, page.lost_before, page.closed + 1 - len(settings.slots(0, settings.retain_s)))
+        kept_from = page.readable_from
         if slots[-1] > page.closed:
             closes_at = slots.stop * settings.window_s + settings.grace_s
             wait_s = math.ceil(closes_at - self._liveness.now()) if settings.clock is None else 1
@@ -65,7 +65,7 @@ class Queries:
             raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
         open_slots = OpenSlots(page.open_to_late_records(), page.roster)
         elsewhere = look_elsewhere(start, end, closed_through, self._archive.head.far_clocks, page)
-        return Scope(start, end, closed_through, look_back_retained(start, page), open_slots, elsewhere)
+        return Scope(start, end, closed_through, look_back_retained(start, end, page), open_slots, elsewhere)
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""

@@ -23,7 +23,7 @@ from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
 from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL, ReleaseTooOld
 from shoal.windows.placement import Placement, Roster
-from shoal.windows.settings import CREW_SIZE, MOST_SKIPPED, RESULTS_OUTLIVE_MESSAGES, Member, Settings, Window
+from shoal.windows.settings import CREW_SIZE, MOST_SKIPPED, Member, Settings, Timing, Window
 from shoal.windows.standing import Standing
 
 KEY = "calendar"
@@ -94,14 +94,20 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, slow=tuple(sorted(others | {name} if is_listed else others)))
 
     @property
-    def range_floor(self) -> int:
-        """The first slot in which a range can start and have its whole look-back."""
-        return self.floor + self.settings.slot(self.settings.horizon_s)
+    def timing(self) -> Timing:
+        """That of the first open slot."""
+        return self.settings.at((self.closed + 2) * self.settings.window_s)
 
     @property
     def alias_floor(self) -> int:
         """Aliases outlive messages, since the oldest retained message needs the aliases before it."""
-        return self.floor - len(self.settings.slots(0, self.settings.alias_life_s))
+        return self.settings.first_alias_slot(self.floor * self.settings.window_s)
+
+    @property
+    def readable_from(self) -> int:
+        """The first slot in which a query may start."""
+        oldest = self.settings.message_life.oldest_at((self.closed + 1) * self.settings.window_s)
+        return max(self.floor, self.lost_before, self.settings.slot(oldest))
 
     @property
     def oldest_roster(self) -> int:
@@ -110,16 +116,16 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
 
     def retains(self, end: int) -> bool:
         """Whether the range that ends then can still be made, with its whole look-back."""
-        return self.settings.slot(end - self.settings.horizon_s) >= self.range_floor
+        return self.settings.slot(end - 2 * self.settings.at(end).horizon_s) >= self.floor
 
     def oldest_taken(self, now: float) -> float:
         """The oldest `ts` that can be saved now, and then counted in a range that has its whole look-back."""
         settings = self.settings
-        oldest = max(now, (self.closed + 1) * settings.window_s) - settings.retain_s
-        end = settings.last_range_with(oldest)
-        if settings.slot(oldest) < self.range_floor if end is None else not self.retains(end):
-            first_end = self.range_floor * settings.window_s + settings.horizon_s  # after a restore, or release 0.1.0
-            return -(-first_end // settings.every_s) * settings.every_s - settings.horizon_s
+        oldest = settings.message_life.oldest_at(max(now, (self.closed + 1) * settings.window_s))
+        end, look_back = settings.last_range_with(oldest), oldest - settings.at(settings.end_after(oldest)).horizon_s
+        if settings.slot(look_back) < self.floor if end is None else not self.retains(end):
+            ends = settings.ends(self.floor * settings.window_s, sys.maxsize)  # after a restore, or release 0.1.0
+            return max(oldest, settings.start_of(next(filter(self.retains, ends))))
         return oldest
 
     def open_to_late_records(self) -> tuple[int, ...]:
@@ -185,7 +191,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
 
     def forgetting_below(self, floor: int) -> "Page":
         page = replace(self, floor=max(self.floor, floor))
-        listed_from = page.floor * self.settings.window_s - RESULTS_OUTLIVE_MESSAGES * self.settings.retain_s
+        listed_from = self.settings.result_life.oldest_at(page.floor * self.settings.window_s)
         return replace(
             page,
             opened=tuple(span for span in self.opened if span.last >= page.alias_floor),

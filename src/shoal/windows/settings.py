@@ -1,13 +1,17 @@
-"""A cluster's settings, and the arithmetic of slots. Only the number of lanes ever changes."""
+"""A cluster's settings, and the arithmetic of slots and ranges.
+
+The lanes, the period, the horizon and the retention can change, and the settings say what they were when.
+"""
 
 import bisect
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
 
+from shoal.records.lifetime import Lifetime
 from shoal.records.record import stable_hashes
 from shoal.windows.lanes import Lanes
 
@@ -32,11 +36,26 @@ class FewerLanes(msgspec.Struct, frozen=True):
     lanes: int
 
 
+class Timing(msgspec.Struct, frozen=True):
+    """The settings that an operator can change. Ranges end at multiples of `every_s`, and are `horizon_s` long."""
+
+    every_s: int
+    horizon_s: int
+    retain_s: int
+
+
+class EarlierTiming(Timing, frozen=True):
+    """What applied to the ranges that end by `until`, which is the end of the last of them."""
+
+    until: int
+
+
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """`clock` is where a replay clock starts, or None for the wall clock. `alias_s` defaults to `retain_s`.
 
-    `oldest_s` tells clients how old a record may be. It is always `retain_s`, whatever was stored or given.
-    `lanes` is for the slots that `earlier_lanes`, which ascends, does not speak of.
+    `oldest_s` tells clients how old a record may be at most. It is always `retain_s`, whatever was stored or given.
+    `lanes` is for the slots that `earlier_lanes`, which ascends, does not speak of. In the same way, `every_s`,
+    `horizon_s` and `retain_s` are for the ranges that end after all `earlier_timings`, and may not apply yet.
     """
 
     lanes: int
@@ -49,6 +68,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     oldest_s: int = 0
     clock: float | None = None
     earlier_lanes: tuple[FewerLanes, ...] = ()
+    earlier_timings: tuple[EarlierTiming, ...] = ()
 
     def __post_init__(self) -> None:
         if min(self.lanes, self.window_s, self.every_s, self.horizon_s) < 1 or self.grace_s < 0:
@@ -111,29 +131,96 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
             earlier = (*earlier, FewerLanes(start, self.lanes))
         return msgspec.structs.replace(self, lanes=lanes, earlier_lanes=earlier)
 
+    @property
+    def newest(self) -> Timing:
+        return Timing(self.every_s, self.horizon_s, self.retain_s)
+
+    @property
+    def longest_horizon_s(self) -> int:
+        return max(each.horizon_s for each in (self.newest, *self.earlier_timings))
+
+    def at(self, end: float) -> Timing:
+        """For a range or query that ends then. It is final once all but the last slot before that have closed."""
+        found = next((each for each in self.earlier_timings if end <= each.until), self)
+        return Timing(found.every_s, found.horizon_s, found.retain_s)
+
+    def start_of(self, end: int) -> int:
+        return end - self.at(end).horizon_s
+
+    def end_after(self, ts: float) -> int:
+        """The first end of a period that is later than this time."""
+        every_s = self.at(math.floor(ts) + 1).every_s
+        return int(ts // every_s + 1) * every_s
+
+    def end_by(self, ts: int) -> int:
+        """The last end of a period that is no later than this time."""
+        every_s = self.at(ts).every_s
+        return max([ts // every_s * every_s, *(each.until for each in self.earlier_timings if each.until < ts)])
+
+    def ends(self, first: int, last: int) -> Iterator[int]:
+        """The ends of periods from the one time to the other."""
+        end = first - 1
+        while (end := self.end_after(end)) <= last:
+            yield end
+
+    def ends_period(self, slot: int) -> bool:
+        return self.end_after(slot * self.window_s) == (slot + 1) * self.window_s
+
+    def before_next_change(self, end: int, since: float) -> int:
+        """This end, or else the last that has the settings which applied just after `since`."""
+        return min([end, *(each.until for each in self.earlier_timings if each.until > since)])
+
+    def reach_of_changes(self, first: float, last: float = math.inf) -> float:
+        """The earliest time that is read under the settings which begin from `first` to before `last`."""
+        reach = math.inf
+        for begins in (each.until for each in self.earlier_timings if first <= each.until < last):
+            horizon_s = self.at(end := self.end_after(begins)).horizon_s
+            reach = min(reach, min(begins, end - horizon_s) - horizon_s)
+        return reach
+
+    def floor_for(self, end: int) -> int:
+        """The first slot to keep for the range that ends then, for every later one, and for their look-backs."""
+        return self.slot(min(end - 2 * self.at(end).horizon_s, self.reach_of_changes(end)))
+
     def floor_at(self, now: float) -> int:
-        """The first slot to keep, so that a record `retain_s` old has a whole range, and that range its look-back."""
-        oldest = now - self.retain_s
-        end = self.last_range_with(oldest)
-        return self.slot((oldest if end is None else end - self.horizon_s) - self.horizon_s)
+        """The first slot to keep, so that the oldest record has a whole range, and that range its look-back."""
+        oldest = self.message_life.oldest_at(now)
+        if (end := self.last_range_with(oldest)) is not None:
+            return self.floor_for(end)
+        return self.slot(min(oldest - self.at(self.end_after(oldest)).horizon_s, self.reach_of_changes(oldest)))
 
     def last_range_with(self, ts: float) -> int | None:
-        """The end of the last range that holds this time. A horizon shorter than a period leaves times in none."""
-        end = int((ts + self.horizon_s) // self.every_s) * self.every_s
+        """The end of the last range that holds this time, and has its settings.
+
+        A horizon shorter than a period leaves times in none.
+        """
+        timing = self.at(self.end_after(ts))
+        end = self.before_next_change(int((ts + timing.horizon_s) // timing.every_s) * timing.every_s, ts)
         return end if end > ts else None
 
     def period_of(self, slot: int) -> int:
         """The start of the period that the slot is in."""
-        return slot * self.window_s // self.every_s * self.every_s
+        return self.end_by(slot * self.window_s)
 
     def oldest_in(self, slot: int) -> int:
         """The oldest slot whose records may be saved in this one. The floor stays below it until they are counted."""
-        return self.slot(self.period_of(slot) - self.retain_s)
+        return self.slot(self.message_life.oldest_at(self.period_of(slot)))
 
     @property
-    def alias_life_s(self) -> int:
-        """How long an alias lasts."""
-        return self.retain_s if self.alias_s is None else self.alias_s
+    def message_life(self) -> Lifetime:
+        return Lifetime(self.retain_s, tuple((each.until, each.retain_s) for each in self.earlier_timings))
+
+    @property
+    def alias_life(self) -> Lifetime:
+        return self.message_life if self.alias_s is None else Lifetime(self.alias_s)
+
+    @property
+    def result_life(self) -> Lifetime:
+        return self.message_life.times(RESULTS_OUTLIVE_MESSAGES)
+
+    def first_alias_slot(self, since: float) -> int:
+        """The first slot whose aliases may apply at this time or later."""
+        return self.slot(self.alias_life.oldest_at(since))
 
 
 class Member(msgspec.Struct, frozen=True):

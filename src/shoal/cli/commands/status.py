@@ -47,6 +47,8 @@ async def _read(directory: Path) -> bytes:
 def describe(status: Status) -> str:
     settings = status.settings
     clock = "wall clock" if settings.clock is None else "replay clock"
+    changes_at = max((each.until for each in settings.earlier_timings), default=-1)
+    pending = f", from {moment(changes_at)} on" if changes_at >= status.closed_through else ""
     header = ["NODE", "STATE", "RELEASE", "URL", "BACKLOG", "COPIES SHORT", "CPU S", "MEMORY", "RECEIVED"]
     return "\n".join(
         [
@@ -58,7 +60,7 @@ def describe(status: Status) -> str:
             *(f"{'':10}{line}" for line in outage_lines(status.outages[-MOST_OUTAGES:])),
             *_records(status.nodes),
             f"Settings  {settings.lanes} lanes, {settings.window_s} s windows, a result every {settings.every_s} s "
-            f"over {settings.horizon_s} s, data kept {settings.retain_s} s",
+            f"over {settings.horizon_s} s, data kept {settings.retain_s} s{pending}",
             "",
             table(header, [_row(node) for node in status.nodes]),
         ]

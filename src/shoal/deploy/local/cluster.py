@@ -11,6 +11,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, write_private
 from shoal.deploy.local.etcd import PORTS_NEEDED, LocalMember, local_members, local_ports
 from shoal.deploy.local.layout import LocalFolder, url_of
@@ -21,10 +23,11 @@ from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, note, progress
-from shoal.windows.settings import Settings
+from shoal.windows.settings import Settings, Timing
 
 STOP_GRACE_S = 5.0
 ROSTER_POLL_S = 2.0
+SETTINGS_PATIENCE_S = 3.0
 
 
 class LocalCluster:
@@ -49,6 +52,33 @@ class LocalCluster:
 
     def start(self, *names: str) -> None:
         """Starts nodes or etcd members, waits until the nodes are ready, and then lists the cluster in cluster.json."""
+        self._launch(names)
+        self._list()
+
+    def start_all(self, given: Mapping[str, Any]) -> None:
+        """Starts everything. The ledger's settings rule, so a flag must give those, or the cluster's first ones."""
+        self._launch([*self.etcd, *self.configs])
+        first, deadline = self.settings, time.monotonic() + SETTINGS_PATIENCE_S
+        while (shown := _get(random.choice(list(self.configs.values())), "/v1/settings", self.tokens["admin"])) is None:
+            if time.monotonic() > deadline:  # the folder's token may have been revoked
+                return self._list()
+            time.sleep(0.25)
+        self.settings = msgspec.json.decode(shown, type=Settings)
+        for field in Timing.__struct_fields__:
+            flag, now = SETTING_FLAGS[field], getattr(self.settings, field)
+            if given.get(field, now) not in (now, getattr(first, field)):
+                raise CommandError(
+                    f"this folder's cluster has {flag} {now}; leave the flag out to resume it, "
+                    f"and then change it with `shoal settings {flag} {given[field]}`"
+                )
+            if given.get(field, now) != now:
+                note(f"{flag} is {now}, since `shoal settings` has changed it")
+        return self._list()
+
+    def _list(self) -> None:
+        write_private(self.directory / FILE_NAME, self._manifest())
+
+    def _launch(self, names: Sequence[str]) -> None:
         for name in names:
             argv = self.etcd[name].argv if name in self.etcd else self.layout.argv(name)
             self.processes[name] = self._children.start(argv, self.layout.log(name))
@@ -58,7 +88,6 @@ class LocalCluster:
             for name in nodes:
                 self._await_ready(name, names, deadline)
                 bar.update()
-        write_private(self.directory / FILE_NAME, self._manifest())
 
     def _await_ready(self, name: str, starting: Sequence[str], deadline: float) -> None:
         """A node that has been drained would wait for ever to be listed again, so it is left out."""
@@ -137,7 +166,7 @@ def running(
         stack.callback(manifest.unlink, missing_ok=True)
         (layout.directory / "logs").mkdir(mode=0o700, exist_ok=True)
         cluster = LocalCluster(layout, configs, members, children, ports)
-        cluster.start(*cluster.etcd, *cluster.configs)
+        cluster.start_all(given)
         yield cluster
 
 
@@ -151,7 +180,7 @@ def _require_same(configs: list[NodeConfig], nodes: int | None, given: Mapping[s
     conflicts = [
         f"{SETTING_FLAGS[field]} {old}" if old is not None else "the wall clock"
         for field, value in given.items()
-        if (old := getattr(made.settings, field)) != value
+        if field not in Timing.__struct_fields__ and (old := getattr(made.settings, field)) != value
     ]
     if nodes not in (None, len(configs), len(made.founders)):
         conflicts.append(f"--nodes {len(made.founders)}")

@@ -36,6 +36,7 @@ from shoal.node.upgrade import Upgrade
 from shoal.records.receipt import Receipt
 from shoal.refresh.result import Result
 from shoal.windows.placement import Roster
+from shoal.windows.retuning import NewTiming, ShownSettings
 from shoal.windows.seal.listing import SealedWindow
 
 ANYONE, ADMIN, READERS, SENDERS = (), ("admin",), ("analyst", "admin"), ("relay", "admin")
@@ -129,6 +130,10 @@ OPERATIONS = [
               ADMIN, Roster, body=Newcomers),
     Operation("drainNode", "DELETE /v1/nodes/{name}", "Drain a node",
               ADMIN, Roster, errors=(400, 404)),
+    Operation("readSettings", "GET /v1/settings", "Read the settings, and what they were for earlier ranges",
+              MONITORS, ShownSettings),
+    Operation("changeSettings", "PATCH /v1/settings", "Change the retention, period or horizon from a later period on",
+              ADMIN, ShownSettings, body=NewTiming, errors=(409,)),
     Operation("readUpgrade", "GET /v1/upgrade", "Read each node's release, and the cluster's format level",
               ADMIN, Upgrade),
     Operation("finishUpgrade", "POST /v1/upgrade", "Let the cluster write the formats that every node now has",

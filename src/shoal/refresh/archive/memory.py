@@ -5,7 +5,7 @@ import msgspec
 from shoal.identity.relays import listable
 from shoal.refresh.archive.tracking import Appearance, Known, bounded, recognise, reunited, track
 from shoal.refresh.result import CoveredRelays, Result
-from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES, Settings
+from shoal.windows.settings import Settings
 
 
 class Memory(msgspec.Struct, frozen=True):
@@ -39,16 +39,18 @@ class Memory(msgspec.Struct, frozen=True):
         """Completes a numbered result that is about to be published, and returns what to pass on."""
         assert result.version is not None
         self.apply_to(result)
-        relays = {relay: start for relay, start in self.relays.items() if start >= result.end - settings.retain_s}
+        oldest = settings.message_life.oldest_at(result.end)
+        relays = {relay: start for relay, start in self.relays.items() if start >= oldest}
         for slot in result.coverage.relays:
             heard = relays.keys() & slot.heard if result.coverage.relays_capped else slot.heard  # most are made up
             relays |= {relay: max(slot.start, relays.get(relay, 0)) for relay in heard}
         relays = {relay: relays[relay] for relay in listable(relays)}
 
         known, result.tracking = {each.id: each for each in self.groups}, {}
+        period_s = result.end - settings.end_by(result.end - 1)
         for group in result.groups:
             past = known.get(group.id) or Known(group.id, result.end)
-            result.tracking[group.id] = track(past, group, result.start, result.end, settings.every_s)
+            result.tracking[group.id] = track(past, group, result.start, result.end, period_s)
             known[group.id] = past.seen(group, Appearance(result.end, result.version))
-        since = result.end - RESULTS_OUTLIVE_MESSAGES * settings.retain_s
+        since = int(settings.result_life.oldest_at(result.end))
         return Memory(relays, bounded(list(known.values()), since), self.unread)

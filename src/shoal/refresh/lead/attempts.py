@@ -35,8 +35,9 @@ log = logging.getLogger(__name__)
 
 def patience_s(job: Job, settings: Settings) -> float:
     """Half a period, so that the next is not held up. A query gets that for each horizon in its range."""
-    horizons = (job.question.end - job.question.start) / settings.horizon_s
-    return max(settings.every_s / 2, LEAST_PATIENCE_S) * max(horizons, 1)
+    timing = settings.at(job.question.end)
+    horizons = (job.question.end - job.question.start) / timing.horizon_s
+    return max(timing.every_s / 2, LEAST_PATIENCE_S) * max(horizons, 1)
 
 
 class Attempts:

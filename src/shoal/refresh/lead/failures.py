@@ -41,7 +41,7 @@ def errors_as_failure() -> Iterator[None]:
 
 def uncounted(end: int, settings: Settings) -> Result:
     """Every window is missing, so that a client that knows nothing of failures cannot take it for a quiet period."""
-    start = end - settings.horizon_s
+    start = settings.start_of(end)
     windows = [
         CoveredWindow(lane, slot * settings.window_s, "missing", None, [], 0, None)
         for lane, slot in settings.windows_in(settings.slots(start, end))
@@ -55,6 +55,6 @@ def uncounted(end: int, settings: Settings) -> Result:
 def with_failure(head: Head, end: int, error: CannotAnalyse, settings: Settings) -> Head:
     """The range leaves every queue until its next try."""
     tries = before.tries if (before := head.failure_of(end)) else 0
-    retry_at = max(head.done, end) + settings.every_s * RETRY_BACK_OFF**tries
+    retry_at = max(head.done, end) + settings.at(max(head.done, end) + 1).every_s * RETRY_BACK_OFF**tries
     failure, rest = Failure(end, str(error), (), tries + 1, retry_at), head.without(end)
     return replace(rest, failed=(*rest.failed, failure)[-MOST_FAILED:])

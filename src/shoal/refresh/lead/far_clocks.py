@@ -80,7 +80,7 @@ def _voted(new: Sequence[_Sample], retained: Sequence[_Sample], least_error_s: i
 async def shown_by(seals: Sequence[Seal], page: Page, layout: Placement, network: Network) -> tuple[FarClock, ...]:
     """A lane whose crew does not answer is passed over, since the others show the same."""
     settings = page.settings
-    horizon = settings.horizon_s // settings.window_s
+    horizon = page.timing.horizon_s // settings.window_s
     is_far_late = any(seal.late and seal.late_runs[0].start <= seal.slot - horizon for seal in seals)
     if settings.clock is None and not is_far_late:  # a fast clock's lines are refused, and a slow one's come late
         return ()
@@ -119,7 +119,7 @@ class ClockWatch:
             await asyncio.wait_for(self._read([*new, *sources], samples), READING_S)
         if not (fresh := [samples[source.key] for source in new if source.key in samples]):
             return []
-        return await asyncio.to_thread(_voted, fresh, list(samples.values()), page.settings.horizon_s)
+        return await asyncio.to_thread(_voted, fresh, list(samples.values()), page.timing.horizon_s)
 
     async def _read(self, sources: list[Source], samples: dict[Hashable, _Sample]) -> None:
         for source in sources:

@@ -21,7 +21,6 @@ from shoal.runtime.network import Call, Handlers, Network
 from shoal.runtime.tasks import PASSING, first_done, keep_trying, or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
-from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES
 from shoal.windows.standing import Standing
 
 TURN_S = 0.5
@@ -113,7 +112,8 @@ class Lead:
         loop = asyncio.get_running_loop()
         names, avoided = self._calendar.placement().names, self._calendar.page.avoided
         candidates = [name for name in names if name not in avoided] or names
-        until = loop.time() + TURN_S * schedule.turn(self._name, candidates, duty // self._calendar.settings.every_s)
+        refresh = duty // self._calendar.settings.at(duty).every_s
+        until = loop.time() + TURN_S * schedule.turn(self._name, candidates, refresh)
         if self._calendar.page.standing(self._name) is Standing.SLOW:
             until += TURN_S * len(candidates)
         while loop.time() < until and self._duty(self._archive.head) == duty:
@@ -150,6 +150,7 @@ class Lead:
         """
         if head.claimed_for > head.done:
             head = await self._ranges.refresh(head, head.claimed_for)
+        await self._calendar.until_closed(head.done)  # an older page may not know these ranges' settings
         must_reissue = self._must_reissue(head)
         while self._duty(head) == head.claimed_for or (must_reissue and (head.reviewed < head.done or head.stale)):
             if head.reviewed < head.done:
@@ -171,7 +172,7 @@ class Lead:
         if (floor := retention.floor(head, page, self._liveness.now())) <= page.floor:
             return head
         await self._calendar.forget_below(floor)
-        before = min(head.done - RESULTS_OUTLIVE_MESSAGES * settings.retain_s, floor * settings.window_s)
+        before = min(int(settings.result_life.oldest_at(head.done)), floor * settings.window_s)
         return await self._publisher.expire(head, before)
 
     async def _await_recovery(self, head: Head) -> Head:

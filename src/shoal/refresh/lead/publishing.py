@@ -62,8 +62,7 @@ class Publisher:
         )
         if not result.failure and any(min(errors) < 0 for errors in result.coverage.wrong_clocks.values()):
             # Earlier ranges may have counted a slow clock's copies of this one's messages.
-            first = end - (settings.horizon_s + settings.every_s - 1) // settings.every_s * settings.every_s
-            after = after.with_overflow([first, end - settings.every_s])
+            after = after.with_overflow([settings.end_by(result.start), settings.end_by(end - 1)])
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
         return await self._archive.advance(head, after, also)
 

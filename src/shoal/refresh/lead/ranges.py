@@ -64,7 +64,7 @@ class Ranges:
             return await self._fail(head, head, end, last, error)
 
     def _job(self, head: Head, end: int, read_through: int, kind: JobKind, unless: str | None = None) -> Job:
-        start = end - self._calendar.settings.horizon_s
+        start = self._calendar.settings.start_of(end)
         elsewhere = look_elsewhere(start, end, read_through, head.far_clocks, self._calendar.page)
         return Job(Question(start, end), read_through, kind, unless, elsewhere=elsewhere)
 
@@ -78,7 +78,7 @@ class Ranges:
     async def _publish_if_better(self, head: Head, end: int, last: Pointer | None, result: Result | None) -> Head:
         """Only if the range has changed, and the result counts every window that the last one did."""
         settings = self._calendar.settings
-        opened = list(self._calendar.page.opened_in(settings.slot(end - settings.horizon_s), settings.slot(end)))
+        opened = list(self._calendar.page.opened_in(settings.slot(settings.start_of(end)), settings.slot(end)))
         is_empty = result and not (last or opened or result.messages or result.coverage.unread)
         if result is None or is_empty or not (await self._calendar.refresh()).retains(end):
             return await self._pass_over(head, end, is_sound=bool(result is None and last and not last.failure))

@@ -7,15 +7,11 @@ LONGEST_WAIT_S = 3_600
 """How long the floor waits for nodes to come back, and for reissues before they may hold up a refresh."""
 
 
-def _floor_for(end: int, page: Page) -> int:
-    return page.settings.slot(end - 2 * page.settings.horizon_s)
-
-
 def needed_floor(head: Head, page: Page) -> int:
     """For the late records that have not been looked at yet, and the ranges that wait to be made again."""
     reviewed = max(head.reviewed, page.first * page.settings.window_s)
     waiting = (*head.stale, *(head.overflow or ()))
-    return min([page.settings.floor_at(reviewed), *(_floor_for(end, page) for end in waiting)])
+    return min([page.settings.floor_at(reviewed), *map(page.settings.floor_for, waiting)])
 
 
 def wanted_floor(head: Head, page: Page) -> int:
@@ -26,7 +22,7 @@ def wanted_floor(head: Head, page: Page) -> int:
     return min(
         [
             settings.floor_at(head.done),
-            *(_floor_for(end, page) for end in ends),
+            *map(settings.floor_for, ends),
             *(settings.floor_at(settings.period_of(slot)) for slot in slots),
         ]
     )

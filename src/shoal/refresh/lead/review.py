@@ -50,7 +50,8 @@ class Review:
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
         unlisted = unsealed[MOST_UNSEALED:]
         far_clocks = await shown_by(seals, page, self._calendar.placement(), self._network)
-        still_wrong = (each for each in head.far_clocks if settings.slot(each.last + settings.horizon_s) >= page.floor)
+        horizon_s = settings.longest_horizon_s
+        still_wrong = (each for each in head.far_clocks if settings.slot(each.last + horizon_s) >= page.floor)
         head = replace(
             head,
             unsealed=tuple(unsealed[:MOST_UNSEALED]),
@@ -87,7 +88,7 @@ class Review:
         gapped, mending = head.gapped[::-1], list[int]()
         for some in (gapped[first : first + GAPS_AT_ONCE] for first in range(0, len(gapped), GAPS_AT_ONCE)):
             mending += compress(some, map(any, await together(map(self.recovered, some))))
-        overflow = range(head.overflow[0], head.overflow[1] + 1, page.settings.every_s) if head.overflow else ()
+        overflow = page.settings.ends(*head.overflow) if head.overflow else ()
         retries = [failure.end for failure in head.failed if failure.retry_at <= head.done]
         resting = {failure.end for failure in head.failed}.difference(retries)
         queue = dict.fromkeys([*retries, *mending, *head.stale, *head.deferred, *overflow, *touched])
@@ -118,23 +119,24 @@ class Review:
         published, read_through = list(versions), {each.end: each.read_through for each in pointers if each}
 
         def is_touched(end: int) -> bool:
-            slots = settings.slots(look_back(end - settings.horizon_s, settings), end)
+            slots = settings.slots(look_back(settings.start_of(end), end, settings), end)
             inside = late[bisect.bisect_left(late, slots.start) : bisect.bisect_left(late, slots.stop)]
             unread = settings.slot(read_through.get(end, end))
             has_late_alias = any(own < slots.stop and slot >= unread for own, slot in aliases)
             return has_late_alias or any(saved_in[own] >= unread for own in inside)
 
         safe_from = max(page.floor, retention.needed_floor(head, page))  # a lead of the past may yet raise the floor
-        lasting = [end for end in published if settings.slot(end - 2 * settings.horizon_s) >= safe_from]
+        lasting = [end for end in published if settings.slot(end - 2 * settings.at(end).horizon_s) >= safe_from]
         return sorted({*filter(is_touched, published), *_owed(late, lasting, head.done, settings)}, reverse=True)
 
     async def _mistimed_by(self, clocks: tuple[FarClock, ...], head: Head, settings: Settings) -> list[int]:
         """The published ranges that may have counted these clocks' copies, newest first."""
         if not clocks:
             return []
-        horizon_s = settings.horizon_s
-        ends = await self._archive.newest_versions(min(each.first for each in clocks) - horizon_s, head.done)
-        return [end for end in reversed(ends) if any(each.touches(end - horizon_s, end, horizon_s) for each in clocks)]
+        longest_s = settings.longest_horizon_s
+        ends = await self._archive.newest_versions(min(each.first for each in clocks) - longest_s, head.done)
+        ranges = ((settings.start_of(end), end) for end in reversed(ends))
+        return [end for start, end in ranges if any(each.touches(start, end, end - start) for each in clocks)]
 
     async def newest(self, end: int) -> Pointer | None:
         version = (await self._archive.newest_versions(end, end)).get(end)
@@ -159,7 +161,7 @@ def _step(page: Page, start: int, end: int) -> tuple[list[int], int]:
     settings = page.settings
     slots = list(page.opened_in(max(settings.slot(start), page.floor), settings.slot(end)))
     if len(slots) > (most := max(WINDOWS_A_STEP // settings.lanes, 1)):
-        end = min(settings.period_of(slots[most - 1]) + settings.every_s, end)
+        end = min(settings.end_after(slots[most - 1] * settings.window_s), end)
     return [slot for slot in slots if slot < settings.slot(end)], end
 
 
@@ -171,6 +173,6 @@ def _owed(late: list[int], published: list[int], done: int, settings: Settings) 
     covered_to = 0
     for start in (slot * settings.window_s for slot in late):
         place = bisect.bisect_right(published, start)
-        is_covered = start < covered_to or (place < len(published) and published[place] - settings.horizon_s <= start)
+        is_covered = start < covered_to or (place < len(published) and settings.start_of(published[place]) <= start)
         if not is_covered and (end := settings.last_range_with(start)) is not None:
             yield (covered_to := min(end, done))

@@ -21,15 +21,14 @@ def due(done: int, page: Page) -> int | None:
     behind skips sliding results, but never so many that a slot goes uncovered.
     """
     settings = page.settings
-    every, window = settings.every_s, settings.window_s
-    first = (max(done, page.first * window) // every + 1) * every
-    last = _last_end(page)
+    first, last = settings.end_after(max(done, page.first * settings.window_s)), _last_end(page)
     if first > last:
         return None
     if settings.clock is None and last - first > CATCH_UP_AFTER_S:
-        first += max(settings.horizon_s // every - 1, 0) * every
-    slot = next(page.opened_in(settings.slot(first - settings.horizon_s), page.closed + 1), None)
-    return last if slot is None else min(last, max(first, (slot * window // every + 1) * every))
+        every, horizon = settings.at(first).every_s, settings.at(first).horizon_s
+        first = settings.before_next_change(first + max(horizon // every - 1, 0) * every, first - 1)
+    slot = next(page.opened_in(settings.slot(settings.start_of(first)), page.closed + 1), None)
+    return last if slot is None else min(last, max(first, settings.end_after(slot * settings.window_s)))
 
 
 def newest_due(done: int, page: Page) -> int | None:
@@ -47,7 +46,7 @@ def passed_over(done: int, end: int, page: Page) -> list[int]:
 
 
 def _last_end(page: Page) -> int:
-    return (page.closed + 1) * page.settings.window_s // page.settings.every_s * page.settings.every_s
+    return page.settings.period_of(page.closed + 1)
 
 
 def overdue_s(done: int, page: Page, now: float) -> float:
@@ -60,7 +59,7 @@ def lead_in_at(page: Page, is_reissuing: bool) -> float:
     settings = page.settings
     if settings.clock is not None:
         return math.inf
-    lead_in_s = min(LEAD_IN_S, settings.every_s * MOST_TAKEN_FROM_REISSUES) if is_reissuing else LEAD_IN_S
+    lead_in_s = min(LEAD_IN_S, page.timing.every_s * MOST_TAKEN_FROM_REISSUES) if is_reissuing else LEAD_IN_S
     return (page.closed + 2) * settings.window_s + max(settings.grace_s - lead_in_s, 0)
 
 

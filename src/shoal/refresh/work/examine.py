@@ -44,7 +44,7 @@ def examine(
     with team.phase("coverage", "counts"):
         hearing = hear(holdings.heard, _outvoted(holdings), starts, team)
     nearby = holdings.nearby._replace(clocks=hearing.wrong_clocks)
-    people = counted(holdings.tables, holdings.aliases, question, settings.alias_life_s, team, nearby)
+    people = counted(holdings.tables, holdings.aliases, question, settings.alias_life, team, nearby)
     with team.phase("coverage", "counts"):
         own = Census.of(people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or ())
         if unless is not None:

@@ -92,7 +92,7 @@ class Handover(Team):
         readers = [seat * cores for seat in plan.lanes]
         super().__init__(post, member, readers, len(plan.hosts) * cores, plan.root * cores, plan.grid.width * cores)
         last = max([settings.slot(scope.read_through - 1), *scope.open.slots])
-        cuts = settings.lanes_between(settings.slot(scope.since - settings.alias_life_s), last)
+        cuts = settings.lanes_between(settings.first_alias_slot(scope.since), last)
         if cuts[-1].number > len(plan.lanes):
             raise Unavailable("the cluster has grown since the plan was made")
         self._cores, self._process, self._seating = cores, member % cores, Seating(plan, settings)

@@ -34,7 +34,7 @@ class Job(msgspec.Struct, frozen=True):
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""
-        return replace(self, since=look_back_retained(self.question.start, page))
+        return replace(self, since=look_back_retained(self.question.start, self.question.end, page))
 
     @property
     def scope(self) -> Scope:

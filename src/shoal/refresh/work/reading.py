@@ -62,37 +62,41 @@ class Scope(msgspec.Struct, frozen=True):
 
 def listed_in_full(start: int, end: int, read_through: int, settings: Settings) -> range:
     """The slots of which a result lists every window. Of later ones, it lists those that it needed."""
-    beyond_s = max(LISTED_FOR_S + MOST_SKIPPED * settings.window_s, settings.horizon_s)
+    beyond_s = max(LISTED_FOR_S + MOST_SKIPPED * settings.window_s, settings.at(end).horizon_s)
     return settings.slots(start, min(read_through, end + beyond_s))
 
 
-def look_back(start: int, settings: Settings) -> int:
-    """How far back a range with this start looks for earlier copies of its messages."""
-    return max(start - settings.horizon_s, 0)
+def look_back(start: int, end: int, settings: Settings) -> int:
+    """How far back a range looks for earlier copies of its messages.
+
+    A query that starts before the ranges of a longer horizon do gets at least the look-back that its start had.
+    """
+    kept_from = min(start - settings.at(start + 1).horizon_s, settings.reach_of_changes(start, end))
+    return max(start - settings.at(end).horizon_s, int(kept_from), 0)
 
 
 def look_ahead(end: int, read_through: int, settings: Settings) -> int:
     """How far ahead it looks for later copies, which prevail over those with a slow clock's time."""
-    return max(end, min(end + settings.horizon_s, read_through))
+    return max(end, min(end + settings.at(end).horizon_s, read_through))
 
 
 def look_elsewhere(start: int, end: int, read_through: int, clocks: Sequence[FarClock], page: Page) -> Spans:
     """Where the true copies are of what these far clocks put in a range: whole slots, which it would not look at."""
     settings = page.settings
-    errors = [each.error for each in clocks if each.touches(start, end, settings.horizon_s)]
+    errors = [each.error for each in clocks if each.touches(start, end, settings.at(end).horizon_s)]
     errors = [one for at, one in enumerate(errors) if all(abs(one - other) > AGREE_S for other in errors[:at])]
-    slack_s, since = math.ceil(4 * AGREE_S), look_back(start, settings)
+    slack_s, since = math.ceil(4 * AGREE_S), look_back(start, end, settings)
     spans = (settings.slots(start - error - slack_s, end - error + slack_s) for error in errors[:MOST_FAR_ERRORS])
-    readable = range(max(page.floor, settings.slot(since - settings.alias_life_s)), settings.slot(read_through))
+    readable = range(max(page.floor, settings.first_alias_slot(since)), settings.slot(read_through))
     usual = settings.slots(since, look_ahead(end, read_through, settings))
     slots = sorted({slot for span in spans for slot in span if slot in readable and slot not in usual})
     runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))
     return tuple((run[0] * settings.window_s, (run[-1] + 1) * settings.window_s) for run in runs)
 
 
-def look_back_retained(start: int, page: Page) -> int:
+def look_back_retained(start: int, end: int, page: Page) -> int:
     """The same, short of the floor. Only a floor left by release 0.1.0, which kept no look-back, is in the way."""
-    return min(max(look_back(start, page.settings), page.floor * page.settings.window_s), start)
+    return min(max(look_back(start, end, page.settings), page.floor * page.settings.window_s), start)
 
 
 @dataclass
@@ -171,7 +175,7 @@ class Reader:
             return calendar.settings.slots_with(lane, slots)
 
         opened_in = calendar.page.opened_in
-        earlier = with_lane(opened_in(settings.slot(scope.since - settings.alias_life_s), own.start))
+        earlier = with_lane(opened_in(settings.first_alias_slot(scope.since), own.start))
         later = with_lane(opened_in(listed.stop, closed.stop))
         await self._seals.catch_up(lane, [*earlier, *with_lane(opened_in(closed.start, closed.stop - 1))])
         reading, room = Reading[T, E](), asyncio.Semaphore(MOST_AT_ONCE)

@@ -45,7 +45,7 @@ class Planner:
         layout = self._calendar.placement()
         lanes = {lane for lane, home in enumerate(layout.roster.homes) if home == self._name}
         page = self._calendar.page
-        horizon = range(page.closed + 1 - page.settings.horizon_s // page.settings.window_s, page.closed + 1)
+        horizon = range(page.closed + 1 - page.timing.horizon_s // page.settings.window_s, page.closed + 1)
         if (near := self._near()) and self._is_light(horizon, len(near)):
             lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == self._name)
         return sorted(lanes)

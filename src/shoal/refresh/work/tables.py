@@ -140,7 +140,7 @@ class Tables:
 
     def _oldest_kept(self) -> int:
         page = self._calendar.page
-        return page.closed + 1 - 2 * page.settings.horizon_s // page.settings.window_s
+        return page.closed + 1 - 2 * page.timing.horizon_s // page.settings.window_s
 
     async def keep_ready(self) -> None:
         while True:
@@ -153,10 +153,10 @@ class Tables:
         """What the next refresh will read, newest first. Between refreshes, that includes what it will look back at."""
         page, settings = self._calendar.page, self._calendar.settings
         closed_through = (page.closed + 1) * settings.window_s
-        wait_s = -closed_through % settings.every_s
-        start = closed_through + wait_s - settings.horizon_s
+        end = settings.end_after(closed_through - 1)
+        start = settings.start_of(end)
         first, lanes = (
-            settings.slot(look_back_retained(start, page) if wait_s else start),
+            settings.slot(look_back_retained(start, end, page) if end > closed_through else start),
             self._planner.lanes_to_keep_ready(),
         )
         windows = (Window(lane, slot) for slot in page.opened_in(first, page.closed + 1) for lane in lanes)

@@ -111,8 +111,10 @@ class Intake:
             )
             closed = self._calendar.page.closed
             if stale := [own for own in pending if own.slot <= closed and moved.get(own, own).slot <= closed]:
-                moved |= {own: self._later(own, max(closed + 1, settings.slot(aim_at))) for own in stale}
+                moved |= {own: Window(own.lane, max(closed + 1, settings.slot(aim_at))) for own in stale}
                 continue
+            if moved:
+                await self._require_young({(own.slot, moved[own].slot) for own in pending if own in moved})
             sent = pieces.windows(pending, moved, self._calendar.settings)
             unsaved = await self._router.entering.submit(_regrouped(pending, sent))
             pending = {own: some for own, some in pending.items() if sent.get(own, own) in unsaved} if unsaved else {}
@@ -127,9 +129,9 @@ class Intake:
                 if isinstance(fate := unsaved[target], dict):
                     del pending[own]
                 elif fate == "closed":
-                    moved[own] = self._later(own, max(target.slot + 1, settings.slot(aim_at)))
+                    moved[own] = Window(own.lane, max(target.slot + 1, settings.slot(aim_at)))
                 elif give_up_at and (slot := self._slot_with_new_crew(own, target)):
-                    moved[own] = self._later(own, slot)
+                    moved[own] = Window(own.lane, slot)
             if "unknown" in unsaved.values():
                 give_up_at = give_up_at or loop.time() + RETRY_FOR_S
                 if loop.time() > give_up_at:
@@ -138,6 +140,15 @@ class Intake:
         if aim_at:  # what is acknowledged lies no further ahead than the next slot
             await asyncio.sleep((settings.slot(aim_at) - 1) * settings.window_s - self._now())
         return moved, refused
+
+    async def _require_young(self, moves: set[tuple[int, int]]) -> None:
+        """Checks each move from slot to slot once it is sure which retention applies: opening a slot settles that."""
+        calendar = self._calendar
+        far = [slot for own, slot in moves if slot > own + MOST_SKIPPED]
+        if far and calendar.settings.clock is not None:  # but not on a replay, which may open slots far ahead
+            await calendar.require(lambda page: max(far) <= page.closed + MOST_SKIPPED + 1, "a slot is not closed")
+        if any(own < calendar.settings.oldest_in(slot) for own, slot in moves):
+            raise Unavailable("a record grew too old while it was being saved")
 
     def _slot_with_new_crew(self, own: Window, window: Window) -> int | None:
         """Once most of a window's crew is marked away, its lane's records move on to a slot with another crew."""
@@ -153,11 +164,6 @@ class Intake:
         # A replay may have opened any number of slots, and a query looks for late records only in the first few.
         start = window.slot if calendar.settings.clock is None else max(own.slot, calendar.page.closed + 1)
         return next((slot for slot in range(window.slot + 1, start + MOST_SKIPPED + 1) if not is_lost(slot)), None)
-
-    def _later(self, own: Window, slot: int) -> Window:
-        if own.slot < self._calendar.settings.oldest_in(slot):
-            raise Unavailable("a record grew too old while it was being saved")
-        return Window(own.lane, slot)
 
 
 def _regrouped(pending: Parcels, moved: dict[Window, Window]) -> Parcels:

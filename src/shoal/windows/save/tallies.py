@@ -131,7 +131,7 @@ class Tallies:
         So does every window in the format of 0.2.0, which is sealed whole.
         """
         settings = self._calendar.settings
-        is_last = (window.slot + 1) * settings.window_s % settings.every_s == 0
+        is_last = settings.ends_period(window.slot)
         is_limited = settings.clock is None and (is_last or self._calendar.page.level < LATE_PARTS_LEVEL)
         most = max(LAST_WINDOW_BYTES_A_SECOND * settings.window_s // self._lanes_a_node(), LEAST_LAST_WINDOW_BYTES)
         return is_limited and state.backlog_bytes >= most

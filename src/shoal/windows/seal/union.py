@@ -75,8 +75,10 @@ class Union:
 
     def late_stretches(self) -> list[list[int]]:
         """The slots of each late object, in order. Only if there would be too many does one span several periods."""
+        window_s = self._settings.window_s
+        period = self._settings.at((self._window.slot + 1) * window_s).every_s // window_s
         for widening in itertools.count():
-            span = (self._settings.every_s // self._settings.window_s) << widening
+            span = period << widening
             stretches, size = list[list[int]](), 0
             for slot, more in sorted(self._late_bytes.items()):
                 is_near = stretches and slot // span == stretches[-1][0] // span

@@ -70,8 +70,8 @@ class Repair:
     def _refresh_s(self) -> float:
         """How much longer to leave the core and the ledger to a refresh, if a period has just ended."""
         page, settings = self._calendar.page, self._calendar.settings
-        has_ended = settings.clock is None and (page.closed + 1) * settings.window_s % settings.every_s == 0
-        return min(REFRESH_S, settings.every_s * MOST_LEFT_TO_REFRESH) if has_ended else 0
+        has_ended = settings.clock is None and settings.ends_period(page.closed)
+        return min(REFRESH_S, page.timing.every_s * MOST_LEFT_TO_REFRESH) if has_ended else 0
 
     async def _change_from(self, page: Page) -> None:
         """A slot's opening does not count. It comes just before a close, when the ledger is at its busiest."""

@@ -1,0 +1,50 @@
+"""`shoal settings`: shows a cluster's settings, or changes them from a later period on."""
+
+import argparse
+
+import msgspec
+
+from shoal.cli import options
+from shoal.cli.render import print_json
+from shoal.cli.sources import ask
+from shoal.runtime.terminal import moment, table
+from shoal.windows.retuning import NewTiming, ShownSettings
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_cluster(parser)
+    options.add_json(parser)
+    add = parser.add_argument_group("settings to change, from a later period on").add_argument
+    add("--retain", type=options.positive, metavar="S", help="how long messages are kept and aliases last")
+    add("--every", type=options.positive, metavar="S", help="the time between results")
+    add("--horizon", type=options.positive, metavar="S", help="the span that a result covers")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    asked = NewTiming(arguments.every, arguments.horizon, arguments.retain)
+    if asked == NewTiming():
+        encoded = ask(arguments.cluster, "GET", "/v1/settings")
+    else:
+        encoded = ask(arguments.cluster, "PATCH", "/v1/settings", json=msgspec.to_builtins(asked))
+    if arguments.json:
+        print_json(msgspec.Raw(encoded))
+    else:
+        print(describe(msgspec.json.decode(encoded, type=ShownSettings)))
+    return 0
+
+
+def describe(shown: ShownSettings) -> str:
+    ranges = [f"by {moment(each.until)}" for each in shown.earlier_timings]
+    ranges.append("at any time" if shown.applies_after is None else f"after {moment(shown.applies_after)}")
+    rows: list[list[str | int]] = [
+        [which, each.every_s, each.horizon_s, each.retain_s]
+        for which, each in zip(ranges, (*shown.earlier_timings, shown.newest), strict=True)
+    ]
+    return "\n".join(
+        [
+            table(["RANGES THAT END", "EVERY S", "HORIZON S", "RETAIN S"], rows),
+            "",
+            f"There are {shown.lanes} lanes. A window lasts {shown.window_s} s, with {shown.grace_s:g} s of grace.",
+            f"Messages can be read from {moment(shown.kept_from)} on.",
+        ]
+    )
