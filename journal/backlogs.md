@@ -46,6 +46,9 @@ The changes were made together, so these do not say what each gains alone.
 | An hour's backlog in each of 20 windows: memory | 3.2 GB | 342 MiB |
 | 800 MB of pastes under twenty names: memory | Killed at 1.8 GiB | 677 MiB |
 
+Twenty relays each sent 23 hours of one node's documented load, 10,350,000 messages, to nodes whose memory limit was set to 2 GiB. That
+took 238 s, and every message was counted 161 s after the next result. No node passed 795 MiB, its analysis processes included.
+
 Three nodes, each with the load of one of 24 at Lanternet, took 15 minutes of backlog from 400 relays at once, with a result due every 60 s.
 The relays had caught up within three minutes. Lags were 6.5, 10.4, 8.0, 5.9 and 5.6 s, and no node passed 927 MiB. Under a backlog that never ended, a
 live sender's requests were all acknowledged, in 0.1 to 0.3 s at the median and 2.3 s at worst.

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from typing import Literal
 
 from shoal.native import blobs
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import spawn
 from shoal.windows.settings import Window
@@ -15,7 +16,7 @@ Limit = Literal["name", "crowded", "lane", "aliases", "later"]  # see quota.py
 Fate = Literal["closed", "unknown"] | dict[int, Limit]  # or saved, but for the records of these accounts
 Unsaved = dict[Window, Fate]
 
-MOST_HELD_BYTES = 100 << 20  # about a million records
+MOST_HELD_BYTES = min(100 << 20, memory_limit() // 32)  # at most about a million records, in each of five queues
 FULL_BATCH_BYTES = 2 << 20
 LONE_BATCHES = 2
 

@@ -15,12 +15,13 @@ from typing import Any, TypeVar
 
 import xxhash
 
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Unavailable
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Batches, Bookmark
 
 FILE_NAME = "appends-1.db"  # the number is the format's version
-MOST_QUEUED_BYTES = 256 << 20
+MOST_QUEUED_BYTES = min(256 << 20, memory_limit() // 16)
 MOST_RESERVE_BYTES = 256 << 20
 PAGE_BYTES = 16384
 READ_BYTES = 4 << 20  # appends wait while a page of batches is read
