@@ -17,6 +17,7 @@ LAYERS = [
     "refresh",
     "casework",
     "access",
+    "erasure",
     "node",
     "client",
     "deploy",

@@ -19,9 +19,11 @@ from shoal.central.factors import Tucker3, factors_behind
 from shoal.central.pooling import saved_data
 from shoal.central.run import central_result
 from shoal.client.cluster import PATIENCE_S, Cluster, Refused, Unavailable
+from shoal.client.erasing import erase
 from shoal.client.results import published, queried, reported
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.detector.findings import Group
+from shoal.erasure.service import ErasedPerson
 from shoal.node.status import Status
 from shoal.records.readers.files import BadFile, Inputs
 from shoal.records.readers.folders import files_in
@@ -96,6 +98,10 @@ class Client:
 
     def status(self) -> Status:
         return self._call(lambda cluster: cluster.get("/v1/status", Status))
+
+    def erase(self, name: str, *, at: Time | None = None) -> ErasedPerson:
+        """Removes a person's messages and names for good, as an admin. `at` chooses among the name's holders."""
+        return self._call(lambda cluster: erase(cluster, name, None if at is None else _epoch(at)))
 
     def factors(self, version: int | None = None, *, processes: int = 1) -> Tucker3:
         """The Tucker3 model of a version. No node ships user factors, so this pools its messages, as an admin."""

@@ -8,6 +8,7 @@ from shoal.access import audit_parts
 from shoal.access.audit import Audit, Event
 from shoal.access.audit_parts import PART_EVENTS, AuditLog
 from shoal.ledger.sqlite.ledger import SqliteLedger
+from shoal.windows.erasures import Erased
 from tests.support.cluster import call, rig, shoal, shoal_json, wait_for
 from tests.support.etcd import closing
 from tests.support.scripted import END, START, bots, chatter
@@ -77,7 +78,7 @@ def event(at, name="ana"):
 
 async def test_the_log_is_bounded_and_packing_loses_and_doubles_nothing(tmp_path, monkeypatch):
     monkeypatch.setattr(audit_parts, "MOST_EVENTS", 3 * PART_EVENTS)
-    calendar = SimpleNamespace(placement=lambda: SimpleNamespace(crews=[("n0",)]))
+    calendar = SimpleNamespace(erased=Erased(), placement=lambda: SimpleNamespace(crews=[("n0",)]))
     async with closing(SqliteLedger(tmp_path / "ledger.db")) as ledger:
         log = AuditLog("n0", calendar, ledger, Objects())
         async with Audit(ledger).writing() as one, Audit(ledger).writing() as other:

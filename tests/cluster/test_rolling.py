@@ -106,6 +106,7 @@ def test_a_cluster_of_release_0_2_can_go_back_until_the_upgrade_is_finished(tmp_
     with up(folder) as (_, manifest):
         run_period(2)
         assert (ask("GET", "/v1/upgrade")["state"], ask("GET", "/v1/upgrade")["level"]) == ("unfinished", 2)
+        assert "shoal upgrade --finish" in shoal("erase", "user7", "--cluster", folder, status=1).stderr
     with up(folder, env=released) as (_, manifest):
         run_period(3)
     with up(folder) as (_, manifest):

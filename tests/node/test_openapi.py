@@ -49,6 +49,7 @@ def examples(cluster):
         "readObject": (f"?holders={','.join(window['holders'])}", None),
         "changeSettings": ("", {"retain_s": 90_000}),
         "moveClock": ("", {"now": END + 903}),
+        "erase": ("", {"name": "user7"}),
         "addNode": ("", {"name": "n3", "url": cluster.url("n3")}),
     }
 

@@ -2,22 +2,29 @@
 
 import asyncio
 import contextlib
+import re
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from functools import partial
 from typing import Literal
+from urllib.parse import quote_plus, unquote_plus
 
 import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
+from shoal.ledger.rewriting import rewrite_entries
 from shoal.runtime.tasks import Signal, keep_trying, spawn
+from shoal.windows.erasures import Erased
 
 LOOSE = "audit/loose/"
 REPEAT_S = 60.0
 MOST_A_WRITE = 100  # with a call and a detail of the longest, a write stays under the ledger's limit
 LONGEST_TEXT = 1_000
 PATIENCE_S = 3.0
+
+_QUERY_VALUE = re.compile(r"(?<==)[^&]+")
+_JSON_VALUE = re.compile(r'"(?:[^"\\]|\\.)*"?:?|[^"]+')  # a string, which may be cut short or a key, or what is between
 
 Action = Literal["read", "export", "ruling", "change"]
 
@@ -38,10 +45,35 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     address: str
     times: int = 1
 
+    def without(self, erased: Erased) -> "Event":
+        """With their names masked in the values of its query and its body."""
+
+        def in_query(match: re.Match[str]) -> str:
+            masked = erased.from_text(value := unquote_plus(match[0]))
+            return match[0] if masked == value else quote_plus(masked, safe="[]")
+
+        def in_body(match: re.Match[str]) -> str:
+            try:
+                value = msgspec.json.decode(match[0], type=str)
+            except msgspec.DecodeError:
+                return match[0] if match[0].endswith(":") else erased.from_text(match[0])
+            return match[0] if (masked := erased.from_text(value)) == value else msgspec.json.encode(masked).decode()
+
+        if not erased:
+            return self
+        return replace(self, call=_QUERY_VALUE.sub(in_query, self.call), detail=_JSON_VALUE.sub(in_body, self.detail))
+
 
 class Batch(msgspec.Struct):
     events: list[Event]
     format: Literal[1] = 1
+
+
+def batch_without(value: bytes, erased: Erased) -> bytes:
+    """The same bytes, if no event names them."""
+    events = msgspec.json.decode(value, type=Batch).events
+    masked = [event.without(erased) for event in events]
+    return value if masked == events else msgspec.json.encode(Batch(masked))
 
 
 class Audit:
@@ -49,6 +81,7 @@ class Audit:
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger, self._run = ledger, secrets.token_hex(8)
+        self.erased: Callable[[], Erased] = Erased  # whose names are not to be written
         self._queue: list[Event] = []
         self._repeats: dict[Event, Event] = {}
         self._queued, self._written, self._count = Signal(), Signal(), 0
@@ -102,11 +135,18 @@ class Audit:
         while True:
             await self._queued.after(self._count)
             key, events = f"{LOOSE}{self._run}/{self._count:012}", self._queue[:MOST_A_WRITE]
-            write = partial(self._ledger.swap, key, 0, msgspec.json.encode(Batch(events)))
-            await keep_trying(write, "write the audit log")
+            await keep_trying(partial(self._write, key, events), "write the audit log")
             del self._queue[: len(events)]
             self._count += len(events)
             self._written.fire()
+
+    async def _write(self, key: str, events: list[Event]) -> None:
+        await self._ledger.swap(key, 0, msgspec.json.encode(Batch([each.without(self.erased()) for each in events])))
+
+    async def erase(self, erased: Erased, only_own: bool = False) -> bool:
+        """Masks their names in the events that are not packed yet, and says whether there were any."""
+        prefix = LOOSE + self._run if only_own else LOOSE
+        return await rewrite_entries(self._ledger, prefix, lambda _, value: batch_without(value, erased))
 
     def _add(self, event: Event) -> None:
         self._queue.append(event)

@@ -82,7 +82,9 @@ class AuditLog:
         loose = await self._loose()
         if len(events := _in_order(_events_in(loose.values()))) < PART_EVENTS:
             return
-        parts, blob = await self._parts(), zstandard.compress(msgspec.json.encode(Batch(events)))
+        parts, erased = await self._parts(), self._calendar.erased
+        events = await asyncio.to_thread(lambda: [event.without(erased) for event in events])
+        blob = zstandard.compress(msgspec.json.encode(Batch(events)))
         number, digest, crew = parts[0].number + 1 if parts else 0, digest_of(blob), self._calendar.placement().crews
         holders = await self._objects.store([(Copy("audit", LANE, number, digest), blob)], crew[LANE])
         span = {"first": events[0].at, "last": events[-1].at}

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 
 from shoal.access.revoked import KeptSet
 from shoal.access.table import STAMP, AccessTable, Token, change_table, read_table, sha256_of
@@ -23,6 +23,7 @@ class Gate:
     def __init__(self, ledger: Ledger, barred_from_ledger: KeptSet | None = None) -> None:
         self._barred_from_ledger = barred_from_ledger
         self._ledger, self._revision, self._confirmed_at = ledger, 0, -math.inf
+        self.after_lapse: Callable[[], Awaitable[object]] | None = None  # what else to read before the lease is renewed
         self._tokens: dict[str, Token] = {}
         self._revoked_names: dict[str, str] = {}
         self.revoked_certificates = frozenset[str]()
@@ -98,4 +99,6 @@ class Gate:
             self.revoked_certificates = frozenset(table.revoked_certificates)
             if self._barred_from_ledger:
                 self._barred_from_ledger.set(table.barred_from_ledger)
+        if self.after_lapse and not self.holds(TOKEN_LEASE_S):
+            await self.after_lapse()
         self._confirmed_at = asked_at

@@ -13,6 +13,8 @@ from shoal.windows.keeper import Keeper
 class Access:
     def __init__(self, keeper: Keeper, gate: Gate, audit: Audit) -> None:
         self.gate, self.audit, self._keeper = gate, audit, keeper
+        gate.after_lapse = keeper.calendar.refresh  # a node that was paused or cut off may have missed an erasure
+        audit.erased = lambda: keeper.calendar.erased
         self.log = AuditLog(keeper.name, keeper.calendar, keeper.ledger, keeper.objects)
         keeper.repair.catalogs.append(self.log)
 

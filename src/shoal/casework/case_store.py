@@ -13,10 +13,12 @@ import zstandard
 from msgspec.structs import replace
 
 from shoal.casework.case import CaseFile, KeptCase
+from shoal.casework.erasing import case_without
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import Erased
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.interface import Copy
@@ -74,8 +76,12 @@ class CaseStore:
     async def add(self, case: CaseFile) -> None:
         """Returns once two nodes have synced it. The group's oldest cases make way, but for its first."""
         pointer = await self._reserve(case)
-        blob = await asyncio.to_thread(_packed, case, pointer.number)
-        if not await self._change(pointer, lambda now: replace(now, digest=digest_of(blob))):
+        await self._calendar.refresh()  # an erasure that this does not show will find the pointer
+        if (left := await asyncio.to_thread(case_without, case, self.erased_since(case.origin.start))) is None:
+            await self._forget(pointer)
+            return
+        blob = await asyncio.to_thread(packed_case, left, pointer.number)
+        if not await self._change(pointer, lambda now: replace(now, digest=digest_of(blob), case=KeptCase.of(left))):
             raise Unavailable("the case was given up while it was being stored")
         pointer = replace(pointer, digest=digest_of(blob))
         holders = await self._objects.store([(pointer.copies[0], blob)], self._calendar.placement().crews[pointer.lane])
@@ -83,6 +89,9 @@ class CaseStore:
             raise Unavailable("the case was given up while it was being stored")
         own = [each for each, kept in await self.listed() if kept.group == case.group]
         await together(map(self._forget, own[MOST_FOR_A_GROUP - 1 : -1]))
+
+    def erased_since(self, start: int) -> Erased:
+        return self._calendar.erased.after(start)
 
     async def forget(self, groups: Sequence[str]) -> None:
         pointers = await _pointers(self._ledger, CASES)
@@ -116,7 +125,7 @@ class CaseStore:
         return False
 
 
-def _packed(case: CaseFile, number: int) -> bytes:
+def packed_case(case: CaseFile, number: int) -> bytes:
     """The number makes its digest differ from that of the same case stored before, which may have been forgotten."""
     return zstandard.compress(msgspec.json.encode({"number": number, **msgspec.to_builtins(case)}))
 

@@ -12,10 +12,12 @@ from shoal.detector.findings import Group
 from shoal.identity.names import as_shown
 from shoal.ledger.calls import MOST_KEYS
 from shoal.ledger.interface import Entry, Ledger
+from shoal.ledger.rewriting import rewrite_entries
 from shoal.records.parse import LONGEST_NAME
 from shoal.refresh.archive.restored import RestoredIds, SameGroups
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
+from shoal.windows.erasures import FAR, Erased
 
 ALLOWLIST = "allowlist"
 VERDICTS, BASES = "verdict/", "basis/"
@@ -67,6 +69,9 @@ class Ruling(msgspec.Struct):
     signed: str = ""
     basis: Basis | UnsetType = UNSET
     restored: Reversal | UnsetType = UNSET
+
+    def without(self, erased: Erased) -> "Ruling":
+        return replace(self, reason=erased.from_text(self.reason))
 
     def covers(self, group: Group, end: int) -> bool:
         """Whether it holds for the group as it is in the range that ends then."""
@@ -194,6 +199,11 @@ def _without(entries: Iterable[Allowance], names: set[str]) -> list[Allowance]:
     return [replace(each, users=users) for each in entries if (users := [u for u in each.users if u not in names])]
 
 
+def allowances_without(entries: list[Allowance], erased: Erased) -> list[Allowance]:
+    names = {user for entry in entries for user in entry.users if erased.is_member(user, FAR)}
+    return [replace(each, reason=erased.from_text(each.reason)) for each in _without(entries, names)]
+
+
 def _newest(removed: list[Allowance]) -> list[Allowance]:
     """As many as fit, counting from the end."""
     kept, room = list[Allowance](), MOST_REMOVED_BYTES
@@ -305,6 +315,22 @@ class Decisions:
             old, revision = await self._allowlist()
             if (new := change(old)) == old or await self._ledger.swap(ALLOWLIST, revision, msgspec.json.encode(new)):
                 return new
+
+    async def erase(self, erased: Erased) -> None:
+        """Takes people off the allowlist, and their names out of what analysts wrote."""
+
+        def rewritten(key: str, value: bytes) -> bytes:
+            if key == ALLOWLIST:
+                old = msgspec.json.decode(value, type=Allowlist)
+                entries, removed = (allowances_without(some, erased) for some in (old.entries, old.removed))
+                new = Allowlist(entries, removed=removed)
+                return value if new == old else msgspec.json.encode(new)
+            stored = msgspec.json.decode(value, type=_Stored)
+            rulings = [each.without(erased) for each in stored.rulings]
+            return value if rulings == stored.rulings else msgspec.json.encode(replace(stored, rulings=rulings))
+
+        for prefix in (ALLOWLIST, VERDICTS):
+            await rewrite_entries(self._ledger, prefix, rewritten)
 
     async def _allowlist(self) -> tuple[Allowlist, int]:
         entry = await self._ledger.get(ALLOWLIST)

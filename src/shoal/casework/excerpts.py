@@ -55,6 +55,7 @@ class ReadNames(Call[Excerpt]):
     names: list[str]
     with_messages: bool
     rooms: tuple[str, ...] | None = None
+    both_ways: bool = False  # also the aliases that give other names to these
 
 
 class Excerpts:
@@ -129,11 +130,11 @@ class Excerpts:
         )
         return await together(map(self.ask_crew, calls))
 
-    async def ask_crew(self, call: ReadNames) -> Excerpt:
+    async def ask_crew(self, call: ReadNames, patience_s: float = HOLDER_PATIENCE_S) -> Excerpt:
         network = self._network
         crew = sorted(self._calendar.placement().crews[call.lane], key=network.is_down)
         nodes = dict.fromkeys((*crew, self._name))
-        return await first_answer((partial(network.call, name, call) for name in nodes), HOLDER_PATIENCE_S)
+        return await first_answer((partial(network.call, name, call) for name in nodes), patience_s)
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
         settings, scope = self._calendar.settings, call.scope
@@ -149,7 +150,12 @@ class Excerpts:
             runs += (messages_among(late.messages, name) for name in names if call.with_messages)
         return Excerpt(
             [record for run in runs for record in run],
-            [alias for some in aliases for alias in some if alias.user in names],
+            [
+                alias
+                for some in aliases
+                for alias in some
+                if alias.user in names or (call.both_ways and alias.same_as in names)
+            ],
         )
 
     async def _seals_for(self, call: ReadNames) -> list[Seal]:

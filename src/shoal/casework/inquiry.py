@@ -48,6 +48,9 @@ class Inquiry:
         async with self._room:
             return await self._evidence(result, group, rooms, member)
 
+    def forget(self) -> None:
+        self._cache.clear()
+
     async def groups_in(self, result: Result, room: str) -> set[str]:
         """The ids of the groups that are active in the room."""
         people = sorted({name for group in result.groups for name in group.members})
@@ -95,7 +98,8 @@ class Inquiry:
 
         await self._excerpts.require_retained(result)
         people = tuple(members)
-        key = result.signature, result.start, result.end, result.read_through, rooms, people
+        step = self._calendar.page.erasure_step
+        key = result.signature, result.start, result.end, result.read_through, rooms, people, step
         return self._cache[key] if key in self._cache else await self._fetching.run(key, fetch)
 
     async def _samples(self, tally: EvidenceTally, result: Result, member: str | None) -> tuple[list[Sample], set[str]]:

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 from msgspec import UnsetType
+from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase, Origin
@@ -129,7 +130,10 @@ class Keeping:
             await self._keep(*found)
 
     async def _keep(self, result: Result, group: Group) -> None:
-        await self._archive.ruled.note(result, group)
+        erased = self._store.erased_since(result.start)  # the result may have been read before they were
+        if not (members := [name for name in group.members if not erased.is_member(name, result.end)]):
+            return
+        await self._archive.ruled.note(result, replace(group, members=members))
         basis = Basis.of(result, group)
         if any(each.is_of(basis) for each in await self.listed(group.id)):
             return

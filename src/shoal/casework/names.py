@@ -13,7 +13,7 @@ from shoal.identity.aliases import Aliases
 from shoal.records.record import Alias
 from shoal.refresh.work.reading import Scope
 from shoal.runtime.tasks import together
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.open_windows import OpenSlots
 
 
@@ -29,6 +29,14 @@ class Person(NamedTuple):
         return member == self.shown or (member == self.name and self.since < end <= self.until)
 
 
+def all_retained(page: Page) -> Scope:
+    """It looks back at every record that is kept, in closed windows and open ones."""
+    window_s, open_slots = page.settings.window_s, tuple(page.opened_in(page.closed + 1, sys.maxsize))
+    closed_through, end = ((slot + 1) * window_s for slot in (page.closed, max((page.closed, *open_slots))))
+    since = min(closed_through, page.floor * window_s)
+    return Scope(end, end, closed_through, since, OpenSlots(open_slots, page.roster))
+
+
 class Names:
     def __init__(self, calendar: Calendar, excerpts: Excerpts, nicks: Nicks) -> None:
         self._calendar, self._excerpts, self._nicks = calendar, excerpts, nicks
@@ -41,11 +49,8 @@ class Names:
 
     async def people_behind(self, names: Set[str]) -> dict[str, set[Person]]:
         """For each folded name that is or was an alias, the other people who have held it."""
-        page = await self._calendar.refresh()
-        window_s, life = page.settings.window_s, page.settings.alias_life
-        open_slots = OpenSlots(tuple(page.opened_in(page.closed + 1, sys.maxsize)), page.roster)
-        closed_through, end = ((slot + 1) * window_s for slot in (page.closed, max((page.closed, *open_slots.slots))))
-        scope = Scope(end, end, closed_through, min(closed_through, page.floor * window_s), open_slots)
+        scope = all_retained(page := await self._calendar.refresh())
+        end, life = scope.end, page.settings.alias_life
         aliases, asked, further = list[Alias](), set[str](), set(names)
         while further:
             asked |= further

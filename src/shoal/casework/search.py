@@ -3,7 +3,7 @@
 import asyncio
 import sys
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache, partial
 from itertools import starmap
@@ -162,6 +162,10 @@ class Search:
             for copy in set(share).difference(tried):
                 await self._index(copy, ())
             tried = share
+
+    def forget_all_but(self, digests: Container[str]) -> None:
+        for digest in [each for each in self._cache if each not in digests]:
+            self._cached_bytes -= self._cache.pop(digest).nbytes
 
     def _share(self, first: int, last: int) -> list[Copy]:
         lanes = {lane for lane, crew in enumerate(self._calendar.placement().crews) if crew[0] == self._name}

@@ -1,7 +1,7 @@
 """One node's part in casework, wired together."""
 
 from collections import OrderedDict
-from collections.abc import Callable, Coroutine, Hashable
+from collections.abc import Callable, Container, Coroutine, Hashable
 from pathlib import Path
 from typing import Any
 
@@ -35,27 +35,33 @@ MOST_QUERIES_KEPT = 4
 class Casework:
     def __init__(self, keeper: Keeper, refresher: Refresher, folder: Path, wall: Callable[[], float]) -> None:
         storage = keeper.name, keeper.calendar, keeper.network, keeper.objects, keeper.seals, keeper.sealer
-        excerpts = Excerpts(*storage, refresher.reader, refresher.tables)
+        self.excerpts = excerpts = Excerpts(*storage, refresher.reader, refresher.tables)
         self._search = Search(keeper.name, keeper.calendar, keeper.network, keeper.disk, refresher.archive)
         self.sightings = Sightings(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar)
-        self._nicks = Nicks(*storage, keeper.member, lambda: keeper.is_refreshing)
-        self._names = Names(keeper.calendar, excerpts, self._nicks)
+        self.nicks = Nicks(*storage, keeper.member, lambda: keeper.is_refreshing)
+        self._names = Names(keeper.calendar, excerpts, self.nicks)
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
-        store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
+        self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
         self.keeping = Keeping(self.decisions, self.history, refresher.archive, store, self._case_of, self.query)
         keeper.repair.catalogs.append(CaseCatalog(keeper.ledger))
         self._name, self._calendar = keeper.name, keeper.calendar
         self.handlers: Handlers = (
-            excerpts.handlers | self._search.handlers | self.sightings.handlers | self._nicks.handlers
+            excerpts.handlers | self._search.handlers | self.sightings.handlers | self.nicks.handlers
         )
         self._refresher, self._wall = refresher, wall
         self._answers = OrderedDict[Hashable, Result]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         keep_up = self.keeping.keep_up(self._name, self._calendar, self._wall)
-        return [self.sightings.keep_writing(), self._search.keep_ready(), self._nicks.keep_ready(), keep_up]
+        return [self.sightings.keep_writing(), self._search.keep_ready(), self.nicks.keep_ready(), keep_up]
+
+    def forget(self, held: Container[str]) -> None:
+        """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""
+        self._answers.clear()
+        self.inquiry.forget()
+        self._search.forget_all_but(held)
 
     async def id_in(self, result: Result, group: str) -> str:
         """The id that this result has for the group, which differs if one of them is a stop-gap."""
@@ -158,7 +164,7 @@ class Casework:
     async def query(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         """An analyst comes back to a query for each of its groups, so its answer is kept while it cannot change."""
         queries, head = self._refresher.queries, await self._refresher.archive.fresh_head()
-        key = await queries.scope(start, end), rooms, head.version
+        key = await queries.scope(start, end), rooms, head.version, self._calendar.page.erasure_step
         if key in self._answers:
             return self._answers[key]
         result = await queries.answer(start, end, rooms, allow_missing)

@@ -10,7 +10,7 @@ import logging
 import struct
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -23,7 +23,7 @@ from shoal.records.parse import Parsed
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import mixed
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.network import Call, Handlers, Network, Unavailable
 from shoal.windows.calendar import Calendar
 
 FLUSH_EVERY_S = 1.0
@@ -31,6 +31,7 @@ SHORTEST_SPAN_S = 150
 RELAY_BITS = 16
 _SIZE = struct.Struct("<I")
 _KEY = np.dtype("<u8")
+_encode = msgspec.msgpack.encode
 
 log = logging.getLogger(__name__)
 
@@ -81,7 +82,7 @@ class Sightings:
                 used, places = np.unique(own.rows["relay"], return_inverse=True)
                 relays = [relays[place] for place in used.tolist()]
             entries = _keys(own.name_hash, own.ts) << np.uint64(RELAY_BITS) | places.astype(np.uint64)
-            frame = msgspec.msgpack.encode(_Frame(1, relays, entries.astype(_KEY, copy=False).tobytes()))
+            frame = _encode(_Frame(1, relays, entries.astype(_KEY, copy=False).tobytes()))
             self._unwritten[span] += _SIZE.pack(len(frame)), frame
 
     async def relays_of(self, name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> list[list[str]]:
@@ -92,6 +93,30 @@ class Sightings:
         for key, relay in await self._who_sighted(call) if keys else ():
             relays[key].add(relay)
         return [sorted(relays[key]) for key in keys]
+
+    def keys_of(self, name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> dict[int, bytes]:
+        """What `erase` needs to find these sightings, by their spans."""
+        keys, spans = _keys(name_hash, ts).astype(_KEY), ts.astype(np.int64) // self._span_s
+        return {span: np.unique(keys[spans == span]).tobytes() for span in counts_of(spans)}
+
+    async def erase(self, keys: Mapping[int, bytes]) -> None:
+        await self._flush()
+        for span, some in keys.items():
+            async with self._writing:
+                await asyncio.to_thread(self._erase, span, np.frombuffer(some, _KEY))
+
+    def _erase(self, span: int, keys: NDArray[np.uint64]) -> None:
+        for path in list(self._folder.glob(f"{span}-*")):
+            frames, has_any = list(_frames(path)), False
+            for frame in frames:
+                entries = np.frombuffer(frame.entries, _KEY)
+                if (is_theirs := np.isin(entries >> np.uint64(RELAY_BITS), keys)).any():
+                    frame.entries, has_any = entries[~is_theirs].tobytes(), True
+            if has_any:
+                try:
+                    path.write_bytes(b"".join(_SIZE.pack(len(each)) + each for each in map(_encode, frames)))
+                except OSError as error:
+                    raise Unavailable(f"the disk failed: {error}") from error
 
     async def keep_writing(self) -> None:
         forgotten_below = 0

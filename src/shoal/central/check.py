@@ -12,7 +12,7 @@ from shoal.central.recount import RecountScope, by_lane, recounted
 from shoal.central.seats import on_seats
 from shoal.collectives.team import Team
 from shoal.detector.agreement import FIT_TOLERANCE, LEAST_F1, Agreement, compare
-from shoal.detector.findings import Findings
+from shoal.detector.findings import Findings, Group
 from shoal.detector.long_range import detect_in_range
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result
@@ -31,6 +31,8 @@ class Verification(msgspec.Struct, kw_only=True):
     """`ok` means that the groups and the fit are within the tolerance, and the counts are equal.
 
     Only the counts are compared if the result is of another `release`, whose detector this one does not have.
+    If records have been `erased` since, the central counts may be lower by that many. The fit is then not compared, and
+    nor are the groups that lost a member.
     """
 
     ok: bool
@@ -44,6 +46,7 @@ class Verification(msgspec.Struct, kw_only=True):
     result: RunTotals
     central: RunTotals
     agreement: Agreement
+    erased: int = 0
 
 
 class Central(NamedTuple):
@@ -71,9 +74,11 @@ def _run(scope: RecountScope, lanes: list[list[Path]], team: Team) -> Central | 
 def report_on(result: Result, central: Central) -> Verification:
     groups, fit = central.findings.groups, central.findings.fit
     agreement = compare(result.groups, result.fit, groups, fit)
-    same_counts = (result.messages, result.users) == (central.messages, central.users)
+    erased = result.erased.records if result.erased else 0
+    same_counts = all(0 <= gap <= erased for gap in (result.messages - central.messages, result.users - central.users))
+    agrees = _others_agree(result.groups, result.erased.groups, agreement) if result.erased else agreement.agrees
     return Verification(
-        ok=same_counts and (agreement.agrees or result.release != __version__),
+        ok=same_counts and (agrees or result.release != __version__),
         release=result.release,
         version=result.version,
         start=result.start,
@@ -84,4 +89,10 @@ def report_on(result: Result, central: Central) -> Verification:
         result=RunTotals(result.messages, result.users, len(result.groups), result.fit),
         central=RunTotals(central.messages, central.users, len(groups), fit),
         agreement=agreement,
+        erased=erased,
     )
+
+
+def _others_agree(groups: list[Group], smaller: list[str], agreement: Agreement) -> bool:
+    differing = [*agreement.only_in_result, *(pair.result for pair in agreement.pairs if pair.f1 < LEAST_F1)]
+    return not agreement.only_in_central and all(groups[place].id in smaller for place in differing)

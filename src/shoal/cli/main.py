@@ -20,6 +20,7 @@ COMMANDS = {
     "upgrade": "show each node's release, or finish an upgrade",
     "backup": "copy what cannot be recomputed from a running cluster",
     "restore": "write the folder of a new cluster from a backup",
+    "erase": "remove one person's messages and names from a cluster",
     "token": "add, list or revoke a named token",
     "audit": "show who read, exported, ruled on or changed what",
     "node": "run one node",

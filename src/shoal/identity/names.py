@@ -1,5 +1,6 @@
 """What results call a person: the name that they began under, and until when, if that name has since been freed."""
 
+import contextlib
 import re
 from datetime import UTC, datetime
 
@@ -21,6 +22,14 @@ def former_holder(name: str, until: float) -> str:
 def founding_name(person: str) -> str:
     """The name whose lane is the person's."""
     return former[1] if (former := _FORMER.fullmatch(person)) else person
+
+
+def held_until(person: str) -> float | None:
+    """The last moment at which a former holder had the name, to the microsecond that is shown."""
+    if former := _FORMER.fullmatch(person):
+        with contextlib.suppress(ValueError):
+            return datetime.fromisoformat(former[2].removeprefix(" (until ").removesuffix(")")).timestamp() - 1e-6
+    return None
 
 
 def as_shown(typed: str) -> str:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+DROP_HISTORY_S = 300.0
 TIMEOUT_S = 3.0
 MOST_KEYS = 128
 MOST_BYTES = 1_500_000

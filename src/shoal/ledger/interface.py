@@ -36,4 +36,7 @@ class Ledger(Protocol):
     async def members(self) -> dict[str, bool]:
         """Whether each of the ledger's servers can answer now, by address. A ledger on one machine lists none."""
 
+    async def drop_history(self) -> None:
+        """Takes the values that have been replaced or deleted out of its files, as far as this ledger allows."""
+
     async def close(self) -> None: ...

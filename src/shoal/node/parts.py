@@ -7,6 +7,7 @@ from aiohttp import web
 from shoal.access.service import Access
 from shoal.casework.service import Casework
 from shoal.casework.webhooks import Webhooks
+from shoal.erasure.service import Eraser
 from shoal.node.gauges import Gauges
 from shoal.node.listeners import Listeners
 from shoal.node.relays import RelayWatch
@@ -29,6 +30,7 @@ class Parts:
     webhooks: Webhooks
     self_check: SelfCheck
     relays: RelayWatch
+    eraser: Eraser
     parsing: Turns = field(default_factory=Turns)
     listeners: Listeners = field(default_factory=Listeners)
 

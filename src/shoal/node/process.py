@@ -18,6 +18,7 @@ from shoal.access.service import Access
 from shoal.access.table import first_tokens, found_table
 from shoal.casework.service import Casework
 from shoal.casework.webhooks import Webhooks
+from shoal.erasure.service import Eraser
 from shoal.ledger.interface import Ledger
 from shoal.ledger.opening import open_ledger
 from shoal.node import metrics, seed, survey, upgrade
@@ -28,6 +29,7 @@ from shoal.node.http import backup as api_backup
 from shoal.node.http import casework as api_casework
 from shoal.node.http import cluster as api_cluster
 from shoal.node.http import console as api_console
+from shoal.node.http import erasing as api_erasing
 from shoal.node.http import peers as api_peers
 from shoal.node.http import records as api_records
 from shoal.node.http import results as api_results
@@ -97,6 +99,7 @@ def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
         api_casework,
         api_webhooks,
         api_backup,
+        api_erasing,
         api_console,
     ):
         app.add_routes(api.routes)
@@ -140,13 +143,15 @@ async def _live(
     webhooks = Webhooks(ledger, refresher.archive, casework.report)
     self_check = SelfCheck(me.name, calendar, links, keeper.liveness)
     access, relays = Access(keeper, gate, audit), RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.now)
-    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, access, webhooks, self_check, relays)
+    eraser = Eraser(keeper, store, refresher, casework, audit, Path(config.dir))
+    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, access, webhooks, self_check, relays, eraser)
     dispatcher.open(
         links.handlers
         | self_check.handlers
         | keeper.handlers
         | refresher.handlers
         | parts.casework.handlers
+        | eraser.handlers
         | survey.handlers(parts)
     )
     readiness.parts = parts
@@ -157,6 +162,7 @@ async def _live(
         metrics.time_refreshes(parts),
         webhooks.keep_sending(me.name, calendar),
         *self_check.duties(),
+        *eraser.duties(),
     )
     duties = *own_duties, *casework.duties(), *parts.access.duties(), *keeper.duties(), *refresher.duties()
     await first_done(keeper.until_retired(), together(duties))

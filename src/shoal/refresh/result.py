@@ -108,6 +108,16 @@ class Track(msgspec.Struct):
     left: list[str]
 
 
+class Erasures(msgspec.Struct):
+    """What erasures have since taken out of a version: `records` from its windows, and members from these `groups`.
+
+    Its counts, fit and scores are still those of the analysis as it ran, with those records.
+    """
+
+    records: int = 0
+    groups: list[str] = []
+
+
 class Result(msgspec.Struct, kw_only=True):
     """`other_names` maps a group member to the other names that they spoke under, and `tracking` a published
     group's id to its past.
@@ -138,6 +148,7 @@ class Result(msgspec.Struct, kw_only=True):
     signature: str = ""
     cost: Cost | None = None
     failure: str | None = None
+    erased: Erasures | UnsetType = UNSET
 
     @property
     def since(self) -> int:

@@ -21,6 +21,7 @@ from msgspec.structs import asdict, replace
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.network import Unavailable
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
+from shoal.windows.erasures import STEPS, Erased, Erasure, erasure_key, number_at
 from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL, ReleaseTooOld
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import CREW_SIZE, MOST_SKIPPED, Member, Settings, Timing, Window
@@ -74,6 +75,11 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     slow: tuple[str, ...] = ()
     level: int = NEWEST_LEVEL
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
+    erasure_step: int = 0  # see erasures.py
+
+    @property
+    def is_erasing(self) -> bool:
+        return self.erasure_step % STEPS > 0
 
     def standing(self, name: str) -> Standing:
         return Standing.DOWN if name in self.away else Standing.SLOW if name in self.slow else Standing.WELL
@@ -244,6 +250,7 @@ class Calendar:
         self._ledger, self._revision = ledger, 0
         self._rosters: dict[int, Roster] = {}
         self._layouts: dict[tuple[int, tuple[str, ...]], Placement] = {}
+        self.erased, self._last_erasure = Erased(), 0  # whose records could still be sent again
         self._openings = Once[tuple[int, ...], None]()
 
     async def join(self, settings: Settings, founders: Sequence[Member], wall: float) -> None:
@@ -370,6 +377,13 @@ class Calendar:
             if await self._swap(changed.with_lanes(len(roster.homes)), {roster_key(changed.roster): value}):
                 return
 
+    async def begin_erasure(self, erasure: Erasure) -> bool:
+        """False if it is not that erasure's turn. Whoever sees a later page knows of it."""
+        while (page := await self.refresh()).erasure_step == erasure.last_step - STEPS:
+            if await self._swap(replace(page, erasure_step=page.erasure_step + 1), {erasure.key: erasure.encoded}):
+                return True
+        return False
+
     async def _swap(self, page: Page, also: dict[str, bytes]) -> bool:
         value = encode_page(page)
         if revision := await self._ledger.swap(KEY, self._revision, value, also):
@@ -386,8 +400,15 @@ class Calendar:
             if roster is None:
                 raise Unavailable(f"the ledger has no roster {number}")
             self._rosters[number] = msgspec.json.decode(roster.value, type=Roster)
+        if (last := number_at(page.erasure_step)) > self._last_erasure:
+            found = await self._ledger.scan(erasure_key(self._last_erasure + 1), erasure_key(last + 1))
+            erasures = [msgspec.json.decode(each.value, type=Erasure) for each in found.values()]
+            self.erased = Erased([*self.erased.each, *(each for each in erasures if each.number > self._last_erasure)])
+            self._last_erasure = max(self._last_erasure, last)
         if entry.revision > self._revision:
             self.page, self._revision = page, entry.revision
+            if not page.is_erasing and self._last_erasure == last:
+                self.erased = self.erased.after(page.alias_floor * page.settings.window_s)
             oldest = page.oldest_roster
             self._rosters = {number: roster for number, roster in self._rosters.items() if number >= oldest}
             self._layouts = {key: layout for key, layout in self._layouts.items() if key in in_use}

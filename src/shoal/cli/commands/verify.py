@@ -62,6 +62,12 @@ def _text(report: Verification, result: Result, central: Findings) -> str:
 
 
 def _conclusion(report: Verification) -> list[str]:
+    if report.erased:
+        return [
+            f"Erasures have taken {counted(report.erased, 'record')} out of its windows since it was made.",
+            "So the counts may differ by that many. The fit and the groups that lost a member are not compared.",
+            f"{'Within' if report.ok else 'OUTSIDE'} that tolerance: {report.agreement.summary}.",
+        ]
     if report.release == __version__:
         return [
             f"Tolerance: messages and users are equal, {TOLERANCE}.",

@@ -13,7 +13,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from shoal.ledger.calls import TIMEOUT_S
+from shoal.ledger.calls import DROP_HISTORY_S, TIMEOUT_S
 from shoal.ledger.guard import Guard
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 
@@ -150,6 +150,17 @@ class Gateway:
                 self._serving = dict(zip(members, await asyncio.gather(*map(answers, members)), strict=True))
                 self._surveyed_at = time.monotonic()
             return self._serving
+
+    async def maintain(self, member: str, path: str, request: Json) -> None:
+        """For slow calls that change no entry. A compaction that has been made already is no error."""
+        url, timeout = f"{member}/v3/{path}", aiohttp.ClientTimeout(total=DROP_HISTORY_S)
+        try:
+            async with self._session.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
+                body = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise LedgerUnavailable(f"{member}: {str(error) or 'no answer in time'}") from error
+        if response.status != 200 and b"has been compacted" not in body:
+            raise LedgerUnavailable(f"{member} answered {response.status}: {body[:200].decode(errors='replace')}")
 
     async def stream(self, path: str, request: Json) -> AsyncGenerator[bytes, None]:
         """The lines of a streamed answer, until it ends, breaks or falls silent. aiohttp's reader refuses long ones."""

@@ -86,6 +86,14 @@ class EtcdLedger:
             self._followers[key] = Follower(key, self._gateway, self._guard)
         return await self._followers[key].above(seen)
 
+    async def drop_history(self) -> None:
+        """etcd's write-ahead log keeps them until it has rotated, and no call shortens that."""
+        revision = (await self._gateway.read({"key": b"\0"})).header.revision
+        await self._gateway.maintain(self._gateway.member, "kv/compaction", {"revision": revision, "physical": True})
+        for member, is_up in (await self.members()).items():
+            if is_up:  # one at a time, since a member answers nothing meanwhile
+                await self._gateway.maintain(member, "maintenance/defragment", {})
+
     async def members(self) -> dict[str, bool]:
         return await self._gateway.serving()
 

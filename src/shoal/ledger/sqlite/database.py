@@ -57,6 +57,12 @@ class Database:
                 self._db.execute("UPDATE head SET revision = ?", (revision,))
         return outcomes
 
+    def drop_history(self) -> None:
+        """Old values stay in free pages and in the log until the file is written anew, and the log is cut off."""
+        self._db.execute("VACUUM")
+        if self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+            raise sqlite3.OperationalError("another program is reading it")
+
     def close(self) -> None:
         self._db.close()
 

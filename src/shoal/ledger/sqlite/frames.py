@@ -30,6 +30,10 @@ class Delete(LedgerCall, frozen=True):
     stop: str
 
 
+class DropHistory(LedgerCall, frozen=True):
+    pass
+
+
 class Watch(LedgerCall, frozen=True):
     """A Get that is held back until the key's revision is above `seen`, or for a while."""
 
@@ -37,7 +41,8 @@ class Watch(LedgerCall, frozen=True):
     seen: int
 
 
-Request = tuple[int, Get | Scan | Swap | Delete | Watch]
+AnyCall = Get | Scan | Swap | Delete | DropHistory | Watch
+Request = tuple[int, AnyCall]
 
 
 class Reply(msgspec.Struct, array_like=True):

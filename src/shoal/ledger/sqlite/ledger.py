@@ -12,11 +12,11 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.ledger.calls import TIMEOUT_S, writes_of
+from shoal.ledger.calls import DROP_HISTORY_S, TIMEOUT_S, writes_of
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Entry
 from shoal.ledger.sqlite import frames
-from shoal.ledger.sqlite.frames import Delete, Get, Reply, Scan, Swap, Watch
+from shoal.ledger.sqlite.frames import AnyCall, Delete, DropHistory, Get, Reply, Scan, Swap, Watch
 from shoal.runtime.errors import LedgerUnavailable
 
 LONGEST_ADDRESS = 100
@@ -58,6 +58,9 @@ class SqliteLedger:
             if entry and entry.revision > seen:
                 return entry
 
+    async def drop_history(self) -> None:
+        await self._call(DropHistory(), DROP_HISTORY_S)
+
     async def members(self) -> dict[str, bool]:
         return {}
 
@@ -66,7 +69,7 @@ class SqliteLedger:
         if self._line:
             await self._line.close()
 
-    async def _call(self, call: Get | Scan | Swap | Delete | Watch, timeout_s: float | None = TIMEOUT_S) -> bytes:
+    async def _call(self, call: AnyCall, timeout_s: float | None = TIMEOUT_S) -> bytes:
         try:
             async with asyncio.timeout(timeout_s):
                 while True:
@@ -78,7 +81,7 @@ class SqliteLedger:
         except OSError as error:
             raise LedgerUnavailable(f"{self._path}: {str(error) or 'no answer in time'}") from error
 
-    async def _ask(self, line: "Line", call: Get | Scan | Swap | Delete | Watch) -> bytes:
+    async def _ask(self, line: "Line", call: AnyCall) -> bytes:
         floor = self._guard.floor()
         reply = await line.ask(call)
         if reply.error:
@@ -149,7 +152,7 @@ class Line:
     def open(self) -> bool:
         return not self._listening.done()
 
-    async def ask(self, call: Get | Scan | Swap | Delete | Watch) -> Reply:
+    async def ask(self, call: AnyCall) -> Reply:
         number = next(self._numbers)
         frames.send(self._writer, (number, call))
         self._waiting[number] = asyncio.get_running_loop().create_future()

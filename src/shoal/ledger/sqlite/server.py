@@ -22,7 +22,7 @@ import msgspec
 
 from shoal.ledger.sqlite import frames
 from shoal.ledger.sqlite.database import Database
-from shoal.ledger.sqlite.frames import Delete, Get, Reply, Scan, Swap, Watch
+from shoal.ledger.sqlite.frames import AnyCall, Delete, DropHistory, Get, Reply, Scan, Swap, Watch
 
 FIRST_CLIENT_S = 5.0
 WATCH_S = 60.0
@@ -39,7 +39,7 @@ class Server:
         self._path = path
         self._book: Database | None = None
         self._writes: dict[Asker, Swap | Delete] = {}
-        self._reads: dict[Asker, Get | Scan | Watch] = {}
+        self._reads: dict[Asker, Get | Scan | DropHistory | Watch] = {}
         self._held: defaultdict[str, dict[Asker, Watch]] = defaultdict(dict)
         self._clients = 0
         self._deserted = asyncio.Event()
@@ -74,7 +74,7 @@ class Server:
             self._clients -= 1
             self._leave_if_alone()
 
-    def _enqueue(self, asker: Asker, call: Get | Scan | Swap | Delete | Watch) -> None:
+    def _enqueue(self, asker: Asker, call: AnyCall) -> None:
         if not self._writes and not self._reads:
             asyncio.get_running_loop().call_soon(self._work)
         if isinstance(call, Swap | Delete):
@@ -114,7 +114,10 @@ class Server:
         get = cache(book.get)
 
         @cache
-        def answer(call: Get | Scan | Watch) -> bytes:
+        def answer(call: Get | Scan | DropHistory | Watch) -> bytes:
+            if isinstance(call, DropHistory):
+                book.drop_history()
+                return b""
             return msgspec.msgpack.encode(book.scan(call.start, call.stop) if isinstance(call, Scan) else get(call.key))
 
         for asker, call in self._reads.items():

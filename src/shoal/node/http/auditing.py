@@ -17,6 +17,7 @@ UNAUDITED = {
     "/v1/results",
 }
 EXPORTS = ("/v1/messages", "/v1/objects", "/v1/case", "/v1/backup")
+ERASING = "/v1/erasures"  # whatever its caller adds to the address may be the name
 REFUSED = (401, 403)
 
 
@@ -41,12 +42,12 @@ def note_call(request: web.Request, status: int | None) -> Event | None:
     in_bulk = status in REFUSED or route.startswith(
         ("/v1/objects", "/v1/backup/seals")
     )  # so that they are counted, and not listed
-    parts = parts_of(request)
+    parts, address = parts_of(request), request.rel_url.raw_path_qs.encode(errors="replace").decode()
     event = Event(
         at=round(time.time(), 6),
         name=name,
         action=action,
-        call=f"{request.method} {route if in_bulk else request.rel_url.raw_path_qs.encode(errors='replace').decode()}",
+        call=f"{request.method} {route if in_bulk or route == ERASING else address}",
         detail=request.get(BODY, b"").decode(errors="replace"),
         status=status,
         node=parts.keeper.name,

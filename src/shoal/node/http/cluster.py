@@ -38,6 +38,7 @@ async def health(request: web.Request) -> web.Response:
         raise Unavailable("this node is catching up with its crews")
     if not parts_of(request).access.gate.holds(TOKEN_LEASE_S):
         raise Unavailable(CUT_OFF)
+    parts_of(request).eraser.follower.require_caught_up()
     return json({"ready": True, "node": keeper.name})
 
 

@@ -13,6 +13,7 @@ from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.report import Report
 from shoal.casework.webhooks import Webhook
+from shoal.erasure.service import ErasedPerson
 from shoal.node.addresses import Addresses
 from shoal.node.http.access import AuditAsked
 from shoal.node.http.backup import LaneAsked
@@ -26,6 +27,7 @@ from shoal.node.http.casework import (
     VerdictAsked,
 )
 from shoal.node.http.cluster import Newcomers, Unless
+from shoal.node.http.erasing import WhomToErase
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
 from shoal.node.http.webhooks import NewWebhook
@@ -138,6 +140,8 @@ OPERATIONS = [
               ADMIN, Upgrade),
     Operation("finishUpgrade", "POST /v1/upgrade", "Let the cluster write the formats that every node now has",
               ADMIN, Upgrade, errors=(409,)),
+    Operation("erase", "POST /v1/erasures", "Erase a person's messages and names, and wait until that is done",
+              ADMIN, ErasedPerson, body=WhomToErase, errors=(409,)),
     Operation("readBackup", "GET /v1/backup", "Read the ledger but for its seals, with the objects that it points at",
               ADMIN, Snapshot),
     Operation("readBackupSeals", "GET /v1/backup/seals", "Read the same for one lane's retained windows",

@@ -63,6 +63,7 @@ def allow(*roles: Role) -> Callable[[Handler], Handler]:
     def guard(handler: Handler) -> Handler:
         async def guarded(request: web.Request) -> web.StreamResponse:
             token, gate = await _token_of(request), parts_of(request).access.gate
+            parts_of(request).eraser.follower.require_caught_up()
             request[CALLER] = token.name
             if token.role not in roles:
                 raise Refusal(403, f"this needs a token of the {' or '.join(roles)} role, not the {token.role}'s")

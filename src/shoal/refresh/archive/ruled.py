@@ -7,9 +7,12 @@ from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
+from shoal.ledger.rewriting import rewrite_entries
+from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.tracking import Appearance, Known
 from shoal.refresh.result import Result
+from shoal.windows.erasures import Erased
 
 RULED, STAMP = "ruled/", "ruled"
 MOST_MEMBER_BYTES = 100_000  # of a larger group, an even sample is enough to know it by
@@ -55,6 +58,13 @@ class RuledGroups:
                 return
             if await self._ledger.swap(key, entry.revision if entry else 0, msgspec.json.encode(new), {STAMP: b"1"}):
                 return
+
+    async def erase(self, erased: Erased) -> None:
+        def rewritten(_: str, value: bytes) -> bytes:
+            known = msgspec.json.decode(value, type=Known)
+            return value if (left := known_without(known, erased)) == known else msgspec.json.encode(left)
+
+        await rewrite_entries(self._ledger, RULED, rewritten, {STAMP: b"1"})
 
     async def forget(self, group: str) -> None:
         await self._ledger.delete(RULED + group, f"{RULED}{group} ")

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from shoal.ledger.interface import Entry, Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
+from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
@@ -18,6 +19,7 @@ from shoal.refresh.result import Result
 from shoal.runtime.network import Network, Unavailable
 from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar, Outage
+from shoal.windows.erasures import Erased
 from shoal.windows.seal.second_opinion import CanFetch, SecondOpinion
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
@@ -51,8 +53,8 @@ class Archive:
         self.head, self.changed, self.restored = Head(), Signal(), RestoredIds(self._ledger)
         self._revision = 0
         self.ruled = RuledGroups(self._ledger, self.restored)
-        self._cache = OrderedDict[int, Published]()
-        self._reading = Once[int, Published]()
+        self._cache = OrderedDict[tuple[int, int], Published]()  # by version, and the erasure's step
+        self._reading = Once[tuple[int, int], Published]()
 
     @property
     def outages(self) -> Sequence[Outage]:
@@ -95,11 +97,17 @@ class Archive:
         """None if there is no such version, or it has expired."""
         if version < self.head.oldest:
             return None
-        if version in self._cache:
-            self._cache.move_to_end(version)
-            return self._cache[version]
+        if (key := self._cache_key(version)) in self._cache:
+            self._cache.move_to_end(key)
+            return self._cache[key]
         pointer = await self.pointer(version)  # outside the shared run, which may have begun before it was published
-        return await self._reading.run(version, lambda: self._fetch(pointer)) if pointer else None
+        return await self._reading.run(key, lambda: self._fetch(key, pointer)) if pointer else None
+
+    def _cache_key(self, version: int) -> tuple[int, int]:
+        return version, self._calendar.page.erasure_step
+
+    def forget(self) -> None:
+        self._cache.clear()
 
     async def result(self, version: int) -> Result | None:
         """None if it cannot be read just now."""
@@ -125,9 +133,9 @@ class Archive:
         blob = await self._objects.fetch(copy.digest, holders, copy.lane)
         return msgspec.json.decode(await asyncio.to_thread(zstandard.decompress, blob), type=Published)
 
-    async def _fetch(self, pointer: Pointer) -> Published:
+    async def _fetch(self, key: tuple[int, int], pointer: Pointer) -> Published:
         published = await self.load(pointer.copies[0], pointer.holders)
-        self._cache[pointer.version] = published
+        self._cache[key] = published
         if len(self._cache) > MOST_CACHED:
             self._cache.popitem(last=False)
         return published
@@ -137,6 +145,8 @@ class Archive:
 
         The ids that this restores are noted in the ledger first, so that no group is shown without its verdict.
         """
+        calendar = self._calendar
+        erasing = Erased(calendar.erased.each[-1:] if calendar.page.is_erasing else ())
         (version, memory), ruled = await asyncio.gather(self._newest_memory(head, most_tried), self.ruled.read())
         restored, unreadable = dict[str, str](), set[int]()
         while lacked := sorted(set(memory.unread) - unreadable, reverse=True):
@@ -150,6 +160,8 @@ class Archive:
         unread = [each for each in (*memory.unread, *range(version + 1, head.version + 1)) if each >= head.oldest]
         remembered = {*restored, *(each.id for each in memory.groups)}
         groups = [*memory.groups, *(each for each in ruled if each.id not in remembered)]
+        if erasing:
+            groups = await asyncio.to_thread(lambda: [known_without(each, erasing) for each in groups])
         return replace(memory, groups=groups, unread=unread[-MOST_UNREAD:])
 
     async def memory_to_build_on(self, head: Head) -> Memory:
@@ -188,7 +200,8 @@ class Archive:
                 asked[name].append(pointer.digest)
         answers = await together(or_none(self._network.call(name, Holds(some))) for name, some in asked.items())
         held = {digest for answer in answers for digest in answer or ()}
-        return [each.version for each in reversed(pointers) if each.digest in held or each.version in self._cache]
+        held.update(each.digest for each in pointers if self._cache_key(each.version) in self._cache)
+        return [each.version for each in reversed(pointers) if each.digest in held]
 
     async def _memory_in(self, version: int) -> Memory | None:
         published = await or_none(self.read(version))

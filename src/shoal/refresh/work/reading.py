@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence, Set
 from dataclasses import dataclass, field
 from itertools import groupby
 from typing import Generic, TypeVar
@@ -290,6 +290,9 @@ class Reader:
             self._aliases = {other: some for other, some in self._aliases.items() if other[0] >= floor}
             self._aliases[key] = unpack(blob).aliases
         return self._aliases[key]
+
+    def forget_all_but(self, digests: Set[str]) -> None:
+        self._aliases = {key: some for key, some in self._aliases.items() if key[1] in digests}
 
     def _covered(self, window: Window, seal: Seal | None) -> CoveredWindow:
         calendar = self._calendar

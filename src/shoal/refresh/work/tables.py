@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Hashable, Iterable
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Set
 from functools import partial
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -137,6 +137,10 @@ class Tables:
             self._ready.pop(place, None)
             if sum(kept.nbytes for kept in self._ready.values()) + (nbytes := prepared.nbytes) <= MOST_KEPT_BYTES:
                 self._ready[place] = _Kept(source, prepared, nbytes)
+
+    def forget_all_but(self, digests: Set[str]) -> None:
+        ready = self._ready.items()
+        self._ready = {at: kept for at, kept in ready if all(each.digest in digests for each in kept.source.objects)}
 
     def _oldest_kept(self) -> int:
         page = self._calendar.page

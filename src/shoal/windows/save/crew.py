@@ -1,7 +1,7 @@
 """A crew member's side of a window: it appends until the slot closes, then says what it has."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import msgspec
@@ -79,8 +79,12 @@ class CrewMember:
         page = self._calendar.page
         if slot <= page.closed:
             return None
-        await self._disk.append(call.window, call.batch)  # queued with no wait since the check: before any later read
+        await self._append(call.window, call.batch)  # queued with no wait since the check: before any later read
         return page.epoch
+
+    def _append(self, window: Window, batch: bytes) -> Awaitable[None]:
+        """Its sender may not have heard of an erasure yet."""
+        return self._disk.append(window, self._calendar.erased.from_batch(batch))
 
     async def fence(self, call: Fence) -> Testimony:
         await self._calendar.require(lambda page: call.window.slot <= page.closed, "the slot is not closed")
@@ -145,7 +149,7 @@ class CrewMember:
                 lacking = {key: batch for batch in testimony.batches if (key := digest_of(batch)) not in known}
                 known.update(lacking)
                 if name != self._name:
-                    await together(self._disk.append(window, batch) for batch in lacking.values())
+                    await together(self._append(window, batch) for batch in lacking.values())
                 after = testimony.more
 
         await copy_from(self._name)

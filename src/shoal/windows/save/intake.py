@@ -25,6 +25,7 @@ from shoal.windows.settings import MOST_SKIPPED, Window
 RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
 UNTIMELY = "ts is"  # how the reason begins, for a line that is too old or too far ahead
+ERASED = "this user has been erased, and the record is from before then"
 
 
 class Intake:
@@ -42,8 +43,10 @@ class Intake:
         """Returns only when every record is saved or rejected; otherwise raises, and all may be sent again."""
         untimely = self._untimely(parsed)
         refused = [RejectedLine(parsed.rows["line"].item(row), reason) for row, reason in untimely.items()]
-        if untimely:
-            parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), list(untimely)))
+        erased = [row for row in self._calendar.erased.among(parsed.blob, parsed.rows) if row not in untimely]
+        refused += [RejectedLine(parsed.rows["line"].item(row), ERASED) for row in erased]
+        if refused:
+            parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), [*untimely, *erased]))
         while True:
             with contextlib.suppress(LanesGrew):
                 late, over = await self._deal_and_save(parsed)

@@ -114,6 +114,6 @@ class OpenWindows:
         return await asyncio.to_thread(lambda: Contents.of(late.ordered()))
 
     async def _add(self, late: Distinct, blob: bytes) -> None:
-        await asyncio.to_thread(late.add, blob)
+        await asyncio.to_thread(lambda: late.add(self._calendar.erased.from_blob(blob)))
         if late.least_bytes > self._most_bytes:
             raise Unavailable("the range has more late records than fit in memory")

@@ -163,7 +163,7 @@ class Sealer:
 
         async def take(batches: list[bytes]) -> None:
             nonlocal known
-            known |= await asyncio.to_thread(union.add, batches, known)
+            known |= await asyncio.to_thread(union.add, map(self._calendar.erased.from_batch, batches), known)
 
         await hear_crew(crew, ask, take, first=self._name)
 

@@ -1,4 +1,4 @@
-"""The ledger's entries for stored objects. The first seal of a window wins; only its holders ever change."""
+"""The ledger's entries for stored objects. The first seal of a window wins; only an erasure changes its records."""
 
 import itertools
 from collections.abc import Callable, Iterable, Sequence
@@ -70,6 +70,7 @@ class Seal(Stored, frozen=True, kw_only=True):
     late_alias: int | None = None
     parts: tuple[LatePart, ...] = ()
     alias_bytes: int = 0  # what its aliases take in a reader's memory
+    erasure: int = 0  # the number of the last one that took records out of it
 
     @property
     def window(self) -> Window:
@@ -130,10 +131,12 @@ def _key(lane: int, slot: int) -> str:
 
 
 async def change_holders(ledger: Ledger, item: S, change: Callable[[tuple[str, ...]], Sequence[str]]) -> S | None:
-    """The entry after the change, or None if it is gone."""
+    """The entry after the change, or None if it is gone. One that has other objects by now is left as it is."""
     while entry := await ledger.get(item.key):
         current = msgspec.json.decode(entry.value, type=type(item))
         changed = replace(current, holders=tuple(change(current.holders)))
+        if current.copies != item.copies:
+            return current
         if changed == current or await ledger.swap(item.key, entry.revision, msgspec.json.encode(changed)):
             return changed
     return None
@@ -151,6 +154,9 @@ class Seals:
         return entry and self.learn(msgspec.json.decode(entry.value, type=Seal))
 
     def learn(self, seal: Seal) -> Seal:
+        """Returns what is known afterwards, since an answer from before an erasure may arrive after it."""
+        if (known := self.known.get(seal.window)) and known.erasure > seal.erasure:
+            return known
         self.known[seal.window] = seal
         return seal
 
@@ -169,9 +175,9 @@ class Seals:
             for seal in await self.scan(lane, range(unknown[0], unknown[-1] + 1)):
                 self.learn(seal)
 
-    async def catch_up_on(self, windows: Iterable[Window]) -> None:
+    async def catch_up_on(self, windows: Iterable[Window], afresh: bool = False) -> None:
         by_lane = itertools.groupby(sorted(windows), lambda window: window.lane)
-        await together(self.catch_up(lane, [window.slot for window in some]) for lane, some in by_lane)
+        await together(self.catch_up(lane, [window.slot for window in some], afresh) for lane, some in by_lane)
 
     async def propose(self, seal: Seal) -> Seal | None:
         """The window's seal, which is a rival's if that came first."""

@@ -7,7 +7,7 @@ many. Each stretch of them is then read back alone, to become an object.
 import contextlib
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import IO
 
 import zstandard
@@ -59,7 +59,7 @@ class Union:
         self._spilled = defaultdict[int, list[tuple[int, int]]](list)  # places and sizes in the file
         self._file: IO[bytes] | None = None
 
-    def add(self, batches: list[bytes], known: frozenset[str]) -> frozenset[str]:
+    def add(self, batches: Iterable[bytes], known: frozenset[str]) -> frozenset[str]:
         """Takes the batches whose digests are not `known`, and returns those digests."""
         new = {key: batch for batch in batches if (key := digest_of(batch)) not in known}
         for slot, blob in by_slot(b"".join(map(blobs.unlisted, new.values())), self._settings.window_s).items():

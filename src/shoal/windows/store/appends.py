@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import queue
 import shutil
 import sqlite3
@@ -10,6 +11,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -25,6 +27,7 @@ MOST_QUEUED_BYTES = min(256 << 20, memory_limit() // 16)
 MOST_RESERVE_BYTES = 256 << 20
 PAGE_BYTES = 16384
 READ_BYTES = 4 << 20  # appends wait while a page of batches is read
+REWRITE_BYTES = 1 << 20
 SHRINK_PAGES, SHRINK_STEPS = 16, 256
 SHRINK_RETRY_S = 1.0
 SCRUB_AFTER_S = 3.0  # by then the slot's other windows have gone too
@@ -123,6 +126,31 @@ class Appends:
         if not self._has_room(0):
             self._request(self._shrink).cancel()
 
+    async def rewrite(self, change: Callable[[bytes], bytes]) -> None:
+        """Changes every batch, a page at a time, and leaves no trace of the old ones. A damaged one is emptied."""
+
+        def rewrite_page(after: int) -> int | None:
+            query = (
+                "SELECT rowid, lane, slot, CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches "
+                "WHERE rowid > ? ORDER BY rowid LIMIT 1"
+            )
+            db, size = self._connection(), 0
+            while size < REWRITE_BYTES:
+                if not (found := db.execute(query, (after,)).fetchall()):
+                    return None
+                after, lane, slot, checksum, batch = found[0]
+                is_sound = batch and checksum == _checksum(Window(lane, slot), batch)
+                if (new := change(batch) if is_sound else b"") != batch:
+                    values = _checksum(Window(lane, slot), new), new, after
+                    db.execute("UPDATE batches SET checksum = ?, batch = ? WHERE rowid = ?", values)
+                size += len(batch or b"") + PAGE_BYTES
+            return after
+
+        row: int | None = 0
+        while row is not None:
+            row = await self._request(partial(rewrite_page, row))
+        await self._request(partial(self._scrub, damaged_kept_s=-math.inf))
+
     def is_full(self) -> bool:
         """Looks afresh, since there may have been no batch since room was made or taken."""
         return not self._has_room(self._refused_bytes)
@@ -154,11 +182,11 @@ class Appends:
 
         self._scrubbing = self._scrubbing or self._loop.call_later(SCRUB_AFTER_S, scrub)
 
-    def _scrub(self) -> None:
+    def _scrub(self, damaged_kept_s: float = DAMAGED_KEPT_S) -> None:
         """Discarded batches stay readable in free pages and in the log, until both are cut off the files."""
         damaged = self._path.with_suffix(".damaged")
         with contextlib.suppress(OSError):
-            if damaged.stat().st_mtime < time.time() - DAMAGED_KEPT_S:
+            if damaged.stat().st_mtime < time.time() - damaged_kept_s:
                 damaged.unlink()
         if self._has_room(0):
             self._connection().executescript("PRAGMA incremental_vacuum; PRAGMA wal_checkpoint(TRUNCATE);")

@@ -58,6 +58,9 @@ class Store:
     async def discard(self, window: Window) -> None:
         await self._appends.discard(window)
 
+    async def rewrite_batches(self, change: Callable[[bytes], bytes]) -> None:
+        await self._appends.rewrite(change)
+
     def windows(self) -> list[Window]:
         return sorted(self._appends.sizes)
 

@@ -20,8 +20,11 @@ log = logging.getLogger(__name__)
 
 
 class Put(Call[bool]):
+    """A node that has not heard of an erasure would take the objects that it has rewritten for a rival's."""
+
     traffic = "sealing"
     objects: list[tuple[Copy, bytes]]
+    erasure_step: int = 0
 
 
 class Get(Call[bytes]):
@@ -41,6 +44,7 @@ class Objects:
         self.handlers: Handlers = {Put: self._put, Get: lambda call: self.read(call.digest), Holds: self._holds}
 
     async def _put(self, call: Put) -> bool:
+        await self._calendar.require(lambda page: page.erasure_step >= call.erasure_step, "the erasure is not known")
         for first in range(0, len(call.objects), PUTS_AT_ONCE):
             await together(self._disk.put(*each) for each in call.objects[first : first + PUTS_AT_ONCE])
         return True
@@ -63,7 +67,8 @@ class Objects:
         self, objects: list[tuple[Copy, bytes]], nodes: Sequence[str], last_copy_s: float = LAST_COPY_WAIT_S
     ) -> tuple[str, ...]:
         """The nodes that have synced every object: at least two, and all unless one is slow."""
-        puts = {name: spawn(or_none(self._network.call(name, Put(objects)))) for name in nodes}
+        call = Put(objects, self._calendar.page.erasure_step)
+        puts = {name: spawn(or_none(self._network.call(name, call))) for name in nodes}
 
         def holders() -> tuple[str, ...]:
             return tuple(name for name, put in puts.items() if put.done() and put.result())

@@ -49,6 +49,7 @@ class Repair:
         self._unchecked: list[str] = []
         self._audited_at = -math.inf
         self._is_out_of_room = False
+        self._reading, self._erasure_step = asyncio.Lock(), calendar.page.erasure_step
 
     async def run(self) -> None:
         """Passes repeat while there is work, and otherwise follow the calendar. The pauses let sealing go first."""
@@ -87,11 +88,9 @@ class Repair:
             self._unchecked, self._audited_at = list(self._disk.copies()), now
         self._is_out_of_room = False
         await self._scrub()
+        step = self._calendar.page.erasure_step
         for catalog in self.catalogs:
-            mine = self._calendar.placement().lanes_of(self._name)
-            held = [copy for copy in self._disk.copies().values() if copy.kind in catalog.kinds]
-            entries = await catalog.entries(sorted({*mine, *(copy.lane for copy in held)}), audit)
-            await self._drop_unwanted(catalog, held, entries)
+            entries = await self._read_and_drop(catalog, audit or step != self._erasure_step, step)
             wanted = list[tuple[Stored, list[Copy]]]()
             for item in entries:
                 copies = [copy for copy in item.retained(self._calendar.page) if not catalog.has_expired(copy)]
@@ -100,7 +99,7 @@ class Repair:
                 elif any(copy.digest in self._disk.copies() for copy in copies):
                     surplus += not await self._hand_over(catalog, item, copies)
             short += await self._hold_all(catalog, iter(wanted))
-        self.copies_short = short
+        self.copies_short, self._erasure_step = short, step
         unsealed = await self._drop_appends()
         return not (short or surplus or unsealed)
 
@@ -110,13 +109,29 @@ class Repair:
         while self._unchecked and budget > 0:
             budget -= max(len(await or_none(self._objects.read(self._unchecked.pop())) or b""), LEAST_SCRUB_BYTES)
 
-    async def _drop_unwanted(self, catalog: Catalog, held: list[Copy], entries: Sequence[Stored]) -> None:
-        """Expired objects go, and so does a rival's, but only once the winner has been read."""
-        page = self._calendar.page
-        winners = {(item.lane, item.serial): {copy.digest for copy in item.retained(page)} for item in entries}
-        for copy in held:
-            if catalog.has_expired(copy) or copy.digest not in winners.get((copy.lane, copy.serial), [copy.digest]):
-                await self._disk.remove(copy.digest)
+    async def drop_replaced(self) -> None:
+        """Drops now what the next pass would, after an erasure."""
+        for catalog in self.catalogs:
+            await self._read_and_drop(catalog, True, self._calendar.page.erasure_step)
+
+    async def _read_and_drop(self, catalog: Catalog, afresh: bool, step: int) -> Sequence[Stored]:
+        """Expired objects go, and so does a rival's, but only once the winner has been read.
+
+        An erasure stores new objects before their entries name them. So nothing counts as a rival's while one is under
+        way, or by entries that may be from before the last: the caller has read them afresh since `step` began.
+        """
+        async with self._reading:
+            mine = self._calendar.placement().lanes_of(self._name)
+            held = [copy for copy in self._disk.copies().values() if copy.kind in catalog.kinds]
+            entries = await catalog.entries(sorted({*mine, *(copy.lane for copy in held)}), afresh)
+            page = self._calendar.page
+            winners = {(item.lane, item.serial): {copy.digest for copy in item.retained(page)} for item in entries}
+            for copy in held:
+                is_current = self._calendar.page.erasure_step == step and not page.is_erasing
+                has_lost = copy.digest not in winners.get((copy.lane, copy.serial), [copy.digest])
+                if catalog.has_expired(copy) or (has_lost and is_current):
+                    await self._disk.remove(copy.digest)
+            return entries
 
     async def _hold_all(self, catalog: Catalog, wanted: Iterator[tuple[Stored, list[Copy]]]) -> int:
         """Returns how many are still lacking. One at a time, a busy node would fetch them slower than they are made."""

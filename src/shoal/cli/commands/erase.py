@@ -1,0 +1,45 @@
+"""`shoal erase`: removes one person's messages and names from the cluster."""
+
+import argparse
+import asyncio
+
+from shoal.cli import options
+from shoal.cli.render import print_json
+from shoal.client.cluster import Cluster
+from shoal.client.erasing import erase
+from shoal.erasure.service import ErasedPerson
+from shoal.runtime.terminal import counted, harmless, moment, some
+
+MOST_NAMED = 5
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("name", metavar="NAME", help="any of the person's names or nicks")
+    parser.add_argument("--at", type=options.epoch, metavar="TIME", help="when it was theirs, if several have had it")
+    options.add_cluster(parser)
+    options.add_json(parser)
+    parser.epilog = "It cannot be undone. Backups and exports that were made before it still have the person."
+
+
+def run(arguments: argparse.Namespace) -> int:
+    async def call() -> ErasedPerson:
+        async with Cluster.open(arguments.cluster) as cluster:
+            return await erase(cluster, arguments.name, arguments.at)
+
+    erased = asyncio.run(call())
+    if arguments.json:
+        print_json(erased)
+    else:
+        print(_text(erased))
+    return 0
+
+
+def _text(erased: ErasedPerson) -> str:
+    found = f"{counted(erased.messages, 'retained message')} under {counted(erased.names, 'name')}"
+    lines = [f"Erasure {erased.erasure} is done. It found {found}."]
+    if erased.shared_names:
+        lines.append(f"Others have also had {erased.shared_names:,} of those names, and keep what they said.")
+    lines.append(f"The person's records from before {moment(erased.until)} are refused if they are sent again.")
+    if erased.away:
+        lines.append(harmless(f"Still to erase its disk, when it is back: {some(erased.away, MOST_NAMED)}."))
+    return "\n".join(lines)

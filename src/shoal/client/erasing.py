@@ -1,0 +1,14 @@
+"""Asks a cluster to erase a person, and waits for it."""
+
+import msgspec
+
+from shoal.client.cluster import Cluster
+from shoal.erasure.service import ErasedPerson
+
+PATIENCE_S = 3600.0
+
+
+async def erase(cluster: Cluster, name: str, at: float | None) -> ErasedPerson:
+    await cluster.request("GET", "/v1/nodes")  # a cluster that is down is reported at once
+    answer = await cluster.request("POST", "/v1/erasures", json={"name": name, "at": at}, patience_s=PATIENCE_S)
+    return msgspec.json.decode(answer, type=ErasedPerson)

@@ -1,0 +1,56 @@
+"""Stored objects without a person. Each function gives None if there was nothing to take out. They run in a child."""
+
+from typing import NamedTuple
+
+import msgspec
+import zstandard
+
+from shoal.access.audit import batch_without
+from shoal.casework.case import CaseFile, KeptCase
+from shoal.casework.case_store import packed_case
+from shoal.casework.erasing import case_without
+from shoal.native import blobs
+from shoal.refresh.archive.erasing import ResealedWindows, published_without
+from shoal.windows.erasures import Erased
+from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, rows_of, tags_of
+from shoal.windows.seal.contents import records_in, stored
+from shoal.windows.settings import Window
+
+
+class Thinned(NamedTuple):
+    """A window's object, and how many messages or aliases it has lost."""
+
+    blob: bytes
+    lost: int
+    is_empty: bool
+
+
+def of_window(blob: bytes, window: Window, erased: Erased) -> Thinned | None:
+    if (kept := erased.from_blob(records := records_in(blob))) is records:
+        return None
+    return Thinned(stored(window, blobs.ordered(kept)), _counted(records) - _counted(kept), not kept)
+
+
+def _counted(records: bytes) -> int:
+    tags = tags_of(records, rows_of(records))
+    return int(((tags == MESSAGE_TAG) | (tags == ALIAS_TAG)).sum())
+
+
+def of_result(blob: bytes, erased: Erased, resealed: ResealedWindows) -> bytes | None:
+    left = published_without(value := zstandard.decompress(blob), erased, resealed)
+    return None if left is value else zstandard.compress(left, 1)
+
+
+def of_audit(blob: bytes, erased: Erased) -> bytes | None:
+    left = batch_without(value := zstandard.decompress(blob), erased)
+    return None if left is value else zstandard.compress(left)
+
+
+def of_case(
+    blob: bytes, number: int, erased: Erased, resealed: ResealedWindows
+) -> tuple[bytes, KeptCase | None] | None:
+    """With what its pointer is to say, which is None if nobody is left in it."""
+    case = msgspec.json.decode(zstandard.decompress(blob), type=CaseFile)
+    if (left := case_without(case, erased, resealed)) == case:
+        return None
+    return (packed_case(left, number), KeptCase.of(left)) if left else (b"", None)

@@ -1,0 +1,124 @@
+"""Who held each name when, by the rules that results follow. An erasure must spare a name's other holders. No I/O."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+from shoal.collectives.team import Team
+from shoal.identity.aliases import Aliases, Holder, Spoken
+from shoal.identity.names import former_holder
+from shoal.records.lifetime import Lifetime
+from shoal.records.record import Alias, stable_hash
+from shoal.windows.erasures import FAR, Erasure, Stretch
+
+
+class Utterance(NamedTuple):
+    """All that is needed of a saved message."""
+
+    name: str
+    ts: float
+    nick: str
+    id: str
+
+
+class Identity(NamedTuple):
+    """The person who began under `name`, between two freeings of it."""
+
+    name: str
+    since: float
+    until: float
+
+
+class Holders:
+    """It needs every alias of the names that it is asked about, and of the names that those lead to."""
+
+    def __init__(self, aliases: Sequence[Alias], said: Sequence[Utterance], life: Lifetime, since: float) -> None:
+        times = defaultdict[str, list[float]](list)
+        for each in sorted(said):
+            times[each.name].append(each.ts)
+        self._aliases, self._said, self._times, self._life = aliases, said, times, life
+        self._known = known = Aliases(aliases, life, Spoken(since, times))
+        self._given = [alias for alias in aliases if alias.user != alias.same_as]
+        self._holders = known.people(self._given, Team.solo())
+        self._in_effect = set(known.of_names(dict.fromkeys((alias.user for alias in aliases), 0)))
+
+    def _identity(self, holder: Holder) -> Identity:
+        return Identity(holder.name, *self._known.tenure(holder))
+
+    def stretches(self, name: str) -> Iterator[tuple[Stretch, Identity]]:
+        """Each from its start to before its end, with whose a message under the name is then."""
+        history = [Alias(name, -math.inf, name), *self._known.of_names({name: 0}), Alias(name, math.inf, name)]
+        for alias, following in pairwise(history):
+            lent_until = alias.ts if alias.same_as == name else min(self._life.end_of(alias.ts), following.ts)
+            if alias.ts < lent_until:
+                yield (alias.ts, lent_until), self._identity(self._holders[alias])
+            if lent_until < following.ts:
+                yield (lent_until, following.ts), self._identity(Holder(name, math.nextafter(lent_until, math.inf)))
+
+    def at(self, name: str, ts: float) -> Identity:
+        return next(who for (start, end), who in self.stretches(name) if start <= ts < end)
+
+    def of(self, name: str) -> dict[Identity, float]:
+        """Everyone whom a message or an alias shows to have held the name, each with one such time."""
+        found, times = dict[Identity, float](), self._times.get(name, [])
+        for (start, end), who in self.stretches(name):
+            if (ts := next((ts for ts in times if start <= ts < end), None)) is not None:
+                found[who] = ts
+        for alias in self._given:
+            if alias in self._in_effect and name in (alias.user, alias.same_as):
+                ts = alias.ts if name == alias.user else alias.ts - 0.001  # it may have been freed just then
+                found.setdefault(self._identity(self._holders[alias]), ts)
+        return found
+
+    def showing(self, nick: str) -> dict[Identity, float]:
+        """The same for a folded nick."""
+        return {self.at(each.name, each.ts): each.ts for each in self._said if each.nick == nick}
+
+    def names_of(self, who: Identity) -> set[str]:
+        return {who.name, *(alias.user for alias in self._aliases_of(who))}
+
+    def _aliases_of(self, who: Identity) -> list[Alias]:
+        return [alias for alias in self._given if self._identity(self._holders[alias]) == who]
+
+    def said_by(self, who: Identity) -> list[Utterance]:
+        held = {name: self._held(name, who) for name in self.names_of(who)}
+        return [each for each in self._said if any(start <= each.ts < end for start, end in held.get(each.name, ()))]
+
+    def _held(self, name: str, who: Identity) -> list[Stretch]:
+        return [_finite(stretch) for stretch, holder in self.stretches(name) if holder == who]
+
+    def shown(self, who: Identity) -> str:
+        """What a result would call them now."""
+        retakings = self._known.people(self._known.retakings(end := self._last_ts()), Team.solo())
+        return self._known.shown(Holder(who.name, who.until), retakings, end)
+
+    def _last_ts(self) -> float:
+        return max((alias.ts for alias in self._aliases), default=0.0) + 1
+
+    def erasure_of(self, who: Identity, also: set[str], number: int, now: float) -> Erasure:
+        """It reaches past `now` if they have a later record. `also` are more words to mask. It lists no sightings."""
+        names, said, aliases = self.names_of(who), self.said_by(who), self._aliases_of(who)
+        own = {name for name in names if set(self.of(name)) <= {who}}
+        times = [each.ts for each in said] + [each.ts for each in (*aliases, *self._aliases) if each.user in names]
+        shown = {self.shown(who), *([former_holder(who.name, who.until)] if who.until < math.inf else [])} - {who.name}
+        words = names | also | {each.nick for each in said if each.nick}
+        return Erasure(
+            number=number,
+            until=max(now, math.nextafter(max(times, default=0), math.inf)),
+            messages=len({each.id for each in said}),
+            own=frozenset(map(stable_hash, own)),
+            shared={stable_hash(name): self._held(name, who) for name in names - own},
+            aliases=frozenset((stable_hash(each.user), each.ts, stable_hash(each.same_as)) for each in aliases),
+            founder=stable_hash(who.name),
+            tenures=[_finite((who.since, who.until)), *self._held(who.name, who)],
+            shown=frozenset(map(stable_hash, shown)),
+            words=frozenset(map(stable_hash, words)),
+            lengths=frozenset(map(len, words)),
+            sightings={},
+        )
+
+
+def _finite(stretch: Stretch) -> Stretch:
+    return max(stretch[0], -FAR), min(stretch[1], FAR)

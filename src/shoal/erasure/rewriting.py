@@ -1,0 +1,201 @@
+"""Rewrites one lane's objects, on a node of its crew, so that no other node reads the other people's messages.
+
+An entry changes by one compare-and-swap, once two nodes have synced all that it will point at. Doing it again changes
+nothing, so it may be cut short, or be done by two nodes at once.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from shoal.access.audit_parts import Part
+from shoal.casework.case_store import CasePointer
+from shoal.erasure import contents
+from shoal.ledger.interface import Ledger
+from shoal.refresh.archive.entries import Pointer
+from shoal.refresh.archive.erasing import Resealed, ResealedWindows
+from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.processes.child import TaskFailed
+from shoal.runtime.processes.pool import Pool
+from shoal.runtime.tasks import together
+from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import STEPS, Erased
+from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.sealer import Sealer
+from shoal.windows.seal.seals import Seal, Seals, Stored
+from shoal.windows.settings import Window
+from shoal.windows.store.catalog import Catalog, SealCatalog
+from shoal.windows.store.interface import Copy
+from shoal.windows.store.objects import Holds, Objects
+
+T = TypeVar("T")
+
+NICENESS = 15
+GIVE_WAY_S = 0.25
+
+WindowNow = tuple[int, int, Resealed]  # with its lane and start
+
+
+class RewriteWindows(Call[list[WindowNow]]):
+    """Answered with the lane's windows that the erasure has changed. Once past that step, it only lists them."""
+
+    is_patient = True
+    lane: int
+    step: int
+
+
+class RewriteRest(Call[list[WindowNow]]):
+    """The lane's results, cases and packed audit events. The answer is empty."""
+
+    is_patient = True
+    lane: int
+    step: int
+    resealed: list[WindowNow]
+
+
+class Rewriter:
+    def __init__(
+        self,
+        calendar: Calendar,
+        ledger: Ledger,
+        network: Network,
+        objects: Objects,
+        seals: Seals,
+        sealer: Sealer,
+        catalogs: Sequence[Catalog],
+        pool: Pool,
+        is_refreshing: Callable[[], bool],
+    ) -> None:
+        self.handlers: Handlers = {RewriteWindows: self._rewrite_windows, RewriteRest: self._rewrite_rest}
+        self._calendar, self._ledger, self._network, self._objects = calendar, ledger, network, objects
+        self._seals, self._sealer, self._catalogs = seals, sealer, catalogs
+        self._pool, self._is_refreshing, self._one_at_a_time = pool, is_refreshing, asyncio.Lock()
+
+    async def _erased_at(self, step: int) -> Erased:
+        await self._calendar.require(lambda page: page.erasure_step >= step, "the erasure is not known")
+        if self._calendar.page.erasure_step != step:
+            raise Unavailable("the erasure has moved on")
+        return Erased(self._calendar.erased.each[-1:])
+
+    async def _rewrite_windows(self, call: RewriteWindows) -> list[WindowNow]:
+        """A slot that closes later is sealed by a node that knows of the erasure."""
+        (erasure,) = (erased := await self._erased_at(call.step)).each
+        page, names = self._calendar.page, np.array(erasure.names, np.uint64)
+        settings, retained = page.settings, range(page.alias_floor, page.closed + 1)
+        if call.step % STEPS == 1:
+            sealed = {seal.slot: seal for seal in await self._seals.scan(call.lane, retained)}
+            is_theirs = {cut: call.lane in cut.of(names) for cut in settings.lanes_between(retained.start)}
+            for slot in settings.slots_with(call.lane, page.opened_in(retained.start, retained.stop)):
+                seal = sealed.get(slot) or await self._sealer.settled(Window(call.lane, slot))
+                if seal.erasure < erasure.number:
+                    await self._rewrite_seal(seal, erased, with_messages=is_theirs[settings.lanes_in(slot)])
+        return [
+            (seal.lane, seal.slot * settings.window_s, Resealed(seal.digest, seal.records, sorted(seal.holders)))
+            for seal in await self._seals.scan(call.lane, retained)
+            if seal.erasure == erasure.number
+        ]
+
+    async def _rewrite_seal(self, seal: Seal, erased: Erased, with_messages: bool) -> None:
+        changed = dict[str, contents.Thinned]()
+        for copy in seal.retained(self._calendar.page):
+            if with_messages or copy.kind == "aliases":
+                work = partial(contents.of_window, window=seal.window, erased=erased)
+                if thinned := await self._changed(seal, copy, work):
+                    changed[copy.digest] = thinned
+        if changed:
+            new = replace(_resealed(seal, changed), erasure=erased.each[0].number)
+            await self._replace(seal, new, [each.blob for each in changed.values()])
+
+    async def _rewrite_rest(self, call: RewriteRest) -> list[WindowNow]:
+        erased, resealed = await self._erased_at(call.step), {(lane, start): now for lane, start, now in call.resealed}
+        for catalog in (each for each in self._catalogs if not isinstance(each, SealCatalog)):
+            for item in await catalog.scan(call.lane):
+                await self._rewrite_item(item, erased, resealed)
+        return []
+
+    async def _rewrite_item(self, item: Stored, erased: Erased, resealed: ResealedWindows) -> None:
+        (copy,) = item.copies
+        if isinstance(item, CasePointer):
+            work = partial(contents.of_case, number=item.number, erased=erased, resealed=resealed)
+            if not item.holders:  # it is being made, and will be made again
+                await self._replace(item, replace(item, case=None), [])
+            elif left := await self._changed(item, copy, work):
+                new = replace(item, digest=digest_of(left[0]), case=left[1]) if left[1] else replace(item, case=None)
+                await self._replace(item, new, [left[0]] if left[1] else [])
+            return
+        assert isinstance(item, Pointer | Part)
+        of_result = partial(contents.of_result, erased=erased, resealed=resealed)
+        of_audit = partial(contents.of_audit, erased=erased)
+        if blob := await self._changed(item, copy, of_result if isinstance(item, Pointer) else of_audit):
+            await self._replace(item, replace(item, digest=digest_of(blob)), [blob])
+
+    async def _changed(self, item: Stored, copy: Copy, work: Callable[[bytes], T | None]) -> T | None:
+        """One object at a time, at low priority, and not while this node works on a period's first result."""
+        async with self._one_at_a_time:
+            while self._is_refreshing():
+                await asyncio.sleep(GIVE_WAY_S)
+            blob = await self._fetch(item, copy)
+            try:
+                return None if blob is None else await self._pool.run(partial(work, blob), NICENESS)
+            except TaskFailed as error:
+                raise Unavailable(f"object {copy.digest} could not be rewritten: {error}") from error
+
+    async def _fetch(self, item: Stored, copy: Copy) -> bytes | None:
+        """None if every node that may have it says that it has not. It has then expired, or is lost."""
+        try:
+            return await self._objects.fetch(copy.digest, item.holders, item.lane)
+        except Unavailable:
+            entry = await self._ledger.get(item.key)
+            holders = msgspec.json.decode(entry.value, type=type(item)).holders if entry else ()
+            nodes = {*holders, *self._calendar.placement().crews[item.lane]}.intersection(self._calendar.urls)
+            if entry and any(await together(self._network.call(name, Holds([copy.digest])) for name in nodes)):
+                raise
+            return None
+
+    async def _replace(self, old: Stored, new: Stored, made: list[bytes]) -> None:
+        """A holder has all of an entry's objects, so the unchanged ones are stored with those that were `made`."""
+        blobs, holders = {digest_of(blob): blob for blob in made}, new.holders
+        if made:
+            holders = tuple(self._calendar.placement().crews[new.lane])
+            for copy in new.retained(self._calendar.page):
+                if blob := blobs.get(copy.digest) or await self._fetch(old, copy):
+                    holders = await self._objects.store([(copy, blob)], holders)
+        while entry := await self._ledger.get(old.key):
+            if replace(now := msgspec.json.decode(entry.value, type=type(old)), holders=old.holders) != old:
+                if isinstance(now, CasePointer) and now.case and not old.holders:
+                    raise Unavailable("a case is being stored")
+                return
+            if await self._ledger.swap(old.key, entry.revision, msgspec.json.encode(replace(new, holders=holders))):
+                return
+
+
+def _resealed(seal: Seal, changed: dict[str, contents.Thinned]) -> Seal:
+    """An object that is left empty is no longer listed. The main one keeps a digest, as an empty window's does."""
+
+    def digest_now(digest: str) -> str | None:
+        if (thinned := changed.get(digest)) is None:
+            return digest
+        return None if thinned.is_empty else digest_of(thinned.blob)
+
+    lost = {digest: thinned.lost for digest, thinned in changed.items()}
+    parts = tuple(
+        replace(part, records=part.records - lost.get(part.digest, 0), digest=digest)
+        for part in seal.parts
+        if (digest := digest_now(part.digest))
+    )
+    aliases = seal.aliases and digest_now(seal.aliases)
+    return replace(
+        seal,
+        records=seal.records - sum(lost.values()),
+        digest=digest_of(changed[seal.digest].blob) if seal.digest in changed else seal.digest,
+        aliases=aliases,
+        late=() if seal.parts and not parts else seal.late,
+        late_alias=seal.late_alias if aliases else None,
+        parts=parts,
+        alias_bytes=seal.alias_bytes if aliases else 0,
+    )

@@ -1,0 +1,122 @@
+"""One node's part in erasing, wired together."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from shoal.access.audit import Audit
+from shoal.casework.service import Casework
+from shoal.erasure.finding import Finder
+from shoal.erasure.following import Follower
+from shoal.erasure.rewriting import Rewriter
+from shoal.erasure.steps import Steps
+from shoal.ledger.calls import MOST_BYTES
+from shoal.refresh.service import Refresher
+from shoal.runtime.network import Handlers, Unavailable
+from shoal.windows.erasures import ERASURE_LEVEL, STEPS, Erased, Erasure, number_at
+from shoal.windows.keeper import Keeper
+from shoal.windows.store.disk import Store
+
+ANSWER_WITHIN_S = 120.0
+MOST_ENTRY_BYTES = MOST_BYTES * 2 // 3  # it is written with the calendar
+
+
+class CannotErase(Exception):
+    pass
+
+
+class ErasedPerson(msgspec.Struct):
+    """`messages` counts the retained messages that were theirs, and `names` the names that they had.
+
+    Others have also held `shared_names` of those, and keep what they said under them. Records from before `until` are
+    refused from now on. The nodes that are `away` erase their disks when they return, before they answer any call.
+    """
+
+    erasure: int
+    until: float
+    messages: int
+    names: int
+    shared_names: int
+    away: list[str]
+
+
+class Eraser:
+    def __init__(
+        self, keeper: Keeper, store: Store, refresher: Refresher, casework: Casework, audit: Audit, folder: Path
+    ) -> None:
+        name, calendar, ledger, network = keeper.name, keeper.calendar, keeper.ledger, keeper.network
+        self._keeper, self._calendar, self._store, self._audit = keeper, calendar, store, audit
+        self._refresher, self._casework = refresher, casework
+        self._finder = Finder(calendar, casework.excerpts, casework.nicks, casework.history, casework.sightings)
+        self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger)
+        self.follower = Follower(name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk)
+        stored = keeper.objects, keeper.seals, keeper.sealer, keeper.repair.catalogs
+        rewriter = Rewriter(calendar, ledger, network, *stored, refresher.pool, lambda: keeper.is_refreshing)
+        self.handlers: Handlers = rewriter.handlers | self.follower.handlers
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        return [self._steps.run(), self.follower.run()]
+
+    async def erase(self, name: str, at: float | None, on_begun: Callable[[int], Awaitable[None]]) -> ErasedPerson:
+        """Raises Unavailable if it takes long. Once begun it goes on, and asking again waits for it."""
+        erasure = await self._begin(name, at)
+        await on_begun(erasure.number)
+        away = await self._until_ended(erasure.number)
+        names = len(erasure.names), len(erasure.shared)
+        return ErasedPerson(erasure.number, erasure.until, erasure.messages, *names, away)
+
+    async def _begin(self, name: str, at: float | None) -> Erasure:
+        """Erasures take turns, since each is worked out from what the last has left."""
+        while True:
+            page = await self._calendar.refresh()
+            if page.level < ERASURE_LEVEL:
+                raise CannotErase("nothing was erased: the last release could not follow; run `shoal upgrade --finish`")
+            if erasure := self._finder.earlier_erasure(name, at):
+                return erasure
+            last = number_at(page.erasure_step)
+            await self._until_ended(last)
+            erasure = await self._finder.erasure_of(name, at, last + 1, self._keeper.liveness.now())
+            if len(erasure.encoded) > MOST_ENTRY_BYTES:
+                raise CannotErase(f"nothing was erased: {len(erasure.names):,} names are too many for one erasure")
+            if await self._calendar.begin_erasure(erasure):
+                return erasure
+
+    async def _until_ended(self, number: int) -> list[str]:
+        last_step = STEPS * number
+        try:
+            async with asyncio.timeout(ANSWER_WITHIN_S):
+                while self._calendar.page.erasure_step < last_step:
+                    await self._calendar.changed.after(self._calendar.changed.count)
+                return await self._steps.until_followed(last_step) if last_step else []
+        except TimeoutError:
+            raise Unavailable(f"erasure {number} is still under way; ask again to wait for it") from None
+
+    async def _rewrite_ledger(self, erased: Erased) -> None:
+        await self._casework.decisions.erase(erased)
+        await self._refresher.archive.ruled.erase(erased)
+        await self._audit.erase(erased)
+
+    async def _clear_memory(self) -> None:
+        seals, refresher = self._keeper.seals, self._refresher
+        await seals.catch_up_on(list(seals.known), afresh=True)
+        sealed = {copy.digest for seal in seals.known.values() for copy in seal.copies}
+        refresher.tables.forget_all_but(sealed)
+        refresher.reader.forget_all_but(sealed)
+        refresher.archive.forget()
+        self._keeper.sealer.sealed.fire()  # the tables that went are made again now, and not in the next refresh
+        self._casework.forget(self._store.copies())
+        self._audit.count_repeats()
+        await self._audit.flush()
+
+    async def _clear_disk(self, erased: Erased) -> None:
+        await self._store.rewrite_batches(erased.from_batch)
+        await self._refresher.archive.fresh_head()
+        await self._keeper.repair.drop_replaced()
+        self._casework.forget(self._store.copies())
+        for erasure in erased.each:
+            await self._casework.sightings.erase(erasure.sightings)
+        if await self._audit.erase(erased, only_own=True):  # it was cut off, and wrote them before it knew
+            await self._keeper.ledger.drop_history()

@@ -1,0 +1,115 @@
+"""Takes an erasure through its steps. They are in the calendar, so if the node that does this dies, another goes on."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from shoal.erasure.rewriting import RewriteRest, RewriteWindows, WindowNow
+from shoal.ledger.interface import Ledger
+from shoal.refresh.archive.versions import Archive, Replaced
+from shoal.refresh.everyone import Route
+from shoal.runtime.network import Call, Network
+from shoal.runtime.tasks import PASSING, first_answer, together
+from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import STEPS, Erased, erasure_key, number_at
+
+LANE = 3  # its crew's first member does this; the audit log, the webhooks and the cases have the lanes before it
+LANES_AT_ONCE = 16
+CREW_PATIENCE_S = 600.0
+POLL_S, RETRY_S = 0.25, 1.0
+MOST_WAIT_FOR_REFRESH_S = 60.0
+
+log = logging.getLogger(__name__)
+
+
+class HasFollowed(Call[list[str]]):
+    """Those of the route's nodes that have followed this step."""
+
+    route: Route
+    step: int
+
+
+class Steps:
+    """`rewrite_ledger` takes a person out of the entries that point at no object."""
+
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        ledger: Ledger,
+        network: Network,
+        archive: Archive,
+        rewrite_ledger: Callable[[Erased], Awaitable[object]],
+    ) -> None:
+        self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
+        self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
+
+    async def run(self) -> None:
+        while True:
+            seen, crews = self._calendar.changed.count, self._calendar.placement().crews
+            try:
+                if crews[LANE % len(crews)][0] == self._name:
+                    await (self._take_step() if self._calendar.page.is_erasing else self._expire())
+                await self._calendar.changed.after(seen)
+            except (*PASSING, Replaced) as error:
+                log.warning("An erasure cannot go on yet: %s", str(error) or "a lead has just begun")
+                await asyncio.sleep(RETRY_S)
+
+    async def until_followed(self, step: int) -> list[str]:
+        """Returns the nodes that are away and have not, once all others have."""
+        while True:
+            call = HasFollowed(Route.from_node(self._name, self._calendar), step)
+            behind = self._calendar.urls.keys() - await self._network.call(self._name, call)
+            if behind <= set(self._calendar.page.away):
+                return sorted(behind)
+            await asyncio.sleep(POLL_S)
+
+    async def _take_step(self) -> None:
+        step, erased = self._calendar.page.erasure_step, Erased(self._calendar.erased.each[-1:])
+        resealed = await self._on_every_lane(partial(RewriteWindows, step=step))
+        if step % STEPS == 2:
+            await self.until_followed(step)
+            await self._outlast_lead()
+            await self._rewrite_ledger(erased)
+            await self._on_every_lane(partial(RewriteRest, step=step, resealed=resealed))
+            await self._until_between_refreshes()
+            await self._ledger.drop_history()
+        await self._calendar.update(lambda page: replace(page, erasure_step=max(page.erasure_step, step + 1)))
+        log.info("Erasure %d has %s.", number_at(step), "left the windows" if step % STEPS == 1 else "ended")
+
+    async def _on_every_lane(self, call_for: Callable[[int], Call[list[WindowNow]]]) -> list[WindowNow]:
+        room = asyncio.Semaphore(LANES_AT_ONCE)
+
+        async def on(lane: int) -> list[WindowNow]:
+            async with room:
+                crew = sorted(self._calendar.placement().crews[lane], key=self._network.is_down)
+                asks = (partial(self._network.call, name, call_for(lane)) for name in crew)
+                return await first_answer(asks, CREW_PATIENCE_S)
+
+        return [each for some in await together(map(on, range(self._calendar.settings.lanes))) for each in some]
+
+    async def _outlast_lead(self) -> None:
+        """The lead may have read the windows as they were. It is replaced, but not while it makes a first result."""
+        term = (head := await self._archive.fresh_head()).term
+        while head.term == term and head.claimed_for > head.done:
+            await self._archive.changed.after(self._archive.changed.count, RETRY_S)
+            head = await self._archive.fresh_head()
+        if head.term == term:
+            await self._archive.advance(head, replace(head, term=term + 1))
+
+    async def _until_between_refreshes(self) -> None:
+        """The ledger pauses while it drops its history."""
+        for _ in range(int(MOST_WAIT_FOR_REFRESH_S / POLL_S)):
+            if self._archive.head.claimed_for <= self._archive.head.done:
+                return
+            await asyncio.sleep(POLL_S)
+
+    async def _expire(self) -> None:
+        """Once none of its records could be saved again, an erasure's hashes go too."""
+        page, kept = self._calendar.page, self._calendar.erased.each
+        if (oldest := kept[0].number if kept else number_at(page.erasure_step) + 1) > self._oldest_kept:
+            await self._ledger.delete(erasure_key(0), erasure_key(oldest))
+            self._oldest_kept = oldest

@@ -1,0 +1,93 @@
+"""A version without the people who have been erased. Nothing is analysed again, so no other group changes. No I/O."""
+
+from collections.abc import Mapping
+from typing import NamedTuple, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.refresh.archive.entries import Published
+from shoal.refresh.archive.memory import Memory
+from shoal.refresh.archive.tracking import Known
+from shoal.refresh.result import CoveredWindow, Erasures, Result
+from shoal.windows.erasures import Erased
+
+R = TypeVar("R", bound=Result)
+
+
+class Resealed(NamedTuple):
+    """What a window's seal says, now that records have been taken out of it."""
+
+    digest: str
+    records: int
+    holders: list[str]
+
+
+ResealedWindows = Mapping[tuple[int, int], Resealed]  # by lane and start
+
+
+def known_without(known: Known, erased: Erased) -> Known:
+    ends = [each.end for each in known.appearances]
+
+    def left_of(name: str, bits: int) -> int:
+        return bits & ~sum(1 << at for at, end in enumerate(ends) if bits >> at & 1 and erased.is_member(name, end))
+
+    suspects = erased.maybe_members(known.members)
+    members = {name: left_of(name, bits) if name in suspects else bits for name, bits in known.members.items()}
+    return replace(known, members={name: bits for name, bits in members.items() if bits})
+
+
+def result_without(result: R, erased: Erased, resealed: ResealedWindows) -> R:
+    """A group goes only if it has nobody left."""
+
+    def stays(name: str) -> bool:
+        return not erased.is_member(name, result.end)
+
+    def as_now(window: CoveredWindow) -> CoveredWindow:
+        now = resealed.get((window.lane, window.start))
+        if now and window.digest and (window.digest, window.records) != (now.digest, now.records):
+            return replace(window, digest=now.digest, records=now.records, holders=now.holders)
+        return window
+
+    groups = [replace(group, members=list(filter(stays, group.members))) for group in result.groups]
+    windows, before = list(map(as_now, result.coverage.windows)), result.erased or Erasures()
+    records = sum(each.records for each in result.coverage.windows) - sum(each.records for each in windows)
+    smaller = {new.id for new, old in zip(groups, result.groups, strict=True) if new != old}
+    emptied = {group.id for group in groups if not group.members}
+    taken = Erasures(before.records + records, sorted({*before.groups, *smaller}))
+    return replace(
+        result,
+        groups=[group for group in groups if group.members],
+        other_names={name: others for name, others in result.other_names.items() if stays(name)},
+        nicks={name: nicks for name, nicks in result.nicks.items() if stays(name)},
+        tracking={
+            id: replace(track, joined=list(filter(stays, track.joined)), left=_left(track.left, erased))
+            for id, track in result.tracking.items()
+            if id not in emptied
+        },
+        coverage=replace(result.coverage, windows=windows),
+        capped=replace(result.capped, loudest=[each for each in result.capped.loudest if stays(each.user)]),
+        erased=taken if records or smaller else result.erased,
+    )
+
+
+def _left(names: list[str], erased: Erased) -> list[str]:
+    """These are as an earlier range called them, so a name that was theirs at any time goes."""
+    suspects = erased.maybe_members(names)
+    return [name for name in names if name not in suspects]
+
+
+def published_without(value: bytes, erased: Erased, resealed: ResealedWindows) -> bytes:
+    """The same bytes, if it has nothing of theirs."""
+    published = msgspec.json.decode(value, type=Published)
+    result, memory = (
+        msgspec.json.decode(published.result, type=Result),
+        msgspec.json.decode(published.memory, type=Memory),
+    )
+    groups = [known_without(each, erased) for each in memory.groups]
+    if (left := result_without(result, erased, resealed)) != result:
+        published.result = msgspec.Raw(msgspec.json.encode(left))
+    elif groups == memory.groups:
+        return value
+    published.memory = msgspec.Raw(msgspec.json.encode(replace(memory, groups=groups)))
+    return msgspec.json.encode(published)

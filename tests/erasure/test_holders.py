@@ -1,0 +1,102 @@
+"""What an erasure takes, against whom a result would count each message for."""
+
+import random
+
+import numpy as np
+import pytest
+
+from shoal.access.audit import Event
+from shoal.casework.sightings import Sightings, _frames
+from shoal.collectives.team import Team
+from shoal.erasure.holders import Holders, Utterance
+from shoal.identity.people import counted
+from shoal.native import blobs
+from shoal.records.lifetime import Lifetime
+from shoal.records.parse import parse
+from shoal.records.question import Question
+from shoal.records.record import Alias, Message, Stamp, decode, encode, stable_hash
+from shoal.records.table import Table
+from shoal.windows.erasures import Erased
+from tests.support.cluster import json_lines
+from tests.support.scripted import sighting
+
+
+def people_of(records, life_s):
+    """The ids of each person's messages."""
+    messages = Table.of([encode(each) for each in records if isinstance(each, Message)])
+    aliases = [each for each in records if isinstance(each, Alias)]
+    table, people = counted([messages], aliases, Question(0, 1000), life_s, Team.solo()).table, {}
+    for row, person in enumerate(table.user.tolist()):
+        people.setdefault(table.names[person], set()).add(table.message(row).id)
+    return people
+
+
+def erased_as(name, *nicks):
+    holders = Holders([], [Utterance(name, 1.0, nick, "m") for nick in nicks], Lifetime(100), 0)
+    return Erased([holders.erasure_of(holders.at(name, 1), set(), 1, 50)])
+
+
+@pytest.mark.parametrize("life_s", [200, 10_000])
+def test_in_any_tangle_of_names_it_takes_one_person_whole_and_moves_nobody_else(life_s):
+    for seed in range(300):
+        rng, names = random.Random(seed), "abcdef"
+        aliases = [Alias(rng.choice(names), float(ts), rng.choice(names)) for ts in rng.sample(range(0, 1000, 10), 8)]
+        messages = [Message(rng.choice(names), f"m{n}", float(rng.randrange(0, 1000, 5)), "", "") for n in range(25)]
+        holders = Holders(
+            aliases, [Utterance(each.user, each.ts, "", each.id) for each in messages], Lifetime(life_s), 0
+        )
+        erased = Erased([holders.erasure_of(holders.at(messages[0].user, messages[0].ts), set(), 1, 1000)])
+        left = list(map(decode, blobs.split(erased.from_blob(b"".join(map(encode, aliases + messages))))))
+        before = people_of(aliases + messages, life_s)
+        others = {frozenset(ids) for ids in before.values() if "m0" not in ids}
+        assert set(map(frozenset, people_of(left, life_s).values())) == others, seed
+        assert {name: erased.is_member(name, 1000) for name in before} == {n: "m0" in before[n] for n in before}, seed
+
+
+def test_their_stamps_go_and_later_records_stay():
+    theirs = [Stamp(1, "r0", 5.0, stable_hash("ann")), Message("ann", "1", 49.0, "", ""), Alias("x", 3.0, "ann")]
+    kept = [
+        Stamp(1, "r0", 5.0, stable_hash("bob")),
+        Message("ann", "2", 50.0, "", ""),
+        Message("bob", "", 1.0, "", "ann"),
+    ]
+    assert erased_as("ann").from_blob(b"".join(map(encode, theirs + kept))) == b"".join(map(encode, kept))
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ("Ann, hannah, anna and ann_2 saw @ANN", "[erased], hannah, anna and ann_2 saw @[erased]"),
+        ("ask Zoë B. or zoë", "ask [erased] or zoë"),
+        ("Straße", "Straße"),
+    ],
+)
+def test_a_name_is_masked_only_as_a_whole_word(before, after):
+    assert erased_as("ann", "zoë b.").from_text(before) == after
+
+
+def test_an_audit_event_loses_the_name_however_it_was_escaped_and_keeps_its_shape():
+    call, detail = (
+        "GET /v1/user?user=Zo%C3%AB+B.&a=user&b=x%20y",
+        r'{"user": ["Zo\u00eb B.", "bob"], "reason": "a user...',
+    )
+    event = Event(at=1, name="admin", action="read", call=call, detail=detail, status=200, node="n0", address="")
+    masked = event.without(erased_as("user", "zoë b."))
+    assert masked.call == "GET /v1/user?user=[erased]&a=[erased]&b=x%20y"
+    assert masked.detail == '{"user": ["[erased]", "bob"], "reason": "a [erased]...'
+
+
+async def test_only_their_sightings_leave_the_files(tmp_path):
+    class Calendar:
+        class settings:
+            window_s = 150
+
+    sightings = Sightings("n0", Calendar, None, tmp_path)
+    parsed = parse(
+        json_lines(sighting(n, 1_767_225_600 + 50 * n, "ann" if n % 2 else "bob") for n in range(8)).encode()
+    )
+    sightings.note(parsed, [])
+    await sightings.erase(sightings.keys_of(parsed.name_hash[1::2], parsed.ts[1::2].copy()))
+    left = [np.frombuffer(frame.entries, np.uint64) for path in tmp_path.iterdir() for frame in _frames(path)]
+    wanted = b"".join(sightings.keys_of(parsed.name_hash[::2], parsed.ts[::2].copy()).values())
+    assert sorted(np.concatenate(left) >> np.uint64(16)) == sorted(np.frombuffer(wanted, np.uint64))
