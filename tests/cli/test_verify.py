@@ -86,6 +86,15 @@ def test_a_true_result_passes_and_the_tolerance_is_stated(cluster, tmp_path):
     assert report["ok"] and report["central"]["messages"] == len(RECORDS) - 2
 
 
+def test_a_check_that_is_spread_over_several_processes_gives_the_same(cluster, tmp_path, monkeypatch):
+    alone = shoal_json("verify", "--cluster", tmp_path)
+    spread = "import shoal.records.workers as w; w.WORTH_A_WORKER_BYTES, w.usable_cores = 1, lambda: 3"
+    (tmp_path / "sitecustomize.py").write_text(spread)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    together = shoal_json("verify", "--cluster", tmp_path)
+    assert together["ok"] and together["central"] == pytest.approx(alone["central"])
+
+
 def test_a_result_that_looked_for_no_earlier_copies_is_held_to_its_own_rule(cluster, tmp_path):
     cluster.seal([sighting("twice", START - 1, "alice")])
     assert "OUTSIDE the tolerance" in shoal("verify", "--cluster", tmp_path, status=1).stdout

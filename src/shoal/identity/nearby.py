@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from itertools import chain, pairwise
-from types import MappingProxyType
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +22,7 @@ class Nearby(NamedTuple):
     since: int
     until: int
     stubs: Sequence[Stubs] = ()
-    clocks: ClockErrors = MappingProxyType({})
+    clocks: ClockErrors = {}  # noqa: RUF012 (it is never changed, and a read-only view would not pickle)
     elsewhere: Spans = ()
 
     @property
