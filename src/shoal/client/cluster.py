@@ -18,6 +18,7 @@ import aiohttp
 import msgspec
 
 from shoal.access.revoked import refusing
+from shoal.client.congestion import CongestionWindow
 from shoal.client.manifest import read_manifest, token_in_use
 from shoal.client.revocations import Revocations
 from shoal.client.roster import KnownNodes, Routes
@@ -74,7 +75,7 @@ class Cluster:
     def __init__(
         self, session: aiohttp.ClientSession, urls: Sequence[str], token: str, revocations: Revocations | None = None
     ) -> None:
-        self._revocations = revocations
+        self._revocations, self._saves = revocations, CongestionWindow()
         self.urls = list(urls)
         self._session = session
         self._headers = {"Authorization": f"Bearer {token}"}
@@ -124,7 +125,9 @@ class Cluster:
         if body.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"["):
             body = body.replace(b"[", b"?", 1)  # it is one bad line, and must not be numbered as an array's elements
         try:
-            answer = await self.request("POST", "/v1/records", body=body, prefer=prefer, patience_s=patience_s)
+            answer = await self.request(
+                "POST", "/v1/records", body=body, prefer=prefer, patience_s=patience_s, window=self._saves
+            )
         except Refused as refusal:
             if refusal.status != NOTHING_SAVED:
                 raise
@@ -144,15 +147,18 @@ class Cluster:
         params: Params | None = None,
         prefer: int | None = None,
         patience_s: float = PATIENCE_S,
+        window: CongestionWindow | None = None,
     ) -> bytes:
         """The body of the first success, starting at node `prefer`. Raises Refused or Unavailable.
 
-        `patience_s` bounds the retries, and not the time that a live node spends on its answer.
+        `patience_s` bounds the retries, and not the time that a live node spends on its answer. Each try waits
+        for room in `window`.
         """
         data = body if json is None else msgspec.json.encode(json)
         first = random.randrange(len(self._nodes)) if prefer is None else prefer
         started = time.monotonic()
         tried: set[str] = set()
+        trouble = None
         while True:
             node = self._choose(first, tried)
             if node.url in tried:
@@ -162,7 +168,8 @@ class Cluster:
             if self._revocations:
                 await self._revocations.keep_fresh(self._session)
             try:
-                return await self._while_alive(node, self._ask(node, method, path, params, data))
+                async with window.turn(has_failed=trouble is not None) if window else contextlib.nullcontext():
+                    return await self._while_alive(node, self._ask(node, method, path, params, data))
             except Refused as refusal:
                 if refusal.status not in (408, 429, 502, 503, 504):
                     raise
