@@ -10,6 +10,7 @@ import logging
 import math
 import random
 import statistics
+import time
 from collections import deque
 from collections.abc import Coroutine
 from functools import partial
@@ -24,6 +25,7 @@ from shoal.windows.liveness import Liveness
 from shoal.windows.standing import Standing
 
 TRIP_EVERY_S = 1.0
+BUSY_SHARE = 0.5  # of a core, for saving and sealing alone
 COUNT_EVERY_TRIPS = 5
 MOST_PEERS = 8
 CORE_EVERY_S = 60.0
@@ -103,8 +105,12 @@ class SelfCheck:
 
     async def _watch_link(self) -> None:
         for turn in itertools.count():
-            due = self._loop.time() + TRIP_EVERY_S
+            due, cpu_s = self._loop.time() + TRIP_EVERY_S, time.process_time()
             await asyncio.sleep(TRIP_EVERY_S)
+            if time.process_time() - cpu_s > BUSY_SHARE * TRIP_EVERY_S:
+                self._network.new_segments()  # its own work makes a busy node late, so nothing is read into that
+                await self._report("cpu" if self._is_starved else None)
+                continue
             self._overslept_s.append(self._loop.time() - due)
             if peers := self._peers():
                 await self._time_trip(peers[turn % len(peers)])

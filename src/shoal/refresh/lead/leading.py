@@ -74,7 +74,8 @@ class Lead:
         """The end of the range whose lead has work to do."""
         page, tidying = self._calendar.page, head.reviewed < head.done or head.stale or head.gapped
         due = schedule.newest_due(head.done, page)
-        if not due and (head.claimed_for > head.done or self._until_lead_in_s(head) <= 0):  # clocks may differ
+        is_closing = -page.settings.window_s < self._until_lead_in_s(head) <= 0  # after an outage, many close at once
+        if not due and (head.claimed_for > head.done or is_closing):  # clocks may differ
             due = schedule.due_next(head.done, page)
         return due or (head.done if tidying else None)
 
