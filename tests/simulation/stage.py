@@ -3,6 +3,7 @@
 import asyncio
 
 from shoal.records.parse import parse
+from shoal.windows.retuning import NewTiming, retuned
 from shoal.windows.save.owner import Save
 from shoal.windows.seal.sealer import Settle
 from shoal.windows.settings import Settings, Window
@@ -68,6 +69,10 @@ class Stage:
 
     async def change_roster(self, change):
         await self.on(self.outsider, lambda node: node.calendar.update_roster(change))
+
+    async def retune(self, **asked):
+        self.history.timetable.asked.add(tuple(asked.items()))
+        await self.on(self.outsider, lambda node: node.calendar.update(lambda page: retuned(page, NewTiming(**asked))))
 
     def blame(self, *machines, spoiled=False):
         self.world.promises.faulty.update(machine.name for machine in machines)

@@ -9,6 +9,7 @@ from shoal.runtime.network import Unavailable
 from shoal.windows.settings import Settings
 from tests.simulation import promises
 from tests.simulation.clients import Clients
+from tests.simulation.convergence import STUCK
 from tests.simulation.stage import WINDOW, WINDOW_S, perform
 from tests.simulation.variants import VARIANTS
 from tests.simulation.world import EPOCH, Violation, World
@@ -128,3 +129,26 @@ def test_an_invented_outage_is_caught_though_the_calendar_agrees_with_it(variant
     World(0, settings, 3).run(a_quiet_cluster_is_asked)
     with VARIANTS[variant](), pytest.raises(Violation, match=promises.INVENTED):
         World(0, settings, 3).run(a_quiet_cluster_is_asked)
+
+
+@pytest.mark.parametrize(
+    ("variant", "horizon_s", "broken"),
+    [
+        ("longer-horizon-at-once", 60, STUCK),
+        ("longer-life-brings-back", 60, promises.MISCOUNTED),
+        ("newest-horizon-for-all", 20, promises.MISTIMED),
+    ],
+)
+def test_a_careless_change_of_settings_is_caught(variant, horizon_s, broken):
+    async def everything_gets_longer_once_data_has_expired(stage):
+        for slot in range(24):
+            now = stage.clients.now()
+            assert await stage.clients.send(stage.a.node, [stage.clients.line(now), stage.clients.line(now, True)])
+            if slot == 8:
+                await stage.retune(horizon_s=horizon_s, retain_s=200)
+            await stage.close(slot + 1)
+            await asyncio.sleep(3)
+
+    perform(everything_gets_longer_once_data_has_expired, retain_s=20)
+    with VARIANTS[variant](), pytest.raises(Violation, match=broken):
+        perform(everything_gets_longer_once_data_has_expired, retain_s=20)

@@ -4,13 +4,15 @@ from functools import partial
 from unittest.mock import patch
 
 from shoal.native.blobs import split, unlisted
+from shoal.records.lifetime import Lifetime
 from shoal.records.record import encode
 from shoal.refresh.lead import retention, review
-from shoal.windows import outages
+from shoal.windows import outages, retuning
 from shoal.windows.calendar import Page
 from shoal.windows.save.crew import CrewMember
 from shoal.windows.seal.contents import unpack
 from shoal.windows.seal.sealer import Sealer
+from shoal.windows.settings import Settings
 from shoal.windows.store.objects import Objects
 
 _append, _put = CrewMember.append, Objects._put
@@ -61,7 +63,14 @@ async def _trust_the_draft(self, draft):
     pass
 
 
+def _oldest_by_the_setting_of_now(self, now):
+    return now - next((seconds for until, seconds in self.earlier if now <= until), self.seconds)
+
+
 VARIANTS = {
+    "longer-horizon-at-once": partial(patch.object, retuning, "_first_with_look_back", lambda *_: 0),
+    "longer-life-brings-back": partial(patch.object, Lifetime, "oldest_at", _oldest_by_the_setting_of_now),
+    "newest-horizon-for-all": partial(patch.object, Settings, "start_of", lambda self, end: end - self.horizon_s),
     "catch-up-without-epoch": partial(patch.object, CrewMember, "append", _confirm_in_no_epoch),
     "vouch-once-closed": partial(patch.object, CrewMember, "was_present_for", _vouch_once_closed),
     "store-in-place": partial(patch.object, Objects, "_put", _put_in_place),

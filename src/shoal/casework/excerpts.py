@@ -137,8 +137,8 @@ class Excerpts:
         return await first_answer((partial(network.call, name, call) for name in nodes), patience_s)
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
-        settings, scope = self._calendar.settings, call.scope
         seals, names = await self._seals_for(call), set(call.names)
+        settings, scope = self._calendar.settings, call.scope
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
         stretches = scope.stretches(settings) if call.with_messages else []
         sources = {source for slots in stretches for source in sources_of(seals, slots, settings)}
@@ -159,11 +159,12 @@ class Excerpts:
         )
 
     async def _seals_for(self, call: ReadNames) -> list[Seal]:
-        scope = call.scope
+        scope, last = call.scope, self._calendar.settings.slot(call.scope.read_through - 1)
+        await self._calendar.require(lambda page: page.closed >= last, "the range is not closed")
         settings = self._calendar.settings
-        span = settings.slots(settings.alias_life.oldest_at(scope.since), scope.read_through)
-        await self._calendar.require(lambda page: page.closed >= span[-1], "the range is not closed")
-        opened = self._calendar.settings.slots_with(call.lane, self._calendar.page.opened_in(span.start, span.stop))
+        opened = settings.slots_with(
+            call.lane, self._calendar.page.opened_in(settings.first_alias_slot(scope.since), last + 1)
+        )
         slots = sorted(set(opened).difference(call.unread))
         await self._seals.catch_up(call.lane, slots)
         return [await self._sealer.settled(Window(call.lane, slot)) for slot in slots]

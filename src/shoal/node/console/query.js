@@ -6,14 +6,15 @@ import { duration, iso, moment } from "./format.js";
 
 export async function queryPage() {
   const { closed_through: closed, settings } = await get("status");
+  const applying = settings.earlier_timings.find((earlier) => closed <= earlier.until) ?? settings;
   const time = (name, at) => el("input", { name, type: "datetime-local", step: 1, required: true, value: iso(at) });
   const fields = [
-    field("From (UTC)", time("from", Math.max(closed - settings.horizon_s, 0))),
+    field("From (UTC)", time("from", Math.max(closed - applying.horizon_s, 0))),
     field("To (UTC)", time("to", closed)),
     field("Rooms, with commas or on lines of their own; none means all", el("textarea", { name: "rooms", rows: 3 })),
     el("label.check", el("input", { name: "missing", type: "checkbox" }), "Answer even if windows are missing"),
   ];
-  const kept = duration(settings.retain_s);
+  const kept = duration(applying.retain_s);
   const limits = `Windows are closed through ${moment(closed)}, and messages are kept for ${kept}.`;
   return [el("h1", "Query"), el("p.note", limits), el("section.narrow", form("Run the query", fields, run))];
 }
