@@ -18,6 +18,7 @@ from shoal.windows.seal.seals import MOST_LATE_RUNS, Seal, as_runs
 from shoal.windows.settings import Settings, Window
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
+from tests.simulation.disk import Platter
 from tests.simulation.faults import in_force
 from tests.simulation.history import counted_in
 from tests.simulation.stage import WINDOW_S, perform
@@ -127,6 +128,34 @@ def test_an_outage_that_ends_before_its_slot_is_due_is_listed(stops):
         assert [each.coverage.outages for each in results] == [[outage]]
 
     World(0, Settings(lanes=2, window_s=120, every_s=120, horizon_s=120), 3).run(script)
+
+
+@pytest.mark.parametrize("wiped", [None, 0, 1, 2], ids=["no fault", "owner wiped", "mate wiped", "other mate wiped"])
+def test_a_backlog_is_stored_before_its_window_closes_and_survives_a_lost_disk(wiped):
+    async def script(world):
+        clients, machines, history = Clients(world), list(world.machines.values()), world.promises.history
+        await asyncio.sleep(125 - world.loop.now)
+        node, window = machines[0].node, Window(0, world.settings.slot(clients.now()))
+        for turn in range(3):
+            assert await clients.send(node, [clients.line(EPOCH + 60.0 * (n % 2) + turn) for n in range(20)])
+            await asyncio.sleep(5)
+        ahead = [
+            {digest for digest, (copy, _) in each.platter.objects.items() if copy.kind == "late"} for each in machines
+        ]
+        assert ahead[0] and ahead == [ahead[0]] * 3 and history.page.closed < window.slot
+        if wiped is not None:
+            victim = next(each for each in machines if each.name == node.calendar.owners(window)[wiped])
+            world.promises.faulty.add(victim.name)
+            world.promises.spoiled.add(victim.name)
+            world.stop(victim)
+            victim.platter = Platter()
+            world.start(victim)
+        await asyncio.sleep(60)
+        await converge(world)
+        assert wiped == 0 or ahead[0] <= {part.digest for part in history.seals[window].parts}
+        assert [history.newest[EPOCH + end].messages for end in (60, 120)] == [30, 30]
+
+    World(0, Settings(lanes=1, window_s=60, every_s=60, horizon_s=60), 3).run(script)
 
 
 def test_an_outage_shows_and_its_backlog_is_counted():

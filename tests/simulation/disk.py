@@ -59,9 +59,10 @@ class Disk:
             sound = [batch for batch in batches[after.row : stop] if batch is not None]
             found = after.batches + len(sound)
             is_damaged = after.is_damaged or None in batches[after.row : stop]
+            at = Bookmark(max(min(stop, len(batches)), after.row), found, is_damaged)
             if stop < len(batches):
-                return Batches(sound, False, Bookmark(stop, found, is_damaged))
-            return Batches(sound, not is_damaged and found >= self._appended[window], None)
+                return Batches(sound, False, at, at)
+            return Batches(sound, not is_damaged and found >= self._appended[window], None, at)
 
         return await self._request(read)
 

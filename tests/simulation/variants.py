@@ -27,12 +27,12 @@ def _vouch_once_closed(self, slot):
 
 
 async def _put_in_place(self, call):
-    await _put(self, call)
+    has_all = await _put(self, call)
     places = {copy[:3]: copy for copy, _ in call.objects}
     for held in list(self._disk.copies().values()):
         if held.kind != "result" and places.get(held[:3], held) != held:
             await self._disk.remove(held.digest)
-    return True
+    return has_all
 
 
 async def _confirm_what_is_held(self, call):

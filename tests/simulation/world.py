@@ -12,6 +12,7 @@ from unittest.mock import patch
 from shoal.refresh.archive.versions import Replaced
 from shoal.refresh.work import reading
 from shoal.runtime.tasks import PASSING
+from shoal.windows.seal import sealer, sealing
 from tests.simulation.ledger import Database
 from tests.simulation.loop import CURRENT, VirtualLoop, settle
 from tests.simulation.node import Machine, Node
@@ -51,7 +52,12 @@ class World:
                 await asyncio.sleep(0.1)
             return await script(self)
 
-        with warnings.catch_warnings(), patch.object(reading, "LISTED_FOR_S", LISTED_FOR_S):
+        with (
+            warnings.catch_warnings(),
+            patch.object(reading, "LISTED_FOR_S", LISTED_FOR_S),
+            patch.object(sealer, "AHEAD_BYTES", 200),  # so that a few records are worth working ahead on
+            patch.multiple(sealing, LEAST_STORED_AHEAD_BYTES=1, STORED_BYTES_A_SECOND=20),
+        ):
             warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # what killed processes leave
             logging.getLogger("shoal").addHandler(storyteller := _Storyteller(self))
             gc.disable()  # finalizers must not run at moments that the seed does not choose

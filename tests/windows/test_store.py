@@ -41,9 +41,9 @@ async def restart(tmp_path):
 
 async def read(store, window):
     """Every page's batches, and whether the window is whole."""
-    batches, is_whole, more = await store.read(window)
+    batches, is_whole, more, _ = await store.read(window)
     while more:
-        page, is_whole, more = await store.read(window, more)
+        page, is_whole, more, _ = await store.read(window, more)
         batches += page
     return batches, is_whole
 

@@ -25,11 +25,13 @@ def said(slot, names, each=1, size=100, tag=""):
 def owner(monkeypatch):
     """Saves records on a node with so much memory, and gives how many were new and the limits that were met."""
 
-    def start(memory, known=()):
+    def start(memory, known=(), now=(0,), stored=(0,)):
         monkeypatch.setattr(tallies, "memory_limit", lambda: memory)
         page = replace(Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None), level=3)
         calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""})
-        kept = tallies.Tallies(calendar, SimpleNamespace(known=dict(enumerate(known))), None)
+        kept = tallies.Tallies(
+            calendar, SimpleNamespace(known=dict(enumerate(known))), None, lambda: now[0], lambda _: stored[0]
+        )
 
         async def save(window, records, succeeds=True):
             fresh, refused = await kept.admit(window, records)
@@ -58,7 +60,7 @@ async def test_copies_are_charged_once_even_while_their_save_fails(owner):
 
 
 async def test_a_backlog_larger_than_the_filter_keeps_most_of_it_and_is_never_refused(owner):
-    save, names = owner(24 << 20), [f"u{n}" for n in range(100)]  # room for about 60 of these slots
+    save, names = owner(64 << 20), [f"u{n}" for n in range(100)]  # room for about 60 of these slots
     turns = [[await save(FIRST, said(slot, names, 20)) for slot in range(500, 580)] for _ in range(3)]
     assert not any(limits for turn in turns for _, limits in turn)
     assert [sum(new for new, _ in turn) <= 25 * 2000 for turn in turns] == [False, True, True]
@@ -86,3 +88,12 @@ async def test_a_window_takes_half_of_the_room_that_is_left_for_aliases(owner, s
 
     answers = [await save(FIRST, renames(turn)) for turn in range(16)]
     assert answers == [(1000, set())] * taken + [(0, {"aliases"})] * (16 - taken)
+
+
+async def test_a_last_window_takes_only_the_backlog_that_it_can_store_before_its_close(owner):
+    now, stored = [606 * 150 - 2], [0]  # time for 4 MiB, and 2 MiB may be left
+    save = owner(2 << 30, now=now, stored=stored)
+    answers = [await save(LAST, said(slot, ["ann"], 25, 100_000)) for slot in range(4)]
+    assert answers == [(25, set())] * 3 + [(0, {"later"})]
+    stored[0] = 5_000_000
+    assert await save(LAST, said(3, ["ann"], 25, 100_000)) == (25, set())

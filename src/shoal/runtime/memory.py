@@ -10,6 +10,7 @@ import resource
 from shoal.runtime import cgroups
 
 COLLECT_AFTER_ALLOCATIONS = 50_000
+MOST_KEPT_FREE_BYTES = 512 << 20
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8  # from glibc's malloc.h
 
 
@@ -21,12 +22,12 @@ def memory_limit() -> int:
     return min([machine, *cgroups.memory_limits(), *(each for each in own if each != resource.RLIM_INFINITY)])
 
 
-def keep_freed_memory() -> None:
+def keep_freed_memory(most_bytes: int = MOST_KEPT_FREE_BYTES) -> None:
     """For a process that is all Shoal's."""
     if platform.libc_ver()[0] == "glibc":
         mallopt = ctypes.CDLL(None).mallopt
         mallopt(M_ARENA_MAX, 1)  # or each thread that ever ran a seat keeps that seat's peak
-        mallopt(M_MMAP_THRESHOLD, 32 << 20)  # these two reuse arrays' pages, which are slow to fault in on a VM
-        mallopt(M_TRIM_THRESHOLD, 512 << 20)
+        mallopt(M_MMAP_THRESHOLD, most_bytes // 16)  # these two reuse arrays' pages, which are slow to fault in
+        mallopt(M_TRIM_THRESHOLD, most_bytes)
     gc.freeze()
     gc.set_threshold(COLLECT_AFTER_ALLOCATIONS)

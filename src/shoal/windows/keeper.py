@@ -43,7 +43,7 @@ class Keeper:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
         self._arrivals = calendar.roster.arrivals.count(me.name)
-        self.member = CrewMember(me.name, calendar, network, disk)
+        self.member = CrewMember(me.name, calendar, network, disk, life=wall())
         self.caught_up = asyncio.Event()
         self.is_refreshing = False  # while this node works on a period's first result, which other work gives way to
         self.seals = Seals(ledger, calendar)
@@ -51,11 +51,12 @@ class Keeper:
         self.liveness = Liveness(me.name, calendar, network, wall)
         self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.checked_now)
         self.live_relays = LiveRelays(self.liveness.now)
-        self.owner = Owner(calendar, network, Tallies(calendar, self.seals, self.objects), self._own_gap_s)
+        self.sealer = Sealer(me.name, calendar, network, disk, self.seals, self.objects)
+        tallies = Tallies(calendar, self.seals, self.objects, self.liveness.now, self.sealer.late_bytes_stored)
+        self.owner = Owner(calendar, network, tallies, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
         self.intake = Intake(calendar, self.router, self.liveness.now)
         self.backlog_queue = BacklogQueue(lambda: self.is_refreshing or self.intake.is_full_of_backlog)
-        self.sealer = Sealer(me.name, calendar, network, disk, self.seals, self.objects)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)
         self.second_opinion = SecondOpinion(
             calendar, network, self.liveness, self.sealer, self.objects, self.open_windows
@@ -118,6 +119,7 @@ class Keeper:
             liveness.open_ahead(),
             self.router.look_ahead(),
             self.sealer.run(),
+            self.sealer.work_ahead(liveness.now),
             self.repair.run(),
             self._leaving.see_off_the_dead(),
         ]

@@ -33,6 +33,7 @@ class Testimony(msgspec.Struct, array_like=True):
     batches: list[bytes]
     vouches: bool
     more: Bookmark | None = None
+    at: Bookmark = START  # where the page ends
 
 
 class Fence(Call[Testimony]):
@@ -65,7 +66,9 @@ class CrewMember:
     read: its disk may be old or empty, so it vouches for a slot that had been opened by then only after catching up.
     """
 
-    def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk, life: float) -> None:
+        """`life` tells this process from the node's earlier ones."""
+        self._life = life
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self._page_at_start = calendar.page
         self._caught_up: set[Window] = set()
@@ -97,18 +100,20 @@ class CrewMember:
         self, window: Window, after: Bookmark, wanted: Callable[[list[bytes]], list[bytes]] | None
     ) -> Testimony:
         """Reads on until a page has something `wanted`, which runs in a thread."""
+        after = after if after.life == self._life else START
         while True:
             was_there = window in self._caught_up or self.was_present_for(window.slot)
-            batches, is_whole, more = await self._disk.read(window, after)
+            batches, is_whole, more, at = await self._disk.read(window, after)
             if wanted and batches:
                 batches = await asyncio.to_thread(wanted, batches)
             if batches or more is None:
-                return Testimony(batches, is_whole and was_there, more)
+                at = at._replace(life=self._life)
+                return Testimony(batches, is_whole and was_there, more and at, at)
             after = more
 
     async def recall(self, call: Recall) -> Testimony:
         await self._calendar.require(lambda page: page.epoch >= call.epoch, "the epoch has not begun")
-        return await self.testify(call.window, call.after, partial(_unknown, call.known))
+        return await self.testify(call.window, call.after, partial(_unknown, call.known) if call.known else None)
 
     def was_present_for(self, slot: int) -> bool:
         return self._page_at_start.span(slot) is None

@@ -6,7 +6,7 @@ owner learns what earlier windows took from their sealed objects, so a new one d
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -19,16 +19,19 @@ from shoal.windows.rows import by_slot
 from shoal.windows.save.batching import Limit
 from shoal.windows.save.quota import ALIAS_SHARE, LEAST_ALIAS_BYTES, SLOT_SHARE, Bill, Quota, name_bytes
 from shoal.windows.seal.contents import records_in
+from shoal.windows.seal.sealing import STORED_BYTES_A_SECOND
 from shoal.windows.seal.seals import LATE_PARTS_LEVEL, Seals
 from shoal.windows.seal.sources import Source, sources_in
 from shoal.windows.settings import Window
 from shoal.windows.store.objects import Objects
 
-MEMORY_SHARE = 1 / 6  # on a node of 2 GiB, a day of 125 messages a second
+MEMORY_SHARE = 1 / 16  # on a node of 2 GiB, several windows full of backlog
+REPLAY_MEMORY_SHARE = 1 / 6  # a replay's window may stay open for a whole day's backlog
 CHEAP_RECORDS, READ_FOR_EACH_LATE = 20_000, 16  # sealed records are read only once enough late ones have come
 MOST_UNBILLED_BYTES = 16 << 10  # a bill costs as much for one record as for hundreds
 READ_WAIT_S = 0.25
 LAST_WINDOW_BYTES_A_SECOND, LEAST_LAST_WINDOW_BYTES = 2 << 20, 32 << 20
+LEFT_TO_THE_CLOSE_BYTES = 2 << 20
 
 
 class Tally:
@@ -76,13 +79,21 @@ class Tally:
 class _OpenWindow:
     def __init__(self) -> None:
         self.tallies: dict[int, Tally] = {}
-        self.backlog_bytes = self.alias_bytes = 0
+        self.backlog_bytes = self.late_bytes = self.alias_bytes = 0
         self.sealed = defaultdict[int, list[Source]](list)  # by the slots that they have records of
         self.slots_seen, self.seals_seen = set[int](), 0
 
 
 class Tallies:
-    def __init__(self, calendar: Calendar, seals: Seals, objects: Objects) -> None:
+    def __init__(
+        self,
+        calendar: Calendar,
+        seals: Seals,
+        objects: Objects,
+        now: Callable[[], float],
+        late_bytes_stored: Callable[[Window], int],
+    ) -> None:
+        self._now, self._late_bytes_stored = now, late_bytes_stored
         self._calendar, self._seals, self._objects = calendar, seals, objects
         self._windows = defaultdict[Window, _OpenWindow](_OpenWindow)
         self._memory, self._bytes, self._closed = memory_limit(), 0, calendar.page.closed
@@ -105,6 +116,7 @@ class Tallies:
             state.alias_bytes += tally.alias_bytes - aliases_before
             fresh |= {tally: admitted} if admitted else {}
             refused |= its_refused
+            state.late_bytes += len(admitted) * (tally.slot < window.slot)
             state.backlog_bytes += len(admitted) * is_backlog
             self._bytes += tally.nbytes - before
         return fresh, refused
@@ -128,17 +140,23 @@ class Tallies:
     def _is_full(self, window: Window, state: _OpenWindow) -> bool:
         """A result waits for its period's last window to be sealed, so that window takes only so much backlog.
 
-        So does every window in the format of 0.2.0, which is sealed whole.
+        It must be able to store it before the close, and a mate must be able to seal it all if the owner fails.
+        The second holds for every window in the format of 0.2.0 too, which is sealed whole.
         """
         settings = self._calendar.settings
         is_last = settings.ends_period(window.slot)
         is_limited = settings.clock is None and (is_last or self._calendar.page.level < LATE_PARTS_LEVEL)
         most = max(LAST_WINDOW_BYTES_A_SECOND * settings.window_s // self._lanes_a_node(), LEAST_LAST_WINDOW_BYTES)
-        return is_limited and state.backlog_bytes >= most
+        if not is_limited or state.backlog_bytes >= most:
+            return is_limited
+        unstored = state.late_bytes - self._late_bytes_stored(window) - LEFT_TO_THE_CLOSE_BYTES
+        in_time = STORED_BYTES_A_SECOND * max((window.slot + 1) * settings.window_s - self._now(), 0)
+        return self._calendar.page.level >= LATE_PARTS_LEVEL and unstored > in_time
 
     def _forget(self) -> None:
         """Closed windows go. Then the oldest slots do, so that a backlog which is sent again still finds the rest."""
-        closed, most = self._calendar.page.closed, self._memory * MEMORY_SHARE
+        share = MEMORY_SHARE if self._calendar.settings.clock is None else REPLAY_MEMORY_SHARE
+        closed, most = self._calendar.page.closed, self._memory * share
         if closed == self._closed and self._bytes <= most:
             return
         for window in [window for window in self._windows if window.slot <= closed]:

@@ -6,27 +6,26 @@ each with every acknowledged record, and the ledger keeps the first.
 """
 
 import asyncio
-import contextlib
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Callable
 from functools import partial
 
 from shoal.runtime.network import Call, Handlers, Network, Unavailable
 from shoal.runtime.tasks import Once, Signal, first_answer, first_done, keep_trying
 from shoal.windows.calendar import Calendar
-from shoal.windows.save.crew import Fence, Testimony
-from shoal.windows.seal.contents import digest_of
-from shoal.windows.seal.seals import LATE_PARTS_LEVEL, LatePart, Seal, Seals, as_runs
-from shoal.windows.seal.testimonies import hear_crew
+from shoal.windows.seal.sealing import Sealing
+from shoal.windows.seal.seals import LATE_PARTS_LEVEL, Seal, Seals
 from shoal.windows.seal.union import Union
 from shoal.windows.settings import Window
-from shoal.windows.store.interface import Bookmark, Copy, Disk
+from shoal.windows.store.interface import Disk
 from shoal.windows.store.objects import Objects
 
 OWNER_PATIENCE_S = 8.0
 SLOWEST_BYTES_A_SECOND = 8 << 20  # a large window earns its owner more patience, or its mates would seal it too
 MOST_AT_ONCE = 8
 LARGE_BYTES, MOST_LARGE_AT_ONCE = 16 << 20, 2
-PUT_BYTES = 8 << 20
+AHEAD_BYTES, AHEAD_EVERY_S = 4 << 20, 1.0
+LAST_STRETCH_S = 10.0  # of a window, in which its owner takes in whatever has come
 
 
 class Settle(Call[Seal]):
@@ -53,7 +52,7 @@ class Sealer:
         self._drafts, self._drafted = dict[Window, Seal](), Signal()
         self._name, self._calendar, self._network, self._seals, self._objects = name, calendar, network, seals, objects
         self._sealing, self._tending = Once[Window, Seal](), Once[Window, None]()
-        self._disk = disk
+        self._disk, self._ahead = disk, dict[Window, Sealing]()
         self._room, self._room_for_large = asyncio.Semaphore(MOST_AT_ONCE), asyncio.Semaphore(MOST_LARGE_AT_ONCE)
         self._tended_through: int | None = None
         self._tried_slots: dict[int, int] = {}  # by lane
@@ -135,15 +134,55 @@ class Sealer:
                 return seal
             if window.slot < self._calendar.page.alias_floor or self._calendar.page.span(window.slot) is None:
                 raise Unavailable("the window is not retained")
-            crew = self._calendar.placement(window.slot).crews[window.lane]
-            page = self._calendar.page
-            union = Union(window, page.settings, self._disk.scratch, late_apart=page.level >= LATE_PARTS_LEVEL)
-            with contextlib.closing(union):
-                await self._recover(window, crew, union)
-                proposal = await self._store(window, union, crew)
+            if window in self._ahead and self._ahead[window].is_outdated:
+                await self._drop_ahead(window)
+            sealing = self._ahead.pop(window, None) or self._begin(window)
+            try:
+                proposal = await sealing.finish()
+            finally:
+                await sealing.close()
             if seal := await self._propose(proposal):
                 return seal
             raise Unavailable("the window is not retained")
+
+    def _begin(self, window: Window) -> Sealing:
+        page = self._calendar.page
+        union = Union(window, page.settings, self._disk.scratch, late_apart=page.level >= LATE_PARTS_LEVEL)
+        return Sealing(self._name, window, union, self._calendar, self._network, self._objects)
+
+    async def work_ahead(self, now: Callable[[], float]) -> None:
+        """Begins on each large open window that this node owns, and keeps up with it. A replay has no close to meet."""
+        calendar, taken = self._calendar, Counter[Window]()
+        while calendar.settings.clock is None:
+            await asyncio.sleep(AHEAD_EVERY_S)
+            for window, sealing in list(self._ahead.items()):
+                if window in self._seals.known or window.slot < calendar.page.closed or sealing.is_outdated:
+                    await self._drop_ahead(window)
+            taken = Counter({window: size for window, size in taken.items() if window.slot > calendar.page.closed})
+            for window in () if calendar.page.is_erasing else self._disk.windows():
+                if window.slot <= calendar.page.closed or calendar.owners(window)[0] != self._name:
+                    continue
+                until_close_s, size = partial(self._until_close_s, window, now), self._disk.size(window)
+                if size - taken[window] >= AHEAD_BYTES or (taken[window] and until_close_s() < LAST_STRETCH_S):
+                    taken[window], page = size, calendar.page
+                    crew = calendar.placement(window.slot).crews[window.lane]
+                    mates = [name for name in crew if name != self._name and name not in page.avoided]
+                    if window not in self._ahead:
+                        self._ahead[window] = self._begin(window)
+                    try:
+                        await self._ahead[window].advance([self._name, *mates], until_close_s)
+                    except Unavailable:
+                        await self._drop_ahead(window)  # its scratch file failed, and may have taken records with it
+
+    def late_bytes_stored(self, window: Window) -> int:
+        return self._ahead[window].late_bytes_stored if window in self._ahead else 0
+
+    async def _drop_ahead(self, window: Window) -> None:
+        if sealing := self._ahead.pop(window, None):
+            await sealing.close()
+
+    def _until_close_s(self, window: Window, now: Callable[[], float]) -> float:
+        return (window.slot + 1) * self._calendar.settings.window_s - now()
 
     def _is_first_try(self, window: Window) -> bool:
         """When a slot closes, every owner would ask the ledger at once for a seal that is almost never there."""
@@ -152,49 +191,3 @@ class Sealer:
         if is_first:
             self._tried_slots[window.lane] = closed
         return is_first
-
-    async def _recover(self, window: Window, crew: Sequence[str], union: Union) -> None:
-        """Gives the union every acknowledged record. This node's batches go first, so its mates need not send them."""
-
-        known = frozenset[str]()
-
-        async def ask(name: str, after: Bookmark) -> Testimony:
-            return await self._network.call(name, Fence(window, frozenset() if name == self._name else known, after))
-
-        async def take(batches: list[bytes]) -> None:
-            nonlocal known
-            known |= await asyncio.to_thread(union.add, map(self._calendar.erased.from_batch, batches), known)
-
-        await hear_crew(crew, ask, take, first=self._name)
-
-    async def _store(self, window: Window, union: Union, crew: Sequence[str]) -> Seal:
-        """Objects are sent as they are made. The holders are the nodes that have taken them all."""
-        holders, unsent = tuple(crew), list[tuple[Copy, bytes]]()
-
-        def queued(kind: str, blob: bytes) -> str:
-            unsent.append((Copy(kind, *window, digest_of(blob)), blob))
-            return unsent[-1][0].digest
-
-        parts, late = list[LatePart](), list[int]()
-        for slots in union.late_stretches():
-            if (part := await asyncio.to_thread(union.pack_late, slots)).slots:
-                parts.append(LatePart(part.slots[0], part.slots[-1], part.messages, queued("late", part.stored)))
-                late += part.slots
-            if sum(len(blob) for _, blob in unsent) >= PUT_BYTES:
-                holders, unsent = await self._objects.store(unsent, holders), []
-        packed = await asyncio.to_thread(union.pack)
-        digest = queued("messages", packed.main) if packed.records else digest_of(packed.main)
-        aliases = queued("aliases", packed.aliases) if packed.aliases else None
-        return Seal(
-            lane=window.lane,
-            slot=window.slot,
-            owner=self._name,
-            holders=await self._objects.store(unsent, holders) if unsent else holders,
-            records=packed.records + sum(part.records for part in parts),
-            digest=digest,
-            aliases=aliases,
-            late=as_runs([*late, *packed.late]),
-            late_alias=packed.late_alias,
-            parts=tuple(parts),
-            alias_bytes=packed.alias_bytes,
-        )

@@ -6,6 +6,7 @@ many. Each stretch of them is then read back alone, to become an object.
 
 import contextlib
 import itertools
+import os
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import IO
@@ -13,13 +14,14 @@ from typing import IO
 import zstandard
 
 from shoal.native import blobs
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Unavailable
 from shoal.windows.rows import by_slot
 from shoal.windows.seal.contents import Packed, PackedLate, digest_of, pack, pack_late
 from shoal.windows.settings import Settings, Window
 
-UNMERGED_BYTES = 64 << 20  # more than a lane's slot at full load, so the usual window is sorted only once
-UNSPILLED_BYTES = 48 << 20
+UNMERGED_BYTES = min(64 << 20, memory_limit() // 64)  # more than the usual window, which is then sorted only once
+UNSPILLED_BYTES = min(48 << 20, memory_limit() // 64)
 SMALL_PART_BYTES = 1 << 20  # a period's slots share an object up to this size, or a trickle would leave many files
 MOST_PARTS = 1024  # a seal stays under 80 kB
 _SPILL_LEVEL = -1
@@ -57,6 +59,7 @@ class Union:
         self._own, self._late_bytes = Distinct(), Counter[int]()
         self._held, self._held_bytes = defaultdict[int, list[bytes]](list), 0
         self._spilled = defaultdict[int, list[tuple[int, int]]](list)  # places and sizes in the file
+        self._unpacked_bytes, self.has_failed = 0, False
         self._file: IO[bytes] | None = None
 
     def add(self, batches: Iterable[bytes], known: frozenset[str]) -> frozenset[str]:
@@ -69,11 +72,17 @@ class Union:
                 self._held[slot].append(blob)
                 self._late_bytes[slot] += len(blob)
                 self._held_bytes += len(blob)
+                self._unpacked_bytes += len(blob)
         if self._held_bytes > UNSPILLED_BYTES:
             self._spill()
         return frozenset(new)
 
-    def late_stretches(self) -> list[list[int]]:
+    @property
+    def late_bytes(self) -> int:
+        """Of the late records that have not been packed."""
+        return self._unpacked_bytes
+
+    def late_stretches(self, most: int = MOST_PARTS) -> list[list[int]]:
         """The slots of each late object, in order. Only if there would be too many does one span several periods."""
         window_s = self._settings.window_s
         period = self._settings.at((self._window.slot + 1) * window_s).every_s // window_s
@@ -87,14 +96,16 @@ class Union:
                     size = 0
                 stretches[-1].append(slot)
                 size += more
-            if len(stretches) <= MOST_PARTS:
+            if len(stretches) <= most:
                 break
         return stretches
 
     def pack_late(self, slots: list[int]) -> PackedLate:
         records = Distinct()
         for slot in slots:
-            records.add(b"".join(self._held.pop(slot, ())))
+            self._unpacked_bytes -= self._late_bytes.pop(slot)
+            self._held_bytes -= sum(map(len, self._held[slot]))
+            records.add(b"".join(self._held.pop(slot)))
             for place, size in self._spilled.pop(slot, ()):
                 with self._opened() as file:
                     file.seek(place)
@@ -115,6 +126,7 @@ class Union:
     def _spill(self) -> None:
         compress = zstandard.ZstdCompressor(_SPILL_LEVEL, write_checksum=True).compress
         with self._opened() as file:
+            file.seek(0, os.SEEK_END)
             while self._held:
                 slot, some = self._held.popitem()
                 self._spilled[slot].append((file.tell(), file.write(compress(b"".join(some)))))
@@ -126,4 +138,5 @@ class Union:
             self._file = self._file or self._scratch()
             yield self._file
         except (OSError, zstandard.ZstdError) as error:
+            self.has_failed = True  # records may have gone with it
             raise Unavailable(f"the disk failed: {error}") from error

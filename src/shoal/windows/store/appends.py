@@ -101,17 +101,21 @@ class Appends:
                 "SELECT rowid, CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches "
                 "WHERE lane = ? AND slot = ? AND rowid > ? ORDER BY rowid"
             )
-            sound, size, is_damaged = list[bytes](), 0, after.is_damaged
+            sound, size, is_damaged, last = list[bytes](), 0, after.is_damaged, after.row
             with contextlib.closing(self._connection().execute(query, (*window, after.row))) as rows:
                 for row, checksum, batch in rows:
+                    last = row
                     if not batch or checksum != _checksum(window, batch):
                         is_damaged = True
                         continue
                     sound.append(batch)
                     if (size := size + len(batch)) >= READ_BYTES:
-                        return Batches(sound, False, Bookmark(row, after.batches + len(sound), is_damaged))
+                        break
+            at = Bookmark(last, after.batches + len(sound), is_damaged)
+            if size >= READ_BYTES:
+                return Batches(sound, False, at, at)
             expected = self._written[window] + self._uncommitted.count(window)
-            return Batches(sound, not is_damaged and after.batches + len(sound) >= expected, None)
+            return Batches(sound, not is_damaged and at.batches >= expected, None, at)
 
         return self._request(select)
 

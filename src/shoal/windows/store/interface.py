@@ -16,11 +16,15 @@ class Copy(NamedTuple):
 
 
 class Bookmark(NamedTuple):
-    """How far the reading of a window's batches has come: its last row, and what it has found."""
+    """How far the reading of a window's batches has come: its last row, and what it has found.
+
+    It holds only in the `life` of the process that gave it, since the next may have another disk.
+    """
 
     row: int = 0
     batches: int = 0
     is_damaged: bool = False
+    life: float = 0.0
 
 
 START = Bookmark()
@@ -29,12 +33,15 @@ START = Bookmark()
 class Batches(NamedTuple):
     """A page of a window's batches. `more` is None on the last, which alone says whether the window is whole.
 
-    It is not whole if any batch that was there when the node started, or was appended since, may have been missed.
+    `at` is the page's end, from which batches that are appended later can be read.
+
+    A window is not whole if any batch that was there at the node's start, or came since, may have been missed.
     """
 
     batches: list[bytes]
     is_whole: bool
     more: Bookmark | None
+    at: Bookmark
 
 
 class Disk(Protocol):

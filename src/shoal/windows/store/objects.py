@@ -20,11 +20,16 @@ log = logging.getLogger(__name__)
 
 
 class Put(Call[bool]):
-    """A node that has not heard of an erasure would take the objects that it has rewritten for a rival's."""
+    """False if the node then lacks any of the digests in `having`, which are of slots up to `closed`.
+
+    A node that has not heard of an erasure would take the objects that it has rewritten for a rival's.
+    """
 
     traffic = "sealing"
     objects: list[tuple[Copy, bytes]]
     erasure_step: int = 0
+    having: Sequence[str] = ()
+    closed: int = 0
 
 
 class Get(Call[bytes]):
@@ -45,9 +50,15 @@ class Objects:
 
     async def _put(self, call: Put) -> bool:
         await self._calendar.require(lambda page: page.erasure_step >= call.erasure_step, "the erasure is not known")
+        if call.having:  # or an erasure here might yet drop them, as parts of an open window
+            await self._calendar.require(lambda page: page.closed >= call.closed, "the slot is not closed")
+        page = self._calendar.page
+        is_ahead = any(copy.kind == "late" and copy.serial > call.closed for copy, _ in call.objects)
+        if is_ahead and call.erasure_step < page.erasure_step:
+            raise Unavailable("the parts were made before an erasure")
         for first in range(0, len(call.objects), PUTS_AT_ONCE):
             await together(self._disk.put(*each) for each in call.objects[first : first + PUTS_AT_ONCE])
-        return True
+        return all(digest in self._disk.copies() for digest in call.having)
 
     async def _holds(self, call: Holds) -> list[str]:
         copies = self._disk.copies()
@@ -64,10 +75,14 @@ class Objects:
         raise Unavailable(f"{self._name} has no copy of {digest}")
 
     async def store(
-        self, objects: list[tuple[Copy, bytes]], nodes: Sequence[str], last_copy_s: float = LAST_COPY_WAIT_S
+        self,
+        objects: list[tuple[Copy, bytes]],
+        nodes: Sequence[str],
+        last_copy_s: float = LAST_COPY_WAIT_S,
+        having: Sequence[str] = (),
     ) -> tuple[str, ...]:
-        """The nodes that have synced every object: at least two, and all unless one is slow."""
-        call = Put(objects, self._calendar.page.erasure_step)
+        """The nodes that have synced every object, and hold those in `having`: two or more."""
+        call = Put(objects, self._calendar.page.erasure_step, having, self._calendar.page.closed)
         puts = {name: spawn(or_none(self._network.call(name, call))) for name in nodes}
 
         def holders() -> tuple[str, ...]:

@@ -110,7 +110,10 @@ class Repair:
             budget -= max(len(await or_none(self._objects.read(self._unchecked.pop())) or b""), LEAST_SCRUB_BYTES)
 
     async def drop_replaced(self) -> None:
-        """Drops now what the next pass would, after an erasure."""
+        """After an erasure, drops what the next pass would, and the parts that were stored ahead for open windows."""
+        for copy in list(self._disk.copies().values()):
+            if copy.kind == "late" and copy.serial > self._calendar.page.closed:
+                await self._disk.remove(copy.digest)
         for catalog in self.catalogs:
             await self._read_and_drop(catalog, True, self._calendar.page.erasure_step)
 

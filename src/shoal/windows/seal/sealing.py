@@ -1,0 +1,160 @@
+"""One window on its way to a seal. Its owner begins while it is open, so that the close leaves only the last batches.
+
+Work that is done ahead decides nothing. It only adds records to the union, and each member is still fenced, and asked
+for everything after the last batch that it has shown. If the owner fails, another node starts from nothing.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+
+from shoal.runtime.network import Network, Unavailable
+from shoal.runtime.tasks import or_none
+from shoal.windows.calendar import Calendar
+from shoal.windows.save.crew import Fence, Recall, Testimony
+from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.seals import LatePart, Seal, as_runs
+from shoal.windows.seal.testimonies import hear_crew
+from shoal.windows.seal.union import MOST_PARTS, UNSPILLED_BYTES, Union
+from shoal.windows.settings import Window
+from shoal.windows.store.interface import START, Bookmark, Copy
+from shoal.windows.store.objects import Objects
+
+PUT_BYTES = 8 << 20
+STORED_BYTES_A_SECOND = 2 << 20  # of one lane's late records, on a slow core that has several lanes and other work
+LEAST_STORED_AHEAD_BYTES = 1 << 20
+
+
+class Sealing:
+    """`late_bytes_stored` is how much of the window's late records has been stored ahead."""
+
+    def __init__(
+        self, name: str, window: Window, union: Union, calendar: Calendar, network: Network, objects: Objects
+    ) -> None:
+        self.late_bytes_stored = self._late_bytes_packed = 0
+        self._name, self._window, self._union = name, window, union
+        self._calendar, self._network, self._objects = calendar, network, objects
+        self._crew, self._erasure_step = calendar.placement(window.slot).crews[window.lane], calendar.page.erasure_step
+        self._known, self._bookmarks = frozenset[str](), defaultdict[str, Bookmark](lambda: START)
+        self._parts, self._late_slots, self._unsent = list[LatePart](), set[int](), dict[Copy, bytes]()
+        self._using_union, self._is_finishing = asyncio.Lock(), False
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether it may have taken in records that have since been erased."""
+        return self._erasure_step != self._calendar.page.erasure_step
+
+    async def advance(self, members: Sequence[str], until_close_s: Callable[[], float]) -> None:
+        """Takes in these members' new batches, and stores late records if they are many, or time is short."""
+        for name in members:
+            while not self._is_finishing:
+                call = Recall(self._window, 0, self._known_to(name), self._bookmarks[name])
+                if (testimony := await or_none(self._network.call(name, call))) is None:
+                    break
+                async with self._using_union:
+                    if self._is_finishing:
+                        return
+                    await self._take(testimony.batches)
+                    self._bookmarks[name] = testimony.at
+                await self._store_ahead(until_close_s())
+                if testimony.more is None:
+                    break
+
+    async def finish(self) -> Seal:
+        """Fences the crew, and stores the rest. It may be called only once the slot has closed, and only once."""
+        self._is_finishing = True
+        async with self._using_union:
+            if self._union.has_failed:
+                raise Unavailable("the scratch file failed")
+            await hear_crew(self._crew, self._fence, self._take, first=self._name)
+            return await self._store()
+
+    async def close(self) -> None:
+        self._is_finishing = True
+        async with self._using_union:
+            self._union.close()
+
+    def _known_to(self, name: str) -> frozenset[str]:
+        """This node's batches are read first, so its mates need not send them."""
+        return frozenset() if name == self._name else self._known
+
+    async def _fence(self, name: str, after: Bookmark) -> Testimony:
+        call = Fence(self._window, self._known_to(name), self._bookmarks[name] if after == START else after)
+        return await self._network.call(name, call)
+
+    async def _take(self, batches: list[bytes]) -> None:
+        if batches:
+            kept = map(self._calendar.erased.from_batch, batches)
+            self._known |= await asyncio.to_thread(self._union.add, kept, self._known)
+
+    async def _store_ahead(self, until_close_s: float) -> None:
+        """It stops at three quarters of a seal's parts, and keeps the last of those for when time is short."""
+        if not await self._send_ahead() or self._is_finishing:
+            return
+        held = self._union.late_bytes
+        is_urgent = held >= max(STORED_BYTES_A_SECOND * until_close_s / 2, LEAST_STORED_AHEAD_BYTES)
+        if not (is_urgent or 3 * held >= 2 * UNSPILLED_BYTES):
+            return
+        stretches = self._union.late_stretches(MOST_PARTS // 4)
+        if len(self._parts) + len(stretches) > MOST_PARTS * (3 if is_urgent else 2) // 4:
+            return
+        for slots in stretches:
+            async with self._using_union:
+                if self._is_finishing:
+                    return
+                await self._pack_late(slots)
+            if (self._has_much_unsent or slots is stretches[-1]) and not await self._send_ahead():
+                return
+
+    async def _send_ahead(self) -> bool:
+        if sending := list(self._unsent.items()):
+            if self.is_outdated or not await or_none(self._objects.store(sending, self._crew)):
+                return False
+            for copy, _ in sending:
+                self._unsent.pop(copy, None)
+        self.late_bytes_stored = self._late_bytes_packed
+        return True
+
+    @property
+    def _has_much_unsent(self) -> bool:
+        return sum(map(len, self._unsent.values())) >= PUT_BYTES
+
+    def _queue(self, kind: str, blob: bytes) -> str:
+        self._unsent[copy := Copy(kind, *self._window, digest_of(blob))] = blob
+        return copy.digest
+
+    async def _pack_late(self, slots: list[int]) -> None:
+        before = self._union.late_bytes
+        if (part := await asyncio.to_thread(self._union.pack_late, slots)).slots:
+            self._parts.append(LatePart(part.slots[0], part.slots[-1], part.messages, self._queue("late", part.stored)))
+            self._late_slots.update(part.slots)
+        self._late_bytes_packed += before - self._union.late_bytes
+
+    async def _send(self, holders: tuple[str, ...]) -> tuple[str, ...]:
+        """Those of the holders that take what is unsent, and still have every part. One may have lost its disk."""
+        sending, self._unsent = list(self._unsent.items()), {}
+        having = [part.digest for part in self._parts]
+        return await self._objects.store(sending, holders, having=having) if sending or having else holders
+
+    async def _store(self) -> Seal:
+        holders = tuple(self._crew)
+        for slots in self._union.late_stretches(MOST_PARTS - len(self._parts)):
+            await self._pack_late(slots)
+            if self._has_much_unsent:
+                holders = await self._send(holders)
+        packed = await asyncio.to_thread(self._union.pack)
+        digest = self._queue("messages", packed.main) if packed.records else digest_of(packed.main)
+        aliases = self._queue("aliases", packed.aliases) if packed.aliases else None
+        return Seal(
+            lane=self._window.lane,
+            slot=self._window.slot,
+            owner=self._name,
+            holders=await self._send(holders),
+            records=packed.records + sum(part.records for part in self._parts),
+            digest=digest,
+            aliases=aliases,
+            late=as_runs(sorted(self._late_slots.union(packed.late))),
+            late_alias=packed.late_alias,
+            parts=tuple(self._parts),
+            alias_bytes=packed.alias_bytes,
+        )
