@@ -81,7 +81,7 @@ def _plan(stage: Stage, wording: str) -> Plan:
         accounts = rng.choice(["hijacked", "throwaway", "covered", "covered"])
         acts = stage.count(3, 8) if accounts == "covered" else stage.count(1, 3)
         return Plan(wording, "burst", "one-room", accounts, acts, False)
-    if wording == "name-drop" and stage.chance(0.3):
+    if wording == "name-drop" and stage.chance(0.4):
         return Plan(wording, "scattered", "any-room", "throwaway", 1, False)
     if wording == "verbatim" and stage.chance(0.2):
         return Plan(wording, "volley", rng.choice(["home", "any-room"]), rng.choice(list(ACCOUNTS)), 1, False)

@@ -388,6 +388,23 @@ def help_desk(stage: Stage) -> None:
             stage.say(stage.any_time(), room, user, " ".join(stage.talk()), takes_part=False)
 
 
+def same_paste(stage: Stage) -> None:
+    """People who are stuck on one exercise or fault paste much the same code or error, and some ask about it."""
+    rng, text = stage.rng, stage.sentence(stage.count(10, 70), 0.4)
+    rooms, varied = [stage.any_room() for _ in range(rng.choice([1, 1, 2, 3]))], rng.uniform(0.05, 0.35)
+    length, talks = stage.between(60, PERIOD_S), stage.between(0.7, 6)
+    start = rng.uniform(0, PERIOD_S - length)
+    for user in stage.newcomers(stage.count(5, 20)):
+        at, room = start + rng.uniform(0, length), rng.choice(rooms)
+        own = [
+            stage.junk() if stage.chance(varied) else word for word in text[: rng.randint(len(text) // 2, len(text))]
+        ]
+        for _ in range(1 + stage.about(0.25)):
+            stage.say(at + rng.uniform(0, 30), room, user, " ".join(own + stage.talk() * stage.chance(0.4)))
+        for _ in range(stage.about(talks, 0.8)):
+            stage.say(at + rng.gauss(10, 60), room, user, " ".join(stage.talk()), takes_part=False)
+
+
 def backlog(stage: Stage) -> None:
     """A relay stamps what it held back with the time of each flush."""
     gap, mean = stage.between(30, 300), stage.between(3, 20)
@@ -398,10 +415,13 @@ def backlog(stage: Stage) -> None:
 
 
 def lone_spammer(stage: Stage) -> None:
-    """One account floods, and a few people quote it."""
-    [user], text = stage.newcomers(1), stage.sentence(stage.count(4, 15), 0.4) + [stage.link()] * stage.chance(0.5)
+    """One account floods. A few people quote it, and others happen to use its words."""
+    [user], text = stage.newcomers(1), stage.sentence(stage.count(4, 30), stage.rng.choice([0, 0.4]))
+    text += [stage.link()] * stage.chance(0.5) + selling(stage) * stage.chance(0.4)
+    tour, start = stage.rng.choice([PERIOD_S, stage.between(5, 200)]), stage.any_time()
     for _ in range(stage.count(20, 300)):
-        stage.say(stage.any_time(), stage.any_room(), user, " ".join(text))
+        at = (start + stage.rng.uniform(0, tour)) % PERIOD_S
+        stage.say(at, stage.rng.choice([stage.any_room(), stage.open_room([])]), user, " ".join(text))
     for other in stage.regulars(stage.count(1, 12)):
         quoted = text[stage.rng.randrange(len(text)) :] + stage.talk(most=8)
         stage.say(stage.any_time(), stage.home[other], other, " ".join(quoted))
@@ -437,6 +457,7 @@ CROWDS: dict[str, Callable[[Stage], None]] = {
         news,
         occasion,
         help_desk,
+        same_paste,
         backlog,
         lone_spammer,
     )
@@ -444,7 +465,18 @@ CROWDS: dict[str, Callable[[Stage], None]] = {
 
 
 def crowd(stage: Stage, kind: str = "") -> None:
-    common = ["cheering", "language", "pasted-joke", "news", "notices", "stream", "bridge", "openers", "commentary"]
+    common = [
+        "cheering",
+        "language",
+        "pasted-joke",
+        "news",
+        "notices",
+        "stream",
+        "bridge",
+        "openers",
+        "commentary",
+        "lone-spammer",
+    ]
     kind = kind or stage.rng.choice([*CROWDS, *common, "room-craze", "room-craze"])
     stage.begin(False, kind)
     CROWDS[kind](stage)

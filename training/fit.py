@@ -6,7 +6,7 @@ OPENBLAS_NUM_THREADS=1 python -m training.fit [--chat FILE CREDIT]...
 import argparse
 import itertools
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -33,7 +33,7 @@ FLOOD = {
     "small_talk": (0, 0.4),
 }
 """The features of accounts that all post one text again and again, at once."""
-COVERED_WEIGHT = 10
+COVERED_WEIGHT = 20
 TIMING_WEIGHT = 4
 """Candidates with no keywords are few, and are judged by other features than the rest."""
 
@@ -85,7 +85,7 @@ class Labelled(NamedTuple):
         at = np.flatnonzero(self.guilty & ((bounds[0] <= self.features) & (self.features <= bounds[1])).all(1))
         covered, random = self.features[at], np.random.default_rng(0)
         ranges = {"at_home": (0.9, 1.1), "devotion": (0.35, 0.8), "room_talk": (0.02, 0.5)}
-        ranges |= {"small_talk": (1, 4), "before": (0.5, 1.2), "after": (0, 1), "strangers": (0, 0)}
+        ranges |= {"small_talk": (1, 5), "before": (0.5, 1.2), "after": (0.2, 1.2), "strangers": (0, 0)}
         for name, (low, high) in ranges.items():
             covered[:, NAMES.index(name)] = random.uniform(low, high, len(at)).clip(max=1)
         kinds = [(*self.kinds[row], "covered") for row in at]
@@ -95,8 +95,8 @@ class Labelled(NamedTuple):
         features, guilty, weight = map(np.concatenate, zip(self[:3], (features, guilty, weight), strict=True))
         return Labelled(features, guilty, weight, self.kinds + kinds)
 
-    def without(self, kind: str) -> tuple[Array, Array, Array]:
-        kept = np.array([kind not in kinds for kinds in self.kinds])
+    def without(self, left_out: Set[str]) -> tuple[Array, Array, Array]:
+        kept = np.array([left_out.isdisjoint(kinds) for kinds in self.kinds])
         return self.features[kept], self.guilty[kept], self.weight[kept]
 
 

@@ -4,7 +4,7 @@ OPENBLAS_NUM_THREADS=1 python -m training.validate [--chat FILE CREDIT]...
 """
 
 import argparse
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from statistics import fmean
@@ -18,7 +18,6 @@ from sklearn.preprocessing import QuantileTransformer
 from shoal.arrays import Array
 from shoal.detector.judge.features import FEATURES
 from shoal.detector.judge.model import Judge
-from training.campaigns import ACCOUNTS, PLACES, TIMINGS
 from training.crowds import CROWDS
 from training.examples import Examined
 from training.fit import Labelled, add_arguments, examined, fitting_seeds
@@ -26,9 +25,8 @@ from training.outcome import Outcome
 from training.trees import THRESHOLD, fitted
 from training.wording import WORDINGS
 
-FIRST_TEST_SEED = 100_000
+FIRST_TEST_SEED = 200_000
 CAMPAIGN_KINDS = (*WORDINGS, "dialogue")
-OTHER_WAYS = (*TIMINGS, *PLACES, *ACCOUNTS)
 
 Predict = Callable[[Array], Array]
 
@@ -57,17 +55,16 @@ def probabilities(predict: Predict, scenes: Sequence[Examined]) -> list[Array]:
     return np.split(predict(features), np.cumsum([len(scene.examples) for scene in scenes])[:-1])
 
 
-def outcome_without(kind: str, model: str, rows: Labelled, tests: Sequence[Examined]) -> Outcome:
-    """Of the scenes that hold the kind, by a model that was fitted without it."""
-    scenes = [scene for scene in tests if not kind or any(kind in cast.kinds for cast in scene.casts)]
+def outcome_without(kinds: Set[str], model: str, rows: Labelled, tests: Sequence[Examined]) -> Outcome:
+    """By a model that was fitted without these kinds."""
     outcome = Outcome()
-    for scene, each in zip(scenes, probabilities(MODELS[model](*rows.without(kind)), scenes), strict=True):
+    for scene, each in zip(tests, probabilities(MODELS[model](*rows.without(kinds)), tests), strict=True):
         outcome.add(scene.casts, scene.reported(each.tolist(), THRESHOLD))
     return outcome
 
 
 def calibration(rows: Labelled, tests: Labelled) -> str:
-    said = trees(*rows.without(""))(tests.features)
+    said = trees(*rows.without(set()))(tests.features)
     bands = np.digitize(said, [0.1, 0.3, 0.5, 0.7, 0.9])
     return "; ".join(
         f"{said[bands == band].mean():.2f} was {np.average(tests.guilty[at], weights=tests.weight[at]):.2f}"
@@ -77,12 +74,10 @@ def calibration(rows: Labelled, tests: Labelled) -> str:
 
 
 def validate(pool: ProcessPoolExecutor, rows: Labelled, tests: Sequence[Examined], model: str) -> None:
-    drawn = {kind for scene in tests for cast in scene.casts for kind in cast.kinds}
-    kinds = ["", *(kind for kind in (*CAMPAIGN_KINDS, *OTHER_WAYS, *CROWDS) if kind in drawn)]
-    left_out = dict(
-        zip(kinds, pool.map(partial(outcome_without, model=model, rows=rows, tests=tests), kinds), strict=True)
-    )
-    seen = left_out.pop("")
+    """Each fit leaves out one kind of campaign, and with it a kind of crowd or two."""
+    folds = [{kind, *list(CROWDS)[at :: len(CAMPAIGN_KINDS)]} for at, kind in enumerate(CAMPAIGN_KINDS)]
+    seen, *outcomes = pool.map(partial(outcome_without, model=model, rows=rows, tests=tests), [set(), *folds])
+    left_out = {kind: outcome for fold, outcome in zip(folds, outcomes, strict=True) for kind in sorted(fold)}
     print(f"Fitted on every kind: {seen}\n\n| Left out | F1 when seen | F1 when unseen |\n|---|---|---|")
     f1 = {kind: fmean(one.by_kind[kind]) for kind, one in left_out.items() if one.by_kind[kind]}
     for kind, unseen in f1.items():
@@ -92,8 +87,7 @@ def validate(pool: ProcessPoolExecutor, rows: Labelled, tests: Sequence[Examined
     for kind, unseen in accused.items():
         print(f"| {kind} | {seen.innocent[kind]} | {unseen} |")
     innocent = (sum(accused.values()) + seen.innocent["background"]) / len(tests)
-    mean = fmean(value for kind, value in f1.items() if kind in CAMPAIGN_KINDS)
-    print(f"\nUnseen kinds: mean F1 {mean:.3f}, and {innocent:.2f} innocent groups a run.")
+    print(f"\nUnseen kinds: mean F1 {fmean(f1.values()):.3f}, and {innocent:.2f} innocent groups a run.")
 
 
 def main() -> None:

@@ -4,7 +4,9 @@ import numpy as np
 
 from shoal.detector.confirm.choose import best_first, distinct_groups
 from shoal.detector.confirm.verdict import Verdict
+from shoal.detector.index.tokens import word_of
 from shoal.detector.judge.features import NAMES
+from shoal.records.keywords import keyword_hash
 
 
 def chosen(*versions):
@@ -42,6 +44,16 @@ def test_a_whole_that_only_adds_people_without_the_name_gives_way():
 
 def test_a_whole_that_adds_its_peoples_other_texts_stands():
     assert chosen((range(80), {}), (range(100), {"anchor": 0.2, "repeats": 5})) == [1]
+
+
+def test_two_adverts_that_share_a_word_but_not_a_link_stand_for_themselves():
+    def saying(text):
+        words = word_of(np.array([keyword_hash(word) for word in text.split()], np.uint64))
+        features = np.where(np.array(NAMES) == "shared_words", len(words), 0)
+        return {"words": words, "said": np.ones((2, len(words))), "features": features}
+
+    loans, casino = saying("instant loans loans.example"), saying("instant payouts casino.example")
+    assert chosen((range(60), loans), (range(100), saying("instant")), (range(60, 100), casino)) == [0, 2]
 
 
 def test_words_explain_a_group_before_moments_do():

@@ -85,6 +85,7 @@ LOW_AND_HIGH = {
     "repeats": (Way(turns=1), Way()),
     "once": (Way(), Way(turns=1)),
     "unevenness": (Way(), Way(turns=2, eager=25)),
+    "loudest": (Way(), Way(size=5, turns=2, eager=60)),
     "outsiders": (Way(), Way(mentions=80)),
     "devotion": (Way(talk_elsewhere=40), Way()),
     "small_talk": (Way(), Way(talk_elsewhere=10)),
@@ -153,4 +154,8 @@ def test_reasons_are_sentences_about_what_counted_most(seed):
     notice = measured(replace(Way(turns=1, spread_s=850), before="{name}"), seed)
     against = judge().reasons(notice, reported=False)
     assert "100% of the messages name their own sender, as a platform's notices do." in against
+    assert not any(
+        reason.startswith("0%") and "notices" in reason
+        for reason in judge().reasons(measured(Way(), seed), reported=True)
+    )
     assert not set(against) & set(judge().reasons(notice, reported=True))

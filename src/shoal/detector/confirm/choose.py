@@ -1,6 +1,6 @@
 """From verdicts to groups. Many candidates are versions or parts of one campaign, and it is reported once."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import chain, combinations
 
@@ -8,7 +8,8 @@ import numpy as np
 import scipy.sparse
 from scipy.sparse.csgraph import connected_components
 
-from shoal.arrays.runs import distinct
+from shoal.arrays import Array
+from shoal.arrays.runs import distinct, ranges
 from shoal.detector.confirm.match import Matches
 from shoal.detector.confirm.profile import MINORITY, MOST
 from shoal.detector.confirm.verdict import FEWEST_ON_ROUTE, SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
@@ -139,20 +140,24 @@ def _by_site(groups: Sequence[Verdict]) -> Iterator[list[int]]:
 
 def _by_route(groups: Sequence[Verdict]) -> Iterator[list[int]]:
     """One role asks and another answers, in the same rooms and within a bin or so."""
-    routes = [(at, group.route.tolist()) for at, group in enumerate(groups) if len(group.route)]
-    visitors: dict[int, set[int]] = defaultdict(set)
-    for at, route in routes:
-        for stop in route:
-            visitors[stop].add(at)
+    touring = np.flatnonzero([len(group.route) for group in groups])
+    if len(touring) < 2:
+        return
+    lengths = np.array([len(groups[at].route) for at in touring])
+    stops = np.concatenate([groups[at].route for at in touring]).astype(np.int64)
+    order = np.argsort(stops)
+    stops, group = stops[order], np.repeat(np.arange(len(touring)), lengths)[order]
 
-    def met(route: list[int], bins: int) -> Counter[int]:
-        return Counter(other for stop in route for other in visitors[stop + bins] | visitors[stop + bins - 1])
+    def followed(bins_later: int) -> Array:
+        """For two groups: how often the first is at a stop just after the second, had it come so many bins later."""
+        first, end = np.searchsorted(stops, stops + bins_later + np.array([[-1], [1]]))
+        pairs = np.repeat(group, end - first) * len(touring) + group[ranges(first, end - first)]
+        return np.bincount(pairs, minlength=len(touring) ** 2).reshape(len(touring), -1)
 
-    for at, route in routes:
-        by_chance = met(route, ELSEWHEN) | met(route, -ELSEWHEN)
-        for other, stops in (met(route, 0) - by_chance).items():
-            if other != at and stops >= max(FEWEST_ON_ROUTE - 1, IN_TOW * len(route)):
-                yield [other, at]
+    beyond_chance = followed(0) - np.maximum(followed(ELSEWHEN), followed(-ELSEWHEN))
+    np.fill_diagonal(beyond_chance, 0)
+    enough = np.maximum(FEWEST_ON_ROUTE - 1, IN_TOW * lengths)
+    yield from touring[np.argwhere(beyond_chance >= enough[:, None])].tolist()
 
 
 def _by_playbook(groups: Sequence[Verdict]) -> Iterator[list[int]]:

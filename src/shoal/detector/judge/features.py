@@ -81,6 +81,14 @@ def _unevenness(case: Case) -> float:
     return float(np.average(np.square(acts - mean), weights=by_acts) / mean)
 
 
+def _loudest(case: Case) -> float:
+    """The last count of `by_acts` stands for that many or more."""
+    tally = case.profile.tally
+    most = int(np.flatnonzero(tally.by_acts)[-1])
+    beyond = tally.sums.acts - int(tally.by_acts @ np.arange(len(tally.by_acts)))
+    return (most + beyond / int(tally.by_acts[most])) / tally.sums.acts
+
+
 def _outsiders(case: Case) -> float:
     sums = case.profile.tally.sums
     return sums.others / (sums.others + sums.members)
@@ -190,6 +198,7 @@ FEATURES = (
         _unevenness,
         "The members' numbers of such messages vary {:.1f} times as much as chance would make them.",
     ),
+    Feature("loudest", Sign.CROWD, _loudest, "The busiest member sends {:.0%} of the messages."),
     Feature(
         "outsiders", Sign.CROWD, _outsiders, "{:.0%} of those who say such things do it too little to count as members."
     ),

@@ -12,6 +12,7 @@ import numpy as np
 from scipy.special import expit
 
 from shoal.arrays import Array
+from shoal.detector.confirm.manner import Manner
 from shoal.detector.judge.features import FEATURES, NAMES
 
 PARTS_OF_A_NAT = 1000
@@ -60,8 +61,12 @@ class Judge:
         return moved / PARTS_OF_A_NAT
 
     def reasons(self, values: Array, *, reported: bool) -> list[str]:
-        """What counted most for one candidate, if it is `reported`, or else against it."""
+        """What counted most for one candidate, if it is `reported`, or else against it.
+
+        That a group's messages are not notices or commands counts for it, but explains nothing.
+        """
         weight = self.contributions(values[None])[0] * (1 if reported else -1)
+        weight[np.isin(NAMES, Manner._fields) & (values == 0) & reported] = 0
         strongest = np.argsort(-weight, kind="stable")[:MOST_REASONS].tolist()
         return [FEATURES[at].says.format(values[at]) for at in strongest if weight[at] > 0]
 
