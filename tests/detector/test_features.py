@@ -85,7 +85,7 @@ LOW_AND_HIGH = {
     "repeats": (Way(turns=1), Way()),
     "once": (Way(), Way(turns=1)),
     "unevenness": (Way(), Way(turns=2, eager=25)),
-    "loudest": (Way(), Way(size=5, turns=2, eager=60)),
+    "loudest": (Way(), Way(size=7, eager=35)),
     "outsiders": (Way(), Way(mentions=80)),
     "devotion": (Way(talk_elsewhere=40), Way()),
     "small_talk": (Way(), Way(talk_elsewhere=10)),
