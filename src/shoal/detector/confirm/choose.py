@@ -143,8 +143,8 @@ def _by_route(groups: Sequence[Verdict]) -> Iterator[list[int]]:
     touring = np.flatnonzero([len(group.route) for group in groups])
     if len(touring) < 2:
         return
-    lengths = np.array([len(groups[at].route) for at in touring])
-    stops = np.concatenate([groups[at].route for at in touring]).astype(np.int64)
+    lengths = np.array([len(groups[at].route) for at in touring.tolist()])
+    stops = np.concatenate([groups[at].route for at in touring.tolist()]).astype(np.int64)
     order = np.argsort(stops)
     stops, group = stops[order], np.repeat(np.arange(len(touring)), lengths)[order]
 
