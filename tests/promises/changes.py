@@ -90,9 +90,10 @@ async def token_revoked_in_a_pause(stage):
 
 async def webhook_through_restarts(stage):
     """The receiver refuses its calls until each node, and so the one that sends them, has lost its disk."""
-    posts, status = [], 500
+    posts, stage.receiver_refuses = [], True
 
     async def receive(request):
+        status = 500 if stage.receiver_refuses else 200
         group, key = (await request.json())["group"]["id"], request.headers.get("Idempotency-Key")
         posts.append(stage.client.write("posted", at=now(), status=status, key=key, group=group))
         return web.Response(status=status)
@@ -105,7 +106,7 @@ async def webhook_through_restarts(stage):
     for node in stage.nodes:
         await single_faults.empty_disk(stage, node)
         await stage.healthy()
-    status = 200
+    stage.receiver_refuses = False
     stage.recorder.traffic.plant_groups()
     await stage.carries_on()
     newest = (await stage.carries_on())["version"]

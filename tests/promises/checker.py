@@ -4,7 +4,7 @@ import gc
 from collections import Counter
 from typing import NamedTuple
 
-from tests.promises import access, counting, gaps, results
+from tests.promises import access, counting, gaps, load, results
 from tests.promises.history import has_gaps
 from tests.promises.oracle import Oracle
 
@@ -34,9 +34,10 @@ PROMISES = {
         counting.queries_count_what_was_acknowledged,
         results.refusals_are_the_stated_ones,
     ],
+    "under load": [load.no_running_node_is_down, load.no_node_runs_out_of_memory, load.newest_versions_are_verified],
     "of access": [access.revoked_tokens_stop, access.wrong_tokens_are_refused, access.new_groups_are_posted],
 }
-ONLY_FOR_SINGLE_FAULTS = [counting.no_window_is_missing, gaps.no_range_fails]
+ONLY_FOR_SINGLE_FAULTS = [counting.no_window_is_missing]
 
 
 class Violation(NamedTuple):
@@ -46,7 +47,7 @@ class Violation(NamedTuple):
 
 
 def violations(history, single_faults=False):
-    """With `single_faults`, only one node failed at a time, so no window may be missing, nor range fail."""
+    """With `single_faults`, only one node failed at a time, so no window may be missing."""
     gc.disable()  # the checks make millions of small objects, and no cycles
     try:
         oracle = Oracle(history)

@@ -64,7 +64,7 @@ def a_failure_claims_nothing_new(history, oracle):
 
 
 def no_range_fails(history, oracle):
-    """Holds only while one node fails at a time."""
+    """No scenario makes an analysis fail, and the deaths of nodes, however many, fail nothing."""
     for call in history.versions():
         if failure := call["answer"].get("failure"):
             yield f"{describe(call)} failed: {failure}"

@@ -3,12 +3,15 @@
 | `kind`                          | Fields                                                                       |
 |---------------------------------|------------------------------------------------------------------------------|
 | header                          | format, seed, settings, origin, alone_since                                  |
-| batch                           | number, lines                                                                |
+| batch                           | number, lines, copied_by (relays that send the lines under their own names)  |
 | send, latest, version, query,   | node, began, ended, request, status (None when there was no answer), answer, |
 | messages, status, token, change | retry_after                                                                  |
 | verify                          | at, version, exit, answer                                                    |
 | fault                           | at, what                                                                     |
 | outage                          | from, to: no node ran in between                                             |
+| drill                           | at; from then on, every absence of a node is noted                           |
+| away                            | nodes, from, to                                                              |
+| out_of_memory                   | at, node, bytes                                                              |
 | upgraded                        | at; the release before this one answered until then                          |
 | revoked                         | at, for the token that `token` calls bear                                    |
 | webhook                         | at, when it was added; through, the last version that it has dealt with      |

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -12,12 +13,14 @@ from pathlib import Path
 import psutil
 
 from benchmarks.regions import ROUND_TRIPS_MS, far_apart
+from shoal.runtime import cgroups
 from tests.promises.readback import SHOAL
-from tests.support.release import release_environment
+from tests.support.release import RELEASE_0_1, release_environment
 
 NODES = 5
 SETTINGS = ["--window", "2", "--every", "6", "--horizon", "6", "--grace", "0.5"]
 PATIENCE_S = 120
+MEMORY_BYTES = 512 << 20  # of each node in `small_memory`
 
 
 def wait_for(condition, what):
@@ -57,6 +60,26 @@ class Machine:
         self.pause()
         killed = self._each(psutil.Process.kill)
         wait_for(lambda: all(map(_gone, killed)), f"{self.name} to die")
+
+    def children(self):
+        try:
+            return self.process.children(recursive=True)
+        except psutil.NoSuchProcess:
+            return []
+
+    def memory_bytes(self):
+        """With its children's. A page that several share counts once."""
+        sizes = []
+        for_each([self.process, *self.children()], lambda process: sizes.append(process.memory_full_info().pss))
+        return sum(sizes)
+
+    def hold_to(self, cores):
+        def hold(process):
+            for thread in process.threads():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread.id, cores)
+
+        for_each([self.process, *self.children()], hold)
 
     def files(self):
         return sorted(path for path in self.disk.rglob("*") if path.is_file())
@@ -105,13 +128,17 @@ class Machine:
         return self.log.with_suffix(".backup")
 
     def _each(self, action):
-        processes = [self.process] if self.process else []
+        if not self.process:
+            return []
+        return for_each([self.process, *(self.children() if self.supervises else ())], action)
+
+
+def for_each(processes, action):
+    """Applies it to those that still exist."""
+    for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
-            processes += self.process.children(recursive=True) if self.process and self.supervises else []
-        for process in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                action(process)
-        return processes
+            action(process)
+    return processes
 
 
 def _gone(process):
@@ -172,9 +199,18 @@ def local_site(folder, etcd, nodes=NODES, flags=(), environment=None):
         site.down()
 
 
-def released_site(folder, etcd, nodes):
-    """A local site that the last release runs."""
-    return local_site(folder, etcd, nodes, environment=release_environment(folder / "release"))
+def released_site(folder, etcd, nodes, commit=RELEASE_0_1):
+    """A local site that an earlier release runs."""
+    return local_site(folder, etcd, nodes, environment=release_environment(folder / "release", commit))
+
+
+def small_memory(folder, etcd, nodes):
+    """A local site whose nodes read a limit as they would in a container. Needs a private mount namespace."""
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", cgroups.MOUNT], check=True)
+    for group in (cgroups.MOUNT, cgroups.MOUNT / "memory"):
+        group.mkdir(exist_ok=True)
+        (group / "memory.max").write_text(str(MEMORY_BYTES))
+    return local_site(folder, etcd, nodes)
 
 
 @contextlib.contextmanager

@@ -40,6 +40,7 @@ class Sighting:
     sent: float = math.inf  # when the first call began that could have saved it
     acknowledged: float = math.inf
     on_time: bool = False  # acknowledged as saved in the window of its own ts
+    copied_by: tuple = ()  # any of these relays may have sent it, in place of `relay`
 
 
 def resolve(name, at, aliases, life_s, end=math.inf, since=math.inf, spoke=lambda name: ()):
@@ -245,7 +246,10 @@ def count_bounds(expected, rooms=None):
 
 
 def _sightings(history):
-    batches = {batch["number"]: [_sighting(line) for line in batch["lines"]] for batch in history.of("batch")}
+    batches = {
+        batch["number"]: [_sighting(line, batch.get("copied_by", ())) for line in batch["lines"]]
+        for batch in history.of("batch")
+    }
     for call in history.of("send"):
         if call["status"] is None and call["answer"].startswith("ClientConnectorError"):
             continue  # nothing was sent
@@ -260,9 +264,10 @@ def _sightings(history):
     return [sighting for batch in batches.values() for sighting in batch if sighting and sighting.sent < math.inf]
 
 
-def _sighting(line):
+def _sighting(line, copied_by):
     if not (record := parsed(line)):
         return None
     same_as = fold(record["same_as"]) if "same_as" in record else None
     content = None if same_as else (record["ts"], record["room"], record["text"])
-    return Sighting(str(record["id"]), record["ts"], fold(record["user"]), record["relay"], content, same_as)
+    name = fold(record["user"])
+    return Sighting(str(record["id"]), record["ts"], name, record["relay"], content, same_as, copied_by=copied_by)

@@ -9,20 +9,21 @@ from tests.promises.readback import verify
 SHORT_RETAIN_S = 24
 
 
-async def _outage(stage, for_s):
+async def outage(stage, for_s):
     """The machines come back one by one."""
     machines = stage.nodes + stage.etcd
-    for machine in machines:
-        machine.pause()
-    began = now()
-    for machine in machines:
-        machine.kill()
-    stage.note("killed everything")
-    await asyncio.sleep(for_s)
-    stage.client.write("outage", **{"from": began, "to": now()})
-    for machine in stage.random.sample(machines, len(machines)):
-        machine.start()
-        await asyncio.sleep(stage.random.uniform(0, 0.5))
+    with stage.away(stage.nodes):
+        for machine in machines:
+            machine.pause()
+        began = now()
+        for machine in machines:
+            machine.kill()
+        stage.note("killed everything")
+        await asyncio.sleep(for_s)
+        stage.client.write("outage", **{"from": began, "to": now()})
+        for machine in stage.random.sample(machines, len(machines)):
+            machine.start()
+            await asyncio.sleep(stage.random.uniform(0, 0.5))
     stage.note("started everything")
 
 
@@ -38,7 +39,7 @@ async def _backlog(stage, age_s, span_s):
 async def with_backlogs(stage):
     """From before the cluster was made: one that is unsealed at the outage, and one nearly as old as it retains."""
     await _backlog(stage, now() - stage.recorder.origin + 60, 2 * stage.every_s)
-    await _outage(stage, DOWN_AFTER_S + 2 * stage.window_s + stage.random.uniform(0, stage.every_s))
+    await outage(stage, DOWN_AFTER_S + 2 * stage.window_s + stage.random.uniform(0, stage.every_s))
     await stage.carries_on()
     await _backlog(stage, stage.recorder.settings["retain_s"] - 600, 1)
 
@@ -47,12 +48,12 @@ async def longer_than_retain(stage):
     """What was acknowledged before it is past its time when the cluster returns, and no version has counted it yet."""
     await verify(stage.client, (await stage.result())["version"])
     await _backlog(stage, SHORT_RETAIN_S - 1, stage.every_s)
-    await _outage(stage, SHORT_RETAIN_S + stage.every_s)
+    await outage(stage, SHORT_RETAIN_S + stage.every_s)
     await stage.carries_on()
     await _backlog(stage, SHORT_RETAIN_S + 2, stage.every_s)
 
 
-async def upgrade(stage):
+async def upgrade(stage, finishes=False):
     """As the changelog says: stop every node, install, and start them again. Late records are unsealed meanwhile."""
     await stage.carries_on()
     await stage.mid_window()
@@ -62,8 +63,12 @@ async def upgrade(stage):
     await asyncio.to_thread(stage.site.up)
     stage.note("started this one")
     await stage.healthy()
-    stage.recorder.traffic.as_released = False
+    stage.recorder.traffic.as_released, stage.recorder.sends_wrong_tokens = False, True
     await _backlog(stage, now() - stage.recorder.origin + stage.every_s, 2 * stage.every_s)
+    if finishes:
+        await stage.change("POST", "/v1/upgrade")
+        stage.note("finished the upgrade")
+        await _backlog(stage, now() - stage.recorder.origin + stage.every_s, 2 * stage.every_s)
     lost = stage.any_node()
     lost.kill()
     lost.wipe()

@@ -49,7 +49,7 @@ class Readback:
             problem = f"gave up waiting for {self.waiting_for}"
         self.client.write("settled", at=now(), problem=problem)
         await self._read_back()
-        await self._audit()
+        await (self._audit_newest() if self.recorder.is_drill else self._audit())
 
     async def _ask(self, call, *arguments, final=(200, 410), tries=None):
         """Asks random nodes until one gives a final answer."""
@@ -113,3 +113,8 @@ class Readback:
         self.random.shuffle(ours)
         ours.sort(key=lambda result: (not has_gaps(result), -result["cost"]["attempts"]))
         await _two_at_a_time(verify(self.client, result["version"]) for result in ours[:MOST_AUDITS])
+
+    async def _audit_newest(self):
+        """The newest version of every range, as the read-back found it."""
+        newest = {result["to"]: result for result in self.versions}.values()
+        await _two_at_a_time(verify(self.client, result["version"]) for result in newest if result["messages"])

@@ -55,6 +55,7 @@ class Recorder:
         self.random = random.Random(seed)
         self.results = []  # every version from the one that was latest at the start, as they appear
         self.batches = 0
+        self.sends_wrong_tokens, self.is_drill = True, False
         self.deliveries, self.calls = set(), set()
         window_s = settings["window_s"]
         self.load = asyncio.create_task(self._load())
@@ -93,9 +94,16 @@ class Recorder:
         """Returns the task that delivers them."""
         if not lines:
             return None
-        self.client.write("batch", number=self.batches, lines=lines)
+        return self.deliver(self.register(lines), lines)
+
+    def register(self, lines, copied_by=()):
+        """Returns the batch's number. Each relay of `copied_by` may send these lines under its own name."""
+        self.client.write("batch", number=self.batches, lines=lines, copied_by=copied_by)
         self.batches += 1
-        return self._spawn(self._deliver(self.batches - 1, lines), self.deliveries)
+        return self.batches - 1
+
+    def deliver(self, number, lines):
+        return self._spawn(self._deliver(number, lines), self.deliveries)
 
     def keep_asking(self, ask, gap_s):
         self.polls.append(asyncio.create_task(self._poll(ask, gap_s)))
@@ -142,7 +150,8 @@ class Recorder:
         await self.client.status(node)
 
     async def _wrong_token(self, node):
-        await self.client.with_wrong_token(node, secrets.token_hex(24))
+        if self.sends_wrong_tokens:
+            await self.client.with_wrong_token(node, secrets.token_hex(24))
 
     async def _query(self, node):
         question = self._span()

@@ -89,8 +89,10 @@ def relays_are_listed_truly(history, oracle):
                 continue
             heard, silent = set(listed[slot]["heard"]), set(listed[slot]["silent"])
             sightings = oracle.between(slot, slot + window_s)
-            possible = {sighting.relay for sighting in sightings if sighting.sent <= call["ended"]} | renames[slot]
-            certain = {sighting.relay for sighting in sightings if oracle.saved_by(sighting, result["read_through"])}
+            sent = [sighting for sighting in sightings if sighting.sent <= call["ended"]]
+            possible = renames[slot].union(*(sighting.copied_by or [sighting.relay] for sighting in sent))
+            saved = [sighting for sighting in sightings if oracle.saved_by(sighting, result["read_through"])]
+            certain = {sighting.relay for sighting in saved if not sighting.copied_by}
             invented = heard - possible if slot >= history.header["alone_since"] else set()
             forgotten = set() if missing_windows(result) else certain - heard
             if wrong := invented | forgotten | (heard & silent) | (known - heard - silent):

@@ -4,9 +4,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from tests.promises import changes, hub_faults, joint_faults, outages, single_faults
-from tests.promises.machines import NODES, local_site, released_site, small_disks, three_regions
+from tests.promises import changes, child_faults, drills, hub_faults, joint_faults, outages, single_faults
+from tests.promises.machines import NODES, local_site, released_site, small_disks, small_memory, three_regions
 from tests.promises.network import networked_site
+from tests.support.release import RELEASE_0_1, RELEASE_0_2
 
 SQLITE, ETCD = ("sqlite",), ("etcd",)
 BOTH = SQLITE + ETCD
@@ -21,10 +22,12 @@ class Scenario:
     nodes: int = NODES
     soak_only: tuple = ()  # the ledgers on which the tests leave it out
     on_one_core: bool = False  # for each five nodes, so that queries compete with the refresh
+    is_drill: bool = False  # it notes when nodes are away, so the checks of `load.py` apply
+    starts_on: str | None = None  # the commit of the release that its site runs at first
 
     @property
     def needs_root(self):
-        return self.site in (small_disks, networked_site)
+        return self.site in (small_disks, small_memory, networked_site)
 
 
 def _with_short_retain(folder, etcd, nodes):
@@ -35,6 +38,11 @@ def _with_a_lane_a_node(folder, etcd, nodes):
     return local_site(folder, etcd, nodes, ["--lanes", str(nodes)])
 
 
+def _upgrade(commit, finishes, soak_only):
+    play, site = partial(outages.upgrade, finishes=finishes), partial(released_site, commit=commit)
+    return Scenario(play, one_at_a_time=False, site=site, soak_only=soak_only, starts_on=commit)
+
+
 SCENARIOS = {
     "random-single-faults": Scenario(single_faults.at_random, soak_only=BOTH),
     "random-joint-faults": Scenario(joint_faults.at_random, one_at_a_time=False, soak_only=BOTH),
@@ -42,7 +50,18 @@ SCENARIOS = {
         outages.longer_than_retain, one_at_a_time=False, site=_with_short_retain, soak_only=ETCD
     ),
     "outage-with-backlogs": Scenario(outages.with_backlogs, one_at_a_time=False, soak_only=SQLITE),
-    "upgrade": Scenario(outages.upgrade, one_at_a_time=False, site=released_site, soak_only=ETCD),
+    "power-cut": Scenario(drills.power_cut, one_at_a_time=False, soak_only=SQLITE, is_drill=True),
+    "long-backlog": Scenario(drills.long_backlog, site=small_memory, nodes=3, soak_only=ETCD, is_drill=True),
+    "region-returns": Scenario(
+        drills.region_returns, one_at_a_time=False, site=networked_site, ledgers=ETCD, nodes=6, is_drill=True
+    ),
+    "overload": Scenario(drills.overload, nodes=3, soak_only=ETCD, is_drill=True),
+    "children-killed": Scenario(child_faults.killed, soak_only=ETCD, is_drill=True),
+    "children-paused": Scenario(child_faults.paused, soak_only=BOTH, is_drill=True),
+    "whole-tree": Scenario(child_faults.whole_tree, soak_only=BOTH, is_drill=True),
+    "deaths-during-queries": Scenario(child_faults.deaths_during_queries, one_at_a_time=False, soak_only=BOTH),
+    "upgrade": _upgrade(RELEASE_0_1, finishes=False, soak_only=ETCD),
+    "upgrade-from-0.2": _upgrade(RELEASE_0_2, finishes=True, soak_only=BOTH),
     "growth": Scenario(changes.growth, site=_with_a_lane_a_node, nodes=changes.FOUNDERS, soak_only=SQLITE),
     "rolling-upgrade": Scenario(changes.rolling_upgrade, nodes=12, soak_only=BOTH),
     "webhook": Scenario(changes.webhook_through_restarts, soak_only=BOTH),

@@ -37,7 +37,7 @@ def main():
     parser.add_argument("--rate", type=float, default=RATE, help="messages a second, each sighted about twice")
     parser.add_argument("--nodes", type=int, default=0, help="at least this many in each cluster; over 16 have hubs")
     parser.add_argument("--jobs", type=int, default=1, help="clusters at a time; each keeps about 1.5 cores busy")
-    parser.add_argument("--released", action="store_true", help="try the last release, to see its faults caught")
+    parser.add_argument("--released", default="", metavar="COMMIT", help="try that release, to see its faults caught")
     arguments = parser.parse_args()
     trials = [
         (name, ledger, seed, arguments.rate, arguments.nodes, arguments.released)

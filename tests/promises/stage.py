@@ -6,6 +6,7 @@ import random
 
 from tests.promises.history import now
 from tests.promises.machines import PATIENCE_S
+from tests.promises.traffic import RELAYS
 
 
 class Stage:
@@ -13,6 +14,7 @@ class Stage:
         self.site = site
         self.recorder, self.client = recorder, recorder.client
         self.random = random.Random(seed)
+        self.receiver_refuses = False
         self.window_s, self.every_s, self.grace_s = (
             recorder.settings[name] for name in ("window_s", "every_s", "grace_s")
         )
@@ -27,6 +29,23 @@ class Stage:
 
     def note(self, what):
         self.client.write("fault", at=now(), what=what)
+
+    @contextlib.contextmanager
+    def away(self, nodes):
+        """Inside the block, they may be listed as down."""
+        began = now()
+        try:
+            yield
+        finally:
+            self.client.write("away", nodes=[node.name for node in nodes], **{"from": began, "to": now()})
+
+    @contextlib.asynccontextmanager
+    async def patiently(self, what):
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                yield
+        except TimeoutError:
+            raise TimeoutError(f"gave up waiting for {what}") from None
 
     def any_node(self):
         """Each node owns some window in every slot."""
@@ -47,7 +66,7 @@ class Stage:
     async def result(self, covering=None):
         """Waits for a result that reaches past a moment, by default this one."""
         moment = covering or now()
-        async with _patiently(f"a result that covers {moment:.2f}"):
+        async with self.patiently(f"a result that covers {moment:.2f}"):
             while not (found := [result for result in self.recorder.results if result["to"] > moment]):
                 await asyncio.sleep(0.05)
         return min(found, key=lambda result: (result["to"], result["version"]))
@@ -55,14 +74,14 @@ class Stage:
     async def carries_on(self):
         """With the fault still in place, this period's result is published and its records are acknowledged."""
         result = await self.result()
-        async with _patiently("acknowledgements"):
+        async with self.patiently("acknowledgements"):
             if self.recorder.deliveries:
                 await asyncio.wait(self.recorder.deliveries)
         return result
 
     async def change(self, method, path, body=None, through=None):
         """Every call is safe to repeat, on any node."""
-        async with _patiently(f"{method} {path}"):
+        async with self.patiently(f"{method} {path}"):
             while True:
                 node = self.random.choice(through or self.nodes)
                 if (call := await self.client.change(node.name, method, path, body))["status"] == 200:
@@ -71,25 +90,27 @@ class Stage:
                 await asyncio.sleep(0.3)
 
     async def until(self, condition, what):
-        async with _patiently(what):
+        async with self.patiently(what):
             while not condition():
                 await asyncio.sleep(0.1)
 
     async def healthy(self):
         """Waits as an operator would between two repairs: etcd members serve, and every node says "healthy"."""
         for member in self.etcd:
-            async with _patiently(f"{member.name} to serve"):
+            async with self.patiently(f"{member.name} to serve"):
                 while not member.has_said("serving at"):
                     await asyncio.sleep(0.1)
         for node in self.nodes:
-            async with _patiently(f"{node.name} to call the cluster healthy"):
-                while (call := await self.client.status(node.name))["status"] != 200 or not _is_well(call["answer"]):
+            async with self.patiently(f"{node.name} to call the cluster healthy"):
+                while (call := await self.client.status(node.name))["status"] != 200 or not self._is_well(
+                    call["answer"]
+                ):
                     await asyncio.sleep(0.3)
         self.note("healthy")
 
     async def set_aside(self, node):
         """Waits until the status names this node as slow."""
-        async with _patiently(f"{node.name} to be set aside"):
+        async with self.patiently(f"{node.name} to be set aside"):
             while True:
                 call = await self.client.status(self.others(node)[0].name)
                 if call["status"] == 200 and f"{node.name} is set aside" in call["answer"]["summary"]:
@@ -97,28 +118,22 @@ class Stage:
                 await asyncio.sleep(0.3)
 
     async def unhealthy(self, reason):
-        async with _patiently(f"the status to say that {reason}"):
+        async with self.patiently(f"the status to say that {reason}"):
             while True:
                 call = await self.client.status(self.nodes[0].name)
                 if call["status"] == 200 and not call["answer"]["healthy"] and reason in call["answer"]["summary"]:
                     return
                 await asyncio.sleep(0.3)
 
+    def _is_well(self, status):
+        """Only the troubles that the scenario makes on purpose are passed over. The cluster cannot repair those."""
 
-def _is_well(status):
-    """Old lines, a relay that sent once, and a receiver that refuses are nothing that the cluster can repair."""
+        def is_intended(trouble):
+            match trouble["cause"]:
+                case "relays_untimely":
+                    return "refused as too old" in trouble["text"]
+                case "relays_silent":  # a relay that brought one backlog, and none of those that keep sending
+                    return trouble["text"].startswith("relay ") and status["silent_relays"].keys().isdisjoint(RELAYS)
+            return trouble["cause"] == "webhooks_failing" and self.receiver_refuses
 
-    def is_outside(trouble):
-        is_one_relay = trouble["cause"] == "relays_silent" and trouble["text"].startswith("relay ")
-        return is_one_relay or trouble["cause"] in ("relays_untimely", "webhooks_failing")
-
-    return status["healthy"] or (bool(status.get("troubles")) and all(map(is_outside, status["troubles"])))
-
-
-@contextlib.asynccontextmanager
-async def _patiently(what):
-    try:
-        async with asyncio.timeout(PATIENCE_S):
-            yield
-    except TimeoutError:
-        raise TimeoutError(f"gave up waiting for {what}") from None
+        return status["healthy"] or (bool(status.get("troubles")) and all(map(is_intended, status["troubles"])))

@@ -91,6 +91,18 @@ def honest():
     }
 
 
+def n1_answers(at):
+    return call("latest", at, None, result(1, 120, 3, 2)) | {"node": "n1"}
+
+
+def add_drill(events):
+    """In the end n1 is listed as down. It was away, and has not answered since."""
+    events["drill"] = {"kind": "drill", "at": 100}
+    events["away"] = {"kind": "away", "nodes": ["n1"], "from": 130, "to": 140}
+    answer(events, "status")["nodes"] = [{"name": "n0", "state": "up"}, {"name": "n1", "state": "down"}]
+    return events
+
+
 def caught(events, single_faults=False):
     return {violation.check for violation in violations(History(list(events.values())), single_faults)}
 
@@ -207,6 +219,14 @@ DOCTORINGS = {
         acknowledge_all_through,
         lambda e: windows(e, "query")[0].update(state="down", records=0),
     ],
+    "no_running_node_is_down": [
+        lambda e: add_drill(e).pop("away"),
+        lambda e: add_drill(e).update(again=n1_answers(142)),
+    ],
+    "no_node_runs_out_of_memory": [
+        lambda e: e.update(kill={"kind": "out_of_memory", "at": 130, "node": "n0", "bytes": 1 << 30})
+    ],
+    "newest_versions_are_verified": [lambda e: add_drill(e)["verify"].update(version=1)],
     "revoked_tokens_stop": [lambda e: e["too late"].update(status=200)],
     "wrong_tokens_are_refused": [lambda e: e["mistyped"].update(status=200)],
     "new_groups_are_posted": [
@@ -285,7 +305,12 @@ def test_a_listed_missing_window_excuses_its_own_messages():
 
 
 def test_an_outage_and_a_failure_may_be_shown_as_such():
-    assert caught(fail_first_version(add_outage(honest()))) == set()
+    assert caught(add_outage(honest())) == set()
+    assert caught(fail_first_version(add_outage(honest()))) == {"no_range_fails"}
+
+
+def test_a_node_that_is_away_may_be_listed_as_down():
+    assert caught(add_drill(honest())) == set()
 
 
 def test_overlapping_calls_may_see_either_version():

@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from tests.promises import trial
-from tests.promises.machines import local_site, released_site
+from tests.promises.machines import local_site
 from tests.promises.scenarios import SCENARIOS
 from tests.support.etcd import require_etcd
 from tests.support.release import require_release
@@ -34,8 +34,8 @@ def two_cores(tmp_path_factory):
 def test_the_promises_hold(name, ledger, tmp_path):
     if ledger == "etcd":
         require_etcd()
-    if SCENARIOS[name].site is released_site:
-        require_release()
+    if commit := SCENARIOS[name].starts_on:
+        require_release(commit)
     if SCENARIOS[name].needs_root and (reason := trial.cannot_isolate()):
         pytest.skip(reason)
 

@@ -45,10 +45,12 @@ class Traffic:
         sizes = {next(self.planted): size for size in (12, 18, 25)}
         self.groups = {group: [f"bot{self.tag}g{group}m{n}" for n in range(size)] for group, size in sizes.items()}
 
-    def backlog(self, start, end, count):
-        """Lines that a relay has kept since then."""
-        times = (round(self.random.uniform(start, end), 3) for _ in range(count))
-        return [json.dumps(self._message(ts) | {"relay": "spool"}) for ts in times]
+    def backlog(self, start, end, count, padding=0):
+        """Lines that a relay has kept since then. Each text ends in `padding` random characters."""
+        messages = [self._message(round(self.random.uniform(start, end), 3)) for _ in range(count)]
+        for message in messages if padding else ():
+            message["text"] += f" {self.random.randbytes(padding // 2).hex()}"
+        return [json.dumps(message | {"relay": "spool"}) for message in messages]
 
     def flood(self, user, start, end, count, words):
         """One user's lines of that many words, through many relays."""

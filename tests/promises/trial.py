@@ -13,12 +13,12 @@ from pathlib import Path
 import psutil
 
 from tests.promises.checker import figures, report, violations
-from tests.promises.history import History
-from tests.promises.machines import NODES, released_site
+from tests.promises.history import History, now
+from tests.promises.machines import NODES
 from tests.promises.recorder import RATE, recording
 from tests.promises.scenarios import SCENARIOS
 from tests.promises.stage import Stage
-from tests.support.release import release_environment
+from tests.support.release import RELEASE_0_2, release_environment
 
 ROOT = Path(__file__).parents[2]
 ISOLATED = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -41,11 +41,11 @@ class Outcome:
     figures: dict
 
 
-def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released=False):
-    """Leaves the history, the nodes' logs and their disks in `folder`. `released` tries the last release."""
+def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released=""):
+    """Leaves the history, the nodes' logs and their disks in `folder`. `released` is the commit of a release to try."""
     scenario = SCENARIOS[name]
     nodes = max(scenario.nodes, least_nodes)
-    argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate, nodes, int(released)))]
+    argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate, nodes, released))]
     with (folder / "trial.log").open("w+") as log:
         status = subprocess.run(ISOLATED * scenario.needs_root + argv, cwd=ROOT, stdout=log, stderr=log).returncode
         log.seek(0)
@@ -60,10 +60,14 @@ def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released=False):
 
 async def _play(scenario, site, seed, folder, rate, released):
     async with recording(site.directory, folder / "history.jsonl", seed, rate) as recorder:
-        recorder.traffic.as_released = released or scenario.site is released_site
+        recorder.traffic.as_released = bool(commit := released or scenario.starts_on)
+        recorder.sends_wrong_tokens = commit != RELEASE_0_2  # they freeze it, which would hide its other faults
         stage = Stage(site, recorder, seed)
         await stage.healthy()
         await stage.result()
+        if scenario.is_drill:
+            recorder.is_drill = True
+            recorder.client.write("drill", at=now())
         await scenario.play(stage)
         await stage.healthy()
         await asyncio.sleep(stage.window_s)  # those who came back serve a whole window of traffic
@@ -77,10 +81,10 @@ def _main(name, ledger, seed, folder, rate, nodes, released):
         subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
     if scenario.on_one_core and psutil.LINUX:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-(int(nodes) // NODES) :])
-    if int(released):
-        os.environ.update(release_environment(Path(folder, "release")))
+    if released:
+        os.environ.update(release_environment(Path(folder, "release"), released))
     with scenario.site(Path(folder), ledger == "etcd", int(nodes)) as site:
-        asyncio.run(_play(scenario, site, int(seed), Path(folder), float(rate), bool(int(released))))
+        asyncio.run(_play(scenario, site, int(seed), Path(folder), float(rate), released))
 
 
 if __name__ == "__main__":

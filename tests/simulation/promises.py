@@ -25,7 +25,7 @@ MISCOUNTED = "a result does not count each window once or list it missing"
 MISSING = "one fault made a window missing"
 FORGOT_EARLY = "the floor passed a retained range or its look-back"
 UNCOUNTED = "an acknowledged message is in no range's newest version"
-FAILED = "a range was published as failed, though fewer than two nodes had"
+FAILED = "a range was published as failed, though no analysis had"
 WENT_BACK = "something went back"
 INVENTED = "the cluster is said to have been down while it ran"
 NOTICED_WITHIN_S = 8  # an outage is listed from the last heartbeat before it, to the first one after
@@ -233,8 +233,7 @@ class Promises:
         self._check(is_timed, MISTIMED, result.start, result.end, history.timetable.changes)
         self._check(result.failure or result.since == result.start - horizon_s, FORGOT_EARLY, "version", result.version)
         if result.failure:
-            by_deaths = "went down" in result.failure and len(self.faulty) > 1
-            self._check(self.may_fail or by_deaths, FAILED, result.failure)
+            self._check(self.may_fail, FAILED, result.failure)
         else:
             self._check_coverage(result, may_miss=len(self.faulty) > 1)
         if last := history.newest.get(result.end):
