@@ -42,6 +42,15 @@ async def test_a_cancelled_task_in_an_endless_loop_is_stopped(pool):
     await asyncio.to_thread(wait_for, lambda: not psutil.pid_exists(pid), "its process to end")
 
 
+async def test_a_child_or_its_forker_that_is_stopped_holds_up_no_task(pool):
+    child = psutil.Process(await pool.run(os.getpid))
+    for process in (child, child.parent()):
+        process.suspend()
+        async with asyncio.timeout(60):
+            assert len(set(await asyncio.gather(pool.run(os.getpid), pool.run(os.getpid)))) == 2
+        child = psutil.Process(await pool.run(os.getpid))
+
+
 async def test_only_an_error_of_the_task_itself_is_a_failure(pool):
     with pytest.raises(TaskFailed, match="ZeroDivisionError: no room"):
         await pool.run(partial(throw, ZeroDivisionError("no room")))

@@ -1,12 +1,15 @@
 """The node's side of its children: it gives each one task at a time, and keeps a few idle, with their memory warm."""
 
 import asyncio
+import contextlib
 import pickle
 import signal
 import socket
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar, cast
+
+import psutil
 
 from shoal.runtime.network import Unavailable
 from shoal.runtime.processes import usage
@@ -156,15 +159,22 @@ class Pool:
         return self._peak_bytes
 
     async def _sample_while_busy(self) -> None:
+        """A process that was stopped without its node is woken. The node still answers, so nobody would take over."""
         while self._busy:
             await asyncio.sleep(SAMPLE_EVERY_S)
             self._sample_memory()
+            for pid in self._pids():
+                with contextlib.suppress(psutil.Error):
+                    if (process := psutil.Process(pid)).status() == psutil.STATUS_STOPPED:
+                        process.resume()
 
     async def _run(self, task: Task, correspondent: Correspondent | None) -> object:
-        child = await self._take()
+        child, connection = self._take()
         self._busy.add(child)
         self._sampling.start(None, self._sample_while_busy)
         try:
+            if connection:
+                await child.connect(connection)
             value = await child.run(task, correspondent)
         except BaseException:
             child.kill()
@@ -176,16 +186,11 @@ class Pool:
             self._idle.pop(0).kill()
         return value
 
-    async def _take(self) -> _Child:
+    def _take(self) -> tuple[_Child, socket.socket | None]:
+        """A new child comes with the socket that it is yet to be connected by."""
         while self._idle:
             if (child := self._idle.pop()).is_alive:
-                return child
+                return child, None
             child.kill()
         connection, tether = self._forker.fork()
-        child = _Child(tether)
-        try:
-            await child.connect(connection)
-        except BaseException:
-            child.kill()
-            raise
-        return child
+        return _Child(tether), connection
