@@ -123,7 +123,7 @@ time one node was killed, and came back on an empty disk. One run of each.
 | 5 nodes on etcd, and ten busy loops | 129,142 | Held | None | 11.7 s | 20.8 s |
 | 18 nodes on SQLite | 135,637 | Held | None | 24.3 s | 52.0 s |
 
-Status and metrics showed the [shedding](../docs/architecture.md#a-node-short-of-cpu). Queries and listings got 503 with
+Status and metrics showed the shedding. Queries and listings got 503 with
 `Retry-After`, and results and evidence stayed readable. Shedding stopped within 14 s of the shortage's end.
 
 ## Generated traffic

@@ -19,6 +19,13 @@ def wrong_tokens_are_refused(history, oracle):
             yield f"{describe(call)} had a wrong token, and got {call['status']}"
 
 
+def the_erased_are_in_no_answer(history, oracle):
+    for erasure in history.erasures:
+        for call in history.answered("latest", "version", "query", "messages", "status"):
+            if call["began"] > erasure["to"] and erasure["user"] in str(call["answer"]):
+                yield f"{describe(call)} names {erasure['user']}, who had been erased"
+
+
 def new_groups_are_posted(history, oracle):
     """Each at least once, under its id, and no group that was never published."""
     for webhook in history.of("webhook"):

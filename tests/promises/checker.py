@@ -35,7 +35,12 @@ PROMISES = {
         results.refusals_are_the_stated_ones,
     ],
     "under load": [load.no_running_node_is_down, load.no_node_runs_out_of_memory, load.newest_versions_are_verified],
-    "of access": [access.revoked_tokens_stop, access.wrong_tokens_are_refused, access.new_groups_are_posted],
+    "of access": [
+        access.revoked_tokens_stop,
+        access.wrong_tokens_are_refused,
+        access.the_erased_are_in_no_answer,
+        access.new_groups_are_posted,
+    ],
 }
 ONLY_FOR_SINGLE_FAULTS = [counting.no_window_is_missing]
 

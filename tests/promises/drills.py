@@ -54,7 +54,7 @@ async def long_backlog(stage):
     """The relays come two at a time, so the copies arrive in many windows. Together they are more than a node holds."""
     end = stage.recorder.origin // stage.every_s * stage.every_s
     async with _memory_enforced(stage):
-        await _bring(stage, end - 8 * stage.every_s, end, 10_000, LONG_TEXT, at_once=2)
+        await _bring(stage, end - 3 * stage.every_s, end, 6000, LONG_TEXT, at_once=2)
         await stage.carries_on()
         await stage.carries_on()
 

@@ -13,6 +13,8 @@
 | away                            | nodes, from, to                                                              |
 | out_of_memory                   | at, node, bytes                                                              |
 | upgraded                        | at; the release before this one answered until then                          |
+| erased                          | user, from, to: the erasure began and was done                               |
+| period_changed                  | every_s, of the ranges that end later than after                             |
 | revoked                         | at, for the token that `token` calls bear                                    |
 | webhook                         | at, when it was added; through, the last version that it has dealt with      |
 | posted                          | at, status, key and group, of a call that the webhook's receiver got         |
@@ -56,7 +58,8 @@ class History:
         self.header = events[0]
         if self.header.get("format") != FORMAT:
             raise ValueError(f"this is not a history of format {FORMAT}")
-        self.settings = self.header["settings"]
+        self.settings = self.header["settings"] | {"later": next(iter(self.of("period_changed")), None)}
+        self.erasures = self.of("erased")
 
     @classmethod
     def load(cls, path):
@@ -83,6 +86,12 @@ class History:
         """The sends that were answered line by line."""
         return [call for call in self.of("send") if call["status"] in RECEIPTS]
 
+    def erasures_before(self, call):
+        """How many were done when it began, or None if one was under way during it."""
+        if any(each["from"] < call["ended"] and call["began"] < each["to"] for each in self.erasures):
+            return None
+        return sum(each["to"] <= call["began"] for each in self.erasures)
+
     def upgraded_at(self):
         return next((event["at"] for event in self.of("upgraded")), -math.inf)
 
@@ -106,8 +115,12 @@ def has_gaps(result):
 
 def periods(settings, start, end):
     """The range of each refresh that covers some of [start, end]."""
-    every, horizon = settings["every_s"], settings["horizon_s"]
-    ends = range(int(start // every + 1) * every, int(end + horizon) + 1, every)
+    horizon, later = settings["horizon_s"], settings.get("later")
+
+    def every(to):
+        return (later if later and to > later["after"] else settings)["every_s"]
+
+    ends = [to for to in range(math.floor(start) + 1, int(end + horizon) + 1) if to % every(to) == 0]
     return [(to - horizon, to) for to in ends if to - horizon <= end]
 
 

@@ -250,6 +250,7 @@ def _sightings(history):
         batch["number"]: [_sighting(line, batch.get("copied_by", ())) for line in batch["lines"]]
         for batch in history.of("batch")
     }
+    erased = {erasure["user"] for erasure in history.erasures}  # their messages may count or not
     for call in history.of("send"):
         if call["status"] is None and call["answer"].startswith("ClientConnectorError"):
             continue  # nothing was sent
@@ -258,7 +259,7 @@ def _sightings(history):
         for line, sighting in enumerate(batches[call["request"]], 1):
             if sighting and line not in rejected:
                 sighting.sent = min(sighting.sent, call["began"])
-                if receipt:
+                if receipt and sighting.name not in erased:
                     sighting.acknowledged = min(sighting.acknowledged, call["ended"])
                     sighting.on_time |= receipt["late"] == 0
     return [sighting for batch in batches.values() for sighting in batch if sighting and sighting.sent < math.inf]

@@ -7,6 +7,7 @@ from tests.promises.history import now
 from tests.promises.readback import verify
 
 SHORT_RETAIN_S = 24
+CATCHES_UP_AFTER_S = 60
 
 
 async def outage(stage, for_s):
@@ -42,6 +43,17 @@ async def with_backlogs(stage):
     await outage(stage, DOWN_AFTER_S + 2 * stage.window_s + stage.random.uniform(0, stage.every_s))
     await stage.carries_on()
     await _backlog(stage, stage.recorder.settings["retain_s"] - 600, 1)
+
+
+async def of_many_periods(stage):
+    """The newest range comes first. Those of the outage follow, with the backlog that the recorder has kept."""
+    await outage(stage, CATCHES_UP_AFTER_S + 2 * stage.every_s)
+    back, known = now(), len(stage.recorder.results)
+    await stage.carries_on()
+    first = stage.recorder.results[known]
+    assert first["to"] > back - 2 * stage.every_s, (
+        f"the first result ends {back - first['to']:.0f} s before the restart"
+    )
 
 
 async def longer_than_retain(stage):

@@ -84,7 +84,9 @@ class Readback:
         same = [result for result in self.versions if (result["from"], result["to"]) == (start, end)]
         if not same or has_gaps(newest := same[-1]) or newest.get("failure"):
             return False
-        return messages[0] <= newest["messages"] <= messages[1] and users[0] <= newest["users"] <= users[1]
+        erased = (newest.get("erased") or {}).get("records", 0)  # a version still counts them, and a query does not
+        is_whole = messages[0] <= newest["messages"] <= messages[1] + erased
+        return is_whole and users[0] <= newest["users"] <= users[1] + bool(erased)
 
     async def _next_version(self, tries=None):
         """One that has expired is taken as the recorder saw it."""

@@ -66,12 +66,15 @@ def every_window_is_listed_once(history, oracle):
 
 
 def seals_never_change(history, oracle):
+    """But by an erasure."""
     first = {}
     for call in history.results():
+        if (erasures := history.erasures_before(call)) is None:
+            continue
         for key, window in _sealed(call["answer"]).items():
             seal = (window["digest"], window["records"])
-            if first.setdefault(key, seal) != seal:
-                yield f"{describe(call)} has {seal} for window {key}, which was {first[key]}"
+            if (earlier := first.setdefault((key, erasures), seal)) != seal:
+                yield f"{describe(call)} has {seal} for window {key}, which was {earlier}"
 
 
 def relays_are_listed_truly(history, oracle):
@@ -101,11 +104,15 @@ def relays_are_listed_truly(history, oracle):
 
 
 def a_version_never_changes(history, oracle):
-    first = {call["answer"]["version"]: call for call in history.versions()}
+    """But by an erasure."""
+    first = {}
     for call in history.answered("latest", "version"):
-        version = call["answer"]["version"]
-        if call["answer"] != first[version]["answer"]:
-            yield f"{describe(call)} differs from {describe(first[version])}"
+        version, erasures = call["answer"]["version"], history.erasures_before(call)
+        if (
+            erasures is not None
+            and call["answer"] != (earlier := first.setdefault((version, erasures), call))["answer"]
+        ):
+            yield f"{describe(call)} differs from {describe(earlier)}"
         if call["kind"] == "version" and call["request"] != version:
             yield f"{describe(call)} was asked for version {call['request']}"
 
@@ -147,12 +154,15 @@ def a_reissue_keeps_every_window(history, oracle):
 def groups_match_the_central_run(history, oracle):
     """Holds `shoal verify` to the stated tolerance, and to the result that clients got."""
     published = {call["answer"]["version"]: call["answer"] for call in history.versions()}
+    rewritten = {call["request"] for call in history.answered("version") if call["answer"].get("erased")}
     for audit in history.of("verify"):
         report, result = audit["answer"], published[audit["version"]]
         if isinstance(report, str) and oracle.may_have_expired(result["from"], audit["at"]) and "retained" in report:
             continue
         if audit["exit"] != 0:
             yield f"verify of version {audit['version']} exited with {audit['exit']}: {report}"
+            continue
+        if audit["version"] in rewritten:  # it keeps the counts and the fit that it had with the person
             continue
         central = report["central"]
         groups_agree = (

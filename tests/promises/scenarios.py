@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from tests.promises import changes, child_faults, drills, hub_faults, joint_faults, outages, single_faults
+from tests.promises import changes, child_faults, drills, hub_faults, joint_faults, outages, single_faults, upkeep
 from tests.promises.machines import NODES, local_site, released_site, small_disks, small_memory, three_regions
 from tests.promises.network import networked_site
 from tests.support.release import RELEASE_0_1, RELEASE_0_2
@@ -62,6 +62,10 @@ SCENARIOS = {
     "deaths-during-queries": Scenario(child_faults.deaths_during_queries, one_at_a_time=False, soak_only=BOTH),
     "upgrade": _upgrade(RELEASE_0_1, finishes=False, soak_only=ETCD),
     "upgrade-from-0.2": _upgrade(RELEASE_0_2, finishes=True, soak_only=BOTH),
+    "outage-of-many-periods": Scenario(outages.of_many_periods, one_at_a_time=False, soak_only=BOTH, is_drill=True),
+    "erasure": Scenario(upkeep.erasure, soak_only=BOTH),
+    "shorter-period": Scenario(upkeep.shorter_period, soak_only=BOTH),
+    "backup": Scenario(upkeep.backup, soak_only=BOTH),
     "growth": Scenario(changes.growth, site=_with_a_lane_a_node, nodes=changes.FOUNDERS, soak_only=SQLITE),
     "rolling-upgrade": Scenario(changes.rolling_upgrade, nodes=12, soak_only=BOTH),
     "webhook": Scenario(changes.webhook_through_restarts, soak_only=BOTH),

@@ -227,6 +227,9 @@ DOCTORINGS = {
         lambda e: e.update(kill={"kind": "out_of_memory", "at": 130, "node": "n0", "bytes": 1 << 30})
     ],
     "newest_versions_are_verified": [lambda e: add_drill(e)["verify"].update(version=1)],
+    "the_erased_are_in_no_answer": [
+        lambda e: e.update(erased={"kind": "erased", "user": "carol", "from": 144, "to": 145})
+    ],
     "revoked_tokens_stop": [lambda e: e["too late"].update(status=200)],
     "wrong_tokens_are_refused": [lambda e: e["mistyped"].update(status=200)],
     "new_groups_are_posted": [
