@@ -23,6 +23,7 @@ TINY = {
     "copies": "",
     "drill": "outage --nodes 3 --users 2000 --relays 20 --feeders 1 "
     "--window 5 --horizon 20 --before 6 --lasts 8 --after 45",
+    "erasing": "--nodes 3 --users 2000 --periods 1",
     "growth": "--seats 2 --cores 1 --repeats 1",
     "ingest": "--nodes 3 --rate 200 --seconds 2 --warm-up 1 --feeders 1 --relays 20",
     "joining": "--nodes 3 --to 4 --users 2000 --relays 20 --window 5 --horizon 15 --feeders 1",
