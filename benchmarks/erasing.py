@@ -15,8 +15,8 @@ from benchmarks.commands import START
 from benchmarks.refresh import SHOAL
 from shoal.deploy.local import cluster as local
 from shoal.erasure.holders import Holders
-from shoal.records.lifetime import Lifetime
 from shoal.native import blobs
+from shoal.records.lifetime import Lifetime
 from shoal.records.record import Message, encode
 from shoal.windows.erasures import Erased
 
@@ -69,7 +69,7 @@ def main():
         client.request("POST", "/v1/clock", json={"now": end + GRACE_S})
         first = client.result(wait_s=600)
         client.result(arguments.periods, wait_s=600)
-        print(f"{arguments.periods} periods, the last with {first.messages:,} messages and {len(first.groups)} groups")
+        print(f"{arguments.periods} periods, one with {first.messages:,} messages and {len(first.groups)} groups")
         names = max(first.groups, key=lambda group: len(group.members)).members[:3]
         for name in names:
             erase_one(cluster, client, name)
