@@ -53,6 +53,24 @@ Three nodes, each with the load of one of 24 at Lanternet, took 15 minutes of ba
 The relays had caught up within three minutes. Lags were 6.5, 10.4, 8.0, 5.9 and 5.6 s, and no node passed 927 MiB. Under a backlog that never ended, a
 live sender's requests were all acknowledged, in 0.1 to 0.3 s at the median and 2.3 s at worst.
 
+## Sealing ahead
+
+The bound on a last window was set on a fast core. On one-core machines, 300 MB of backlog took 6 to 13 s to gather and 16 to 26 s
+to store, and first results came after 35 to 70 s where the steady lag was 6. A lower bound would have slowed the backlog as much as it
+helped the lag. Stopping the backlog at a fixed time before the close would have wasted that time on fast cores, and missed on slow ones.
+
+So the owner now seals as the window fills, and the window puts backlog off only when what is unstored could not be stored by the
+close. Three nodes with a period of 30 s, and senders of distinct old records, gave these figures over three periods of one run each.
+
+| | Lag, with 2 s of grace | Sealing and reading | Records saved |
+|---|---|---|---|
+| Sealing at the close | 5.0 to 5.6 s | 2.9 to 3.4 s | 5.1 million |
+| Sealing ahead | 2.2 s | 0.02 s or less | 4.5 million |
+
+We blamed the sealer's buffers and the allocator for the memory that crept up in the same drill, and made both follow the node's
+limit. The peak stayed at 611 MiB. Tracing showed request bodies instead: a refused save's task, its exception and the handler's frame formed a
+cycle, so each body stayed until a full collection. With the cycle broken, the peak was 222 MiB.
+
 ## What went wrong, and what is left
 
 - We first gave every sealed window a main object, even one with only late records. It held nothing, but outlived them, and looked like kept text.
