@@ -137,8 +137,8 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
     except TimeoutError:
         raise Unavailable("saving took too long; send the records again") from None
     finally:
-        for task in saving:
-            task.cancel()
+        while saving:  # a failed task that stayed here would keep this frame, and so the body, until a full collection
+            saving.pop().cancel()
     return Receipt(
         sum(each.saved for each in receipts),
         sum(each.late for each in receipts),
