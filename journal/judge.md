@@ -1,5 +1,7 @@
 # A fitted judge in place of the rules
 
+`judge-history-and-rooms.md` tells of its second fit, with today's features and threshold.
+
 ## The problem
 
 Tucker3 proposed nearly every campaign, and 38 hand-set thresholds then threw away whatever was not textbook lockstep.
