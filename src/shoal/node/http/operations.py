@@ -133,7 +133,7 @@ OPERATIONS = [
     Operation("drainNode", "DELETE /v1/nodes/{name}", "Drain a node",
               ADMIN, Roster, errors=(400, 404)),
     Operation("readSettings", "GET /v1/settings", "Read the settings, and what they were for earlier ranges",
-              MONITORS, ShownSettings),
+              READERS, ShownSettings),
     Operation("changeSettings", "PATCH /v1/settings", "Change the retention, period or horizon from a later period on",
               ADMIN, ShownSettings, body=NewTiming, errors=(409,)),
     Operation("readUpgrade", "GET /v1/upgrade", "Read each node's release, and the cluster's format level",

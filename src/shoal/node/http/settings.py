@@ -10,7 +10,7 @@ routes = web.RouteTableDef()
 
 
 @routes.get("/v1/settings")
-@allow("metrics", "analyst", "admin")
+@allow("analyst", "admin")
 async def show_settings(request: web.Request) -> web.Response:
     return json(ShownSettings.of(await parts_of(request).keeper.calendar.refresh()))
 
