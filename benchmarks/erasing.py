@@ -14,7 +14,7 @@ import shoal
 from benchmarks.commands import START
 from benchmarks.refresh import SHOAL
 from shoal.deploy.local import cluster as local
-from shoal.erasure.holders import Holders
+from shoal.erasure.holders import NameHolders
 from shoal.native import blobs
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Message, encode
@@ -43,7 +43,7 @@ def erase_one(cluster, client, name):
 
 
 def time_checks():
-    holders = Holders([], [], Lifetime(PERIOD_S), 0)
+    holders = NameHolders([], [], Lifetime(PERIOD_S), 0)
     for people in (0, 1, 1000):
         erased = Erased(holders.erasure_of(holders.at(f"gone{n}", 0), set(), n, START) for n in range(people))
         for size in (30, 20_000):

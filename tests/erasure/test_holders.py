@@ -8,7 +8,7 @@ import pytest
 from shoal.access.audit import Event
 from shoal.casework.sightings import Sightings, _frames
 from shoal.collectives.team import Team
-from shoal.erasure.holders import Holders, Utterance
+from shoal.erasure.holders import NameHolders, Utterance
 from shoal.identity.people import counted
 from shoal.native import blobs
 from shoal.records.lifetime import Lifetime
@@ -32,7 +32,7 @@ def people_of(records, life_s):
 
 
 def erased_as(name, *nicks):
-    holders = Holders([], [Utterance(name, 1.0, nick, "m") for nick in nicks], Lifetime(100), 0)
+    holders = NameHolders([], [Utterance(name, 1.0, nick, "m") for nick in nicks], Lifetime(100), 0)
     return Erased([holders.erasure_of(holders.at(name, 1), set(), 1, 50)])
 
 
@@ -42,7 +42,7 @@ def test_in_any_tangle_of_names_it_takes_one_person_whole_and_moves_nobody_else(
         rng, names = random.Random(seed), "abcdef"
         aliases = [Alias(rng.choice(names), float(ts), rng.choice(names)) for ts in rng.sample(range(0, 1000, 10), 8)]
         messages = [Message(rng.choice(names), f"m{n}", float(rng.randrange(0, 1000, 5)), "", "") for n in range(25)]
-        holders = Holders(
+        holders = NameHolders(
             aliases, [Utterance(each.user, each.ts, "", each.id) for each in messages], Lifetime(life_s), 0
         )
         erased = Erased([holders.erasure_of(holders.at(messages[0].user, messages[0].ts), set(), 1, 1000)])

@@ -8,7 +8,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from shoal.ledger.etcd import batching
-from shoal.ledger.etcd.batching import Batcher
+from shoal.ledger.etcd.batching import CallBatcher
 from shoal.ledger.etcd.ledger import PAGE, EtcdLedger
 from shoal.runtime.errors import LedgerUnavailable
 from tests.support.etcd import closing, etcd_cluster, patiently
@@ -24,7 +24,7 @@ async def test_time_in_the_queue_does_not_count_while_etcd_answers(monkeypatch):
         return numbers
 
     monkeypatch.setattr(batching, "TIMEOUT_S", 0.3)
-    answers = await asyncio.gather(*map(Batcher(send, 1, 1).ask, range(60)), return_exceptions=True)
+    answers = await asyncio.gather(*map(CallBatcher(send, 1, 1).ask, range(60)), return_exceptions=True)
     assert str(answers.pop(50)) == "this one was lost"
     assert answers == [*range(50), *range(51, 60)]
 
@@ -38,7 +38,7 @@ async def test_a_long_queue_fails_together_when_etcd_is_silent(monkeypatch):
         raise LedgerUnavailable("no answer in time")
 
     monkeypatch.setattr(batching, "TIMEOUT_S", 0.05)
-    answers = await asyncio.gather(*map(Batcher(send, 1, 2).ask, range(LANES)), return_exceptions=True)
+    answers = await asyncio.gather(*map(CallBatcher(send, 1, 2).ask, range(LANES)), return_exceptions=True)
     assert {type(each) for each in answers} == {LedgerUnavailable} and sent == [0, 1]
 
 
@@ -49,7 +49,7 @@ async def test_a_request_whose_caller_gave_up_is_not_sent():
         sent.extend(names)
         return await asyncio.sleep(3600 if names == ["stuck"] else 0, names)
 
-    batcher = Batcher(send, 1, 1)
+    batcher = CallBatcher(send, 1, 1)
     stuck, queued, wanted = (asyncio.create_task(batcher.ask(name)) for name in ("stuck", "queued", "wanted"))
     await asyncio.sleep(0.01)
     queued.cancel()

@@ -35,7 +35,7 @@ def run_seed(seed, variant, story):
         "simulated seconds": round(world.loop.now),
         "faults": sum(" end of " in event for event in world.story),
         "acknowledged records": len(history.receipted),
-        "batches pooled at hubs": world.answers["Pool"],
+        "batches pooled at hubs": world.answers["Gather"],
         "seals": len(history.seals),
         "results": len(history.results),
         "reissues": len(history.results) - len(history.newest),

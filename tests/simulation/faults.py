@@ -15,7 +15,7 @@ from tests.simulation.disk import Platter
 from tests.simulation.weather import Storm
 
 CALLS = ("Append", "Fence", "Put", "Recall", "Settle", "Save", "Forward", "Get", "Holds", "Probe", "IsLeading", "Peek")
-HOPS = ("Pool", "Spread")
+HOPS = ("Gather", "Spread")
 MOST_SMALL = 9
 LEDGER = "the ledger"
 

@@ -62,11 +62,11 @@ def test_hubs_save_most_calls_and_every_node_takes_its_turn(monkeypatch):
     pooled = run(lambda relays: relays.feed(12))
     monkeypatch.setattr(routing, "MOST_POOLED_BYTES", 0)
     direct = run(lambda relays: relays.feed(12))
-    kinds = ("Pool", "Spread", "Forward", "Save")
-    assert direct.total("Pool", "Spread") == pooled.total("Forward") == 0
+    kinds = ("Gather", "Spread", "Forward", "Save")
+    assert direct.total("Gather", "Spread") == pooled.total("Forward") == 0
     assert pooled.total(*kinds) < direct.total(*kinds) / 3
     assert max(pooled.waits_s) < 1.3  # a turn and three gaps
-    pools = sorted(pooled.calls["Pool", machine.name] for machine in pooled.machines)
+    pools = sorted(pooled.calls["Gather", machine.name] for machine in pooled.machines)
     assert 0 < pools[0] <= pools[-1] <= 2 * pools[NODES // 2]
 
 
@@ -117,5 +117,5 @@ def test_a_busy_node_sends_its_hub_one_batch_a_turn_and_just_in_time():
         await asyncio.gather(*(relays.send(machine, tick * 0.19) for machine in relays.machines for tick in range(45)))
 
     relays = run(busy)
-    assert relays.total("Pool") <= 20 * NODES  # there are 18 turns
+    assert relays.total("Gather") <= 20 * NODES  # there are 18 turns
     assert max(relays.waits_s[-10 * NODES :]) < 0.75  # a turn and a half, once every node has been a hub

@@ -29,7 +29,7 @@ def owner(monkeypatch):
         monkeypatch.setattr(tallies, "memory_limit", lambda: memory)
         page = replace(Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None), level=3)
         calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""})
-        kept = tallies.Tallies(
+        kept = tallies.SlotTallies(
             calendar, SimpleNamespace(known=dict(enumerate(known))), None, lambda: now[0], lambda _: stored[0]
         )
 

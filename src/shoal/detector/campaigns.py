@@ -10,7 +10,7 @@ from shoal.collectives.team import Team
 from shoal.detector.confirm.choose import campaigns_of, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
-from shoal.detector.confirm.match import Matcher, Matches
+from shoal.detector.confirm.match import MatchedMessages, Matcher
 from shoal.detector.confirm.profile import FEWEST_MEMBERS, Profile
 from shoal.detector.confirm.rounds import confirm
 from shoal.detector.confirm.signature import Signature, Signatures
@@ -37,7 +37,7 @@ class Judged(NamedTuple):
     """A verdict on every candidate, this seat's acts in them, and the fit of the model that proposed them."""
 
     verdicts: list[Verdict]
-    matches: Matches
+    matches: MatchedMessages
     fit: float
 
 
@@ -48,15 +48,15 @@ class Campaigns:
         self.index, self.rhythms = index, Rhythms(index)
         self._matcher, self._counter, self._judge = Matcher(index, talk), Counter(index, entries), model
 
-    def match(self, signatures: Signatures) -> Matches:
+    def match(self, signatures: Signatures) -> MatchedMessages:
         by_words, by_ticks = np.flatnonzero(~signatures.by_ticks), np.flatnonzero(signatures.by_ticks)
         worded = self._matcher.match(signatures.take(by_words))
         timed = self.rhythms.match(
             signatures.take(by_ticks), self._free(worded, (signatures.timed & (signatures.fewest_acts > 1))[by_words])
         )
-        return Matches.joined([(by_words, worded), (by_ticks, timed)])
+        return MatchedMessages.joined([(by_words, worded), (by_ticks, timed)])
 
-    def _free(self, worded: Matches, keeps_time: Array) -> Array:
+    def _free(self, worded: MatchedMessages, keeps_time: Array) -> Array:
         """The users whose moments no script explains."""
         user = self.index.user[worded.message]
         starts, acts = runs(worded.candidate << 32 | user)
@@ -64,7 +64,7 @@ class Campaigns:
         free[user[starts[(acts >= FEWEST_WAVES - 1) & keeps_time[worded.candidate[starts]]]]] = False
         return free
 
-    def count(self, matches: Matches, signatures: Signatures, *, judging: bool) -> Tallies:
+    def count(self, matches: MatchedMessages, signatures: Signatures, *, judging: bool) -> Tallies:
         tallies = self._counter.count(matches, signatures, judging=judging)
         if judging:
             return tallies
@@ -129,7 +129,7 @@ def _nearness(verdict: Verdict) -> tuple[float, float]:
     return max(verdict.probability, NEGLIGIBLE), verdict.score / verdict.size
 
 
-def campaigns(verdicts: list[Verdict], matches: Matches, threshold: float) -> tuple[list[Found], list[Found]]:
+def campaigns(verdicts: list[Verdict], matches: MatchedMessages, threshold: float) -> tuple[list[Found], list[Found]]:
     """The groups, and the rejected candidates that someone is likeliest to ask about."""
     accepted = campaigns_of([one for one in verdicts if one.probability >= threshold])
     doubted = sorted((one for one in verdicts if one.probability < threshold), key=_nearness, reverse=True)

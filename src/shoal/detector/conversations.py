@@ -13,7 +13,7 @@ from shoal.collectives.team import Team
 from shoal.detector.confirm.choose import best_first, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import key_of
-from shoal.detector.confirm.match import Matches, fixed
+from shoal.detector.confirm.match import MatchedMessages, fixed
 from shoal.detector.confirm.profile import COSTLY_WORDS, RAREST, WORD_COST, Profile
 from shoal.detector.confirm.rounds import confirm
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
@@ -55,12 +55,12 @@ class _Conversations:
         )
         return [signature] if len(profile.words) else []
 
-    def match(self, signatures: Signatures) -> Matches:
+    def match(self, signatures: Signatures) -> MatchedMessages:
         each = [
             self._match(signatures.words[at], signatures.weights[at, 0], base, least)
             for at, base, least in zip(signatures.each_words(), signatures.base, signatures.least_evidence, strict=True)
         ]
-        return Matches.of([acts for acts, _ in each], [evidence for _, evidence in each])
+        return MatchedMessages.of([acts for acts, _ in each], [evidence for _, evidence in each])
 
     def _match(self, words: Array, weights: Array, base: float, least: float) -> tuple[Array, int]:
         index, users = self.index, len(self.index.activity)

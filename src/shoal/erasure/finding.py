@@ -12,7 +12,7 @@ from shoal.casework.names import all_retained
 from shoal.casework.nicks import Nicks
 from shoal.casework.search import Term
 from shoal.casework.sightings import Sightings
-from shoal.erasure.holders import Holders, Identity, Utterance
+from shoal.erasure.holders import Identity, NameHolders, Utterance
 from shoal.identity.names import as_shown, founding_name, held_until
 from shoal.records.record import Alias, decode_message, fold, stable_hash, stable_hashes
 from shoal.runtime.tasks import together
@@ -36,16 +36,16 @@ class _Survey:
         self._calendar, self._excerpts, self._scope = calendar, excerpts, all_retained(calendar.page)
         self._aliases, self._said, self._asked = set[Alias](), set[Utterance](), set[str]()
 
-    async def including(self, names: set[str]) -> Holders:
+    async def including(self, names: set[str]) -> NameHolders:
         """And every name that their aliases lead to."""
         while further := names - self._asked:
             await self._read(further)
             self._asked |= further
             names = {alias.same_as for alias in self._aliases if alias.user in self._asked}
         life = self._calendar.settings.alias_life
-        return await asyncio.to_thread(Holders, list(self._aliases), list(self._said), life, self._scope.since)
+        return await asyncio.to_thread(NameHolders, list(self._aliases), list(self._said), life, self._scope.since)
 
-    async def all_of(self, who: Identity) -> Holders:
+    async def all_of(self, who: Identity) -> NameHolders:
         holders = await self.including({who.name})
         while not (names := holders.names_of(who)) <= self._asked:
             holders = await self.including(names)
@@ -118,7 +118,7 @@ class Finder:
                 return {} if name in members else members
 
 
-def _only(people: dict[Identity, float], holders: Holders, is_nick: bool = False) -> Identity | None:
+def _only(people: dict[Identity, float], holders: NameHolders, is_nick: bool = False) -> Identity | None:
     if len(people) < 2:
         return next(iter(people), None)
     described: Iterable[str] = (

@@ -15,7 +15,7 @@ from shoal.windows.erasures import STEPS, Erased
 PATIENCE_S = 2.0
 
 
-class Follower:
+class ErasureFollower:
     """`step` is the last that this node has followed, and `file` has that of the last erasure that left its disk."""
 
     def __init__(

@@ -31,7 +31,7 @@ class Identity(NamedTuple):
     until: float
 
 
-class Holders:
+class NameHolders:
     """It needs every alias of the names that it is asked about, and of the names that those lead to."""
 
     def __init__(self, aliases: Sequence[Alias], said: Sequence[Utterance], life: Lifetime, since: float) -> None:

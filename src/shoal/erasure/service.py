@@ -10,7 +10,7 @@ import msgspec
 from shoal.access.audit import Audit
 from shoal.casework.service import Casework
 from shoal.erasure.finding import Finder
-from shoal.erasure.following import Follower
+from shoal.erasure.following import ErasureFollower
 from shoal.erasure.rewriting import Rewriter
 from shoal.erasure.steps import Steps
 from shoal.ledger.calls import MOST_BYTES
@@ -52,7 +52,9 @@ class Eraser:
         self._refresher, self._casework = refresher, casework
         self._finder = Finder(calendar, casework.excerpts, casework.nicks, casework.history, casework.sightings)
         self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger)
-        self.follower = Follower(name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk)
+        self.follower = ErasureFollower(
+            name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk
+        )
         stored = keeper.objects, keeper.seals, keeper.sealer, keeper.repair.catalogs
         rewriter = Rewriter(calendar, ledger, network, *stored, refresher.pool, lambda: keeper.is_refreshing)
         self.handlers: Handlers = rewriter.handlers | self.follower.handlers

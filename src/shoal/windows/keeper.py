@@ -18,7 +18,7 @@ from shoal.windows.save.intake import Intake
 from shoal.windows.save.live import LiveRelays
 from shoal.windows.save.owner import Owner
 from shoal.windows.save.routing import Router
-from shoal.windows.save.tallies import Tallies
+from shoal.windows.save.tallies import SlotTallies
 from shoal.windows.seal.open_windows import OpenWindows
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seals
@@ -52,7 +52,7 @@ class Keeper:
         self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.checked_now)
         self.live_relays = LiveRelays(self.liveness.now)
         self.sealer = Sealer(me.name, calendar, network, disk, self.seals, self.objects)
-        tallies = Tallies(calendar, self.seals, self.objects, self.liveness.now, self.sealer.late_bytes_stored)
+        tallies = SlotTallies(calendar, self.seals, self.objects, self.liveness.now, self.sealer.late_bytes_stored)
         self.owner = Owner(calendar, network, tallies, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
         self.intake = Intake(calendar, self.router, self.liveness.now)

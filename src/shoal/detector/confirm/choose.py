@@ -10,7 +10,7 @@ from scipy.sparse.csgraph import connected_components
 
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges
-from shoal.detector.confirm.match import Matches
+from shoal.detector.confirm.match import MatchedMessages
 from shoal.detector.confirm.profile import MINORITY, MOST
 from shoal.detector.confirm.verdict import FEWEST_ON_ROUTE, SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
 from shoal.detector.index.tokens import is_address
@@ -169,7 +169,7 @@ def _by_playbook(groups: Sequence[Verdict]) -> Iterator[list[int]]:
                 yield [place[other], at]
 
 
-def found(parts: Sequence[Verdict], matches: Matches) -> Found:
+def found(parts: Sequence[Verdict], matches: MatchedMessages) -> Found:
     """The first part speaks for the whole."""
     words = np.concatenate([part.words[: max(SHOWN_WORDS // len(parts), 1)] for part in parts])
     rooms = np.concatenate([part.rooms for part in parts])

@@ -8,7 +8,7 @@ import scipy.sparse
 from shoal.arrays import Array
 from shoal.arrays.runs import counts_of, distinct, firsts, ranges, runs
 from shoal.detector.confirm.manner import Manner, site_of
-from shoal.detector.confirm.match import FIXED_POINT, Matches, id_of
+from shoal.detector.confirm.match import FIXED_POINT, MatchedMessages, id_of
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
 from shoal.detector.confirm.tally import (
     MOST_ACTS,
@@ -43,7 +43,7 @@ class Counter:
         self._lead_user = (said >> np.uint64(WORD_BITS)).astype(np.int32)
         self._lead_word = said & np.uint64((1 << WORD_BITS) - 1)
 
-    def count(self, matches: Matches, signatures: Signatures, *, judging: bool) -> Tallies:
+    def count(self, matches: MatchedMessages, signatures: Signatures, *, judging: bool) -> Tallies:
         """Leads serve only learning. Manner, history, rooms, stops, overlaps and sites serve only judging."""
         index = self._index
         shares = 2.0 ** -np.floor(np.log2(np.maximum(1, signatures.size / SAMPLED_MEMBERS)))
@@ -79,7 +79,7 @@ class Counter:
             self._traits(candidate, message, starts, tokens, signatures),
         )
 
-    def _numbers(self, matches: Matches, of_sample: list[Array]) -> Rows:
+    def _numbers(self, matches: MatchedMessages, of_sample: list[Array]) -> Rows:
         """The `Sums`, the `Manner`, the `Surroundings`, and members by acts, members by bin and acts by bin."""
         index, candidates, (candidate, message) = self._index, len(matches.evidence), matches[:2]
         user, bin_ = index.user[message], index.bin[message]
@@ -155,7 +155,7 @@ class Counter:
         new_member[order] = firsts(candidate[order]) | firsts(text[order]) | firsts(user[order])
         return rows_of(candidate, text, [np.ones(len(text), bool), new_member, index.copied[message]])
 
-    def _overlaps(self, matches: Matches) -> Rows:
+    def _overlaps(self, matches: MatchedMessages) -> Rows:
         pairs = distinct(matches.candidate << 32 | self._index.user[matches.message])
         entries = np.ones(len(pairs), np.int32), np.divmod(pairs, 1 << 32)
         belongs = scipy.sparse.csr_array(entries, shape=(len(matches.evidence), len(self._index.activity)))

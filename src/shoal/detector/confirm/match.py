@@ -30,7 +30,7 @@ _SLACK = 1e-4
 _MESSAGE = np.dtype([("sum", "i8"), ("to_beat", "f4"), ("length", "u2"), ("bin", "u1")], align=True)
 
 
-class Matches(NamedTuple):
+class MatchedMessages(NamedTuple):
     """The members' acts, in order of `candidate` and `message`. The other columns have a row for each candidate.
 
     `evidence` is the members', in fixed point. `others` acted but are not members, the `fringe` of those nearly are,
@@ -45,7 +45,7 @@ class Matches(NamedTuple):
     singles: Array
 
     @classmethod
-    def of(cls, acts: Sequence[Array], evidence: Sequence[int] | None = None) -> "Matches":
+    def of(cls, acts: Sequence[Array], evidence: Sequence[int] | None = None) -> "MatchedMessages":
         """From each candidate's acts."""
         nobody = np.zeros(len(acts), np.int64)
         candidate = np.repeat(np.arange(len(acts)), [len(one) for one in acts])
@@ -53,7 +53,7 @@ class Matches(NamedTuple):
         return cls(candidate, np.concatenate([nobody[:0], *acts]), nats, nobody, nobody, nobody)
 
     @classmethod
-    def joined(cls, parts: Sequence[tuple[Array, "Matches"]]) -> "Matches":
+    def joined(cls, parts: Sequence[tuple[Array, "MatchedMessages"]]) -> "MatchedMessages":
         """Each part comes with the numbers of its candidates in the whole."""
         candidate = np.concatenate([numbers[part.candidate] for numbers, part in parts])
         order, rows = np.argsort(candidate, kind="stable"), np.argsort(np.concatenate([one for one, _ in parts]))
@@ -88,16 +88,16 @@ class Matcher:
         user_starts = np.cumulative_sum(index.activity, dtype=np.int64, include_initial=True)
         self._seat = index.tokens, talk, messages, index.user, user_starts, dilution
 
-    def match(self, signatures: Signatures) -> Matches:
+    def match(self, signatures: Signatures) -> MatchedMessages:
         if not len(signatures.key):
-            return Matches.of([])
+            return MatchedMessages.of([])
         spans, starts = np.column_stack(self._index.spans(signatures.words)), signatures.starts
         cuts = runs(np.cumsum(np.add.reduceat(spans[:, 1], starts)) // TOKENS_AT_ONCE)[0][1:]
         parts = []
         for batch, own in zip(np.split(np.arange(len(starts)), cuts), np.split(spans, starts[cuts]), strict=True):
             some = signatures.take(batch)
             parts.append((batch, _members(self._index, some, *self.odds(some, own))))
-        return Matches.joined(parts)
+        return MatchedMessages.joined(parts)
 
     def odds(self, signatures: Signatures, spans: Array) -> tuple[Array, Array, Array]:
         """The candidates and messages whose words favour the signature, in order, and their log odds. Most users with
@@ -121,7 +121,7 @@ class Matcher:
         return keys[:found] >> 32, keys[:found] & 0xFFFFFFFF, odds[:found]
 
 
-def _members(index: Index, signatures: Signatures, candidate: Array, message: Array, odds: Array) -> Matches:
+def _members(index: Index, signatures: Signatures, candidate: Array, message: Array, odds: Array) -> MatchedMessages:
     user, rates = index.user[message], signatures.rates.astype(np.float64)
     starts, lengths = runs(candidate << 32 | user)
     of, expected = candidate[starts], rates.sum(1)
@@ -145,4 +145,6 @@ def _members(index: Index, signatures: Signatures, candidate: Array, message: Ar
     fringe = others & (2 * acts >= fewest) & (evidence > 0)
     kept = np.flatnonzero(is_act * np.repeat(member, lengths))
     totals = (fixed(evidence) * member, others, fringe, others & single)
-    return Matches(candidate[kept], message[kept], *(np.bincount(of, one, len(rates)).astype(int) for one in totals))
+    return MatchedMessages(
+        candidate[kept], message[kept], *(np.bincount(of, one, len(rates)).astype(int) for one in totals)
+    )

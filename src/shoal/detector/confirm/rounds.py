@@ -11,7 +11,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.collectives.team import Team, add
 from shoal.detector.confirm import tally
-from shoal.detector.confirm.match import Matches
+from shoal.detector.confirm.match import MatchedMessages
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.confirm.tally import Tallies, Tally
 from shoal.detector.confirm.verdict import Verdict, as_columns, from_columns
@@ -30,8 +30,8 @@ class Model(Protocol):
 
     @property
     def index(self) -> Index: ...
-    def match(self, signatures: Signatures) -> Matches: ...
-    def count(self, matches: Matches, signatures: Signatures, *, judging: bool) -> Tallies: ...
+    def match(self, signatures: Signatures) -> MatchedMessages: ...
+    def count(self, matches: MatchedMessages, signatures: Signatures, *, judging: bool) -> Tallies: ...
     def signatures(self, counts: Tally, rounds_left: int) -> list[Signature]: ...
     def verdicts(self, tallies: list[Tally]) -> list[Verdict]: ...
 
@@ -46,12 +46,14 @@ class Rider(NamedTuple):
 NO_RIDER = Rider(np.zeros((0, 0), np.int32), lambda _: [])
 
 
-def confirm(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER) -> tuple[list[Verdict], Matches]:
+def confirm(
+    model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER
+) -> tuple[list[Verdict], MatchedMessages]:
     """A verdict on each candidate that lasted, and this seat's acts. Only its judge has a rejection's features."""
     bins = len(model.index.bins)
     nothing = np.zeros(0, np.uint64), np.zeros((0, 2)), np.zeros(bins), no_leaning(bins)
     signatures = Signatures.of([Signature(*nothing, key=0, size=int(s.size), least_evidence=0) for s in seeds], bins)
-    matches = Matches.of([seed.messages for seed in seeds])
+    matches = MatchedMessages.of([seed.messages for seed in seeds])
     for rounds_left in reversed(range(ROUNDS)):
         signatures = _learned(model, matches, signatures, rounds_left, rider, team)
         matches, rider = model.match(signatures), NO_RIDER
@@ -68,7 +70,7 @@ def confirm(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER
 
 
 def _learned(
-    model: Model, matches: Matches, signatures: Signatures, rounds_left: int, rider: Rider, team: Team
+    model: Model, matches: MatchedMessages, signatures: Signatures, rounds_left: int, rider: Rider, team: Team
 ) -> Signatures:
     def learn(each: list[Tally], ridden: Array) -> Signatures:
         learned = [signature for one in each for signature in model.signatures(one, rounds_left)]

@@ -14,7 +14,7 @@ from shoal.arrays.runs import distinct, firsts, ranges
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.counter import MOMENT_COUNTS
 from shoal.detector.confirm.learn import FEWEST_SAYERS, key_of
-from shoal.detector.confirm.match import Matches, fixed
+from shoal.detector.confirm.match import MatchedMessages, fixed
 from shoal.detector.confirm.profile import LEAST_SUPPORT, RAREST
 from shoal.detector.confirm.rounds import NO_RIDER, Rider
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
@@ -102,13 +102,13 @@ class Rhythms:
             by_ticks=True,
         )
 
-    def match(self, signatures: Signatures, free: Array) -> Matches:
+    def match(self, signatures: Signatures, free: Array) -> MatchedMessages:
         """Only `free` users can be members."""
         each = [
             self._match(signatures.words[at].astype(np.int64), signatures.weights[at].astype(float), least, free)
             for at, least in zip(signatures.each_words(), signatures.least_evidence.tolist(), strict=True)
         ]
-        return Matches.of([acts for acts, _ in each], [evidence for _, evidence in each])
+        return MatchedMessages.of([acts for acts, _ in each], [evidence for _, evidence in each])
 
     def _match(self, ticks: Array, weights: Array, least: float, free: Array) -> tuple[Array, int]:
         """A member speaks once in a wave or stays away, so a missed wave counts against them and a tick does not."""
@@ -131,7 +131,7 @@ class Rhythms:
         said = self._messages(users[member])
         return said[np.isin(self._tick[said], ticks)], int(evidence[member].sum())
 
-    def count(self, matches: Matches, candidates: Array) -> Rows:
+    def count(self, matches: MatchedMessages, candidates: Array) -> Rows:
         """For each of these candidates and each tick: the members' messages, the members, and everyone's messages."""
         if not len(candidates):
             return no_rows(MOMENT_COUNTS)

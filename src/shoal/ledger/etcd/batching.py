@@ -21,7 +21,7 @@ class _Queued(NamedTuple, Generic[Q, A]):
     at: float
 
 
-class Batcher(Generic[Q, A]):
+class CallBatcher(Generic[Q, A]):
     """Sends up to `at_once` batches of up to `size` requests. `send` gives one answer for each, or fails in its time.
 
     A request may queue for as long as batches are being answered. It fails in the queue only when etcd has answered

@@ -48,7 +48,7 @@ class Header(msgspec.Struct):
     revision: int
 
 
-class Found(msgspec.Struct):
+class RangeAnswer(msgspec.Struct):
     kvs: list[KeyValue] = []
     more: bool = False
 
@@ -56,10 +56,10 @@ class Found(msgspec.Struct):
 class Response(msgspec.Struct):
     """To one request of a transaction."""
 
-    response_range: Found = msgspec.field(default_factory=Found)
+    response_range: RangeAnswer = msgspec.field(default_factory=RangeAnswer)
 
 
-class Answer(Found, kw_only=True):
+class Answer(RangeAnswer, kw_only=True):
     header: Header
     succeeded: bool = False
     responses: list[Response] = []

@@ -14,8 +14,8 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.ledger.calls import MOST_KEYS, writes_of
-from shoal.ledger.etcd.batching import Batcher
-from shoal.ledger.etcd.gateway import MOST_CALLS_A_MEMBER, RETRY_S, Answer, Found, Gateway, Json, KeyValue
+from shoal.ledger.etcd.batching import CallBatcher
+from shoal.ledger.etcd.gateway import MOST_CALLS_A_MEMBER, RETRY_S, Answer, Gateway, Json, KeyValue, RangeAnswer
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Entry
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
@@ -26,7 +26,7 @@ QUIET_S = 2.5  # a node's check of its tokens comes sooner, and serves for this 
 UNWANTED_S = 60.0
 
 
-class _Range(NamedTuple):
+class _KeyRange(NamedTuple):
     """Of keys, as of `revision`, or of now if that is 0."""
 
     start: str
@@ -51,9 +51,9 @@ class EtcdLedger:
         self._guard = guard or Guard()
         self._gateway = Gateway(endpoints, ssl_context, self._guard)
         self._followers: dict[str, Follower] = {}
-        self._reads = Batcher(self._read, MOST_KEYS, READS_AT_ONCE)
-        self._deletes = Batcher(self._delete, MOST_KEYS, 1)
-        self._swaps = Batcher(self._swap, 1, MOST_CALLS_A_MEMBER)
+        self._reads = CallBatcher(self._read, MOST_KEYS, READS_AT_ONCE)
+        self._deletes = CallBatcher(self._delete, MOST_KEYS, 1)
+        self._swaps = CallBatcher(self._swap, 1, MOST_CALLS_A_MEMBER)
 
     async def get(self, key: str) -> Entry | None:
         return (await self.scan(key, key + "\0")).get(key)
@@ -103,7 +103,7 @@ class EtcdLedger:
         await asyncio.gather(*(follower.task for follower in self._followers.values()), return_exceptions=True)
         await self._gateway.close()
 
-    async def _read(self, ranges: list[_Range]) -> list[tuple[Found, int]]:
+    async def _read(self, ranges: list[_KeyRange]) -> list[tuple[RangeAnswer, int]]:
         """Each range's first page, and the ledger's revision. A full etcd refuses transactions, but no plain read."""
         distinct = list(dict.fromkeys(ranges))
         limit = max(PAGE // max(sum(not each.is_one_key for each in distinct), 1), 1)
@@ -117,7 +117,7 @@ class EtcdLedger:
         answers = {each: await self._gateway.read(request) for each, request in requests.items()}
         return [(answers[each], answers[each].header.revision) for each in ranges]
 
-    async def _delete(self, ranges: list[_Range]) -> list[None]:
+    async def _delete(self, ranges: list[_KeyRange]) -> list[None]:
         """A full etcd refuses transactions, but no plain delete."""
         if ranges[1:]:
             with suppress(LedgerFull):
@@ -221,7 +221,7 @@ def _entry(pair: KeyValue) -> Entry:
     return Entry(pair.value, pair.mod_revision)
 
 
-def _range(start: str, stop: str, revision: int = 0) -> _Range | None:
+def _range(start: str, stop: str, revision: int = 0) -> _KeyRange | None:
     """None when it is empty. To etcd, an empty key is an error and an end of "" or "\\0" has another meaning."""
     start = start or "\0"
-    return _Range(start, stop, revision) if start < stop else None
+    return _KeyRange(start, stop, revision) if start < stop else None

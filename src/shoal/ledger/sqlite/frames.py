@@ -10,7 +10,7 @@ class LedgerCall(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """Answered with the MessagePack of what the ledger's method of the same name returns."""
 
 
-class Get(LedgerCall, frozen=True):
+class GetEntry(LedgerCall, frozen=True, tag="Get"):
     key: str
 
 
@@ -35,13 +35,13 @@ class DropHistory(LedgerCall, frozen=True):
 
 
 class Watch(LedgerCall, frozen=True):
-    """A Get that is held back until the key's revision is above `seen`, or for a while."""
+    """A GetEntry that is held back until the key's revision is above `seen`, or for a while."""
 
     key: str
     seen: int
 
 
-AnyCall = Get | Scan | Swap | Delete | DropHistory | Watch
+AnyCall = GetEntry | Scan | Swap | Delete | DropHistory | Watch
 Request = tuple[int, AnyCall]
 
 

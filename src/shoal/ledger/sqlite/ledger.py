@@ -16,7 +16,7 @@ from shoal.ledger.calls import DROP_HISTORY_S, TIMEOUT_S, writes_of
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Entry
 from shoal.ledger.sqlite import frames
-from shoal.ledger.sqlite.frames import AnyCall, Delete, DropHistory, Get, Reply, Scan, Swap, Watch
+from shoal.ledger.sqlite.frames import AnyCall, Delete, DropHistory, GetEntry, Reply, Scan, Swap, Watch
 from shoal.runtime.errors import LedgerUnavailable
 
 LONGEST_ADDRESS = 100
@@ -37,7 +37,7 @@ class SqliteLedger:
         self._closed = False
 
     async def get(self, key: str) -> Entry | None:
-        return ENTRY.decode(await self._call(Get(key)))
+        return ENTRY.decode(await self._call(GetEntry(key)))
 
     async def scan(self, start: str, stop: str) -> dict[str, Entry]:
         return ENTRIES.decode(await self._call(Scan(start, stop)))
@@ -98,7 +98,7 @@ class SqliteLedger:
                 try:
                     if not (self._line and self._line.open):
                         self._line = await Line.dial(frames.socket_path(self._path))
-                    await self._ask(self._line, Get("/"))
+                    await self._ask(self._line, GetEntry("/"))
                 except (FileNotFoundError, ConnectionError):
                     await self._start_server()
             return self._line

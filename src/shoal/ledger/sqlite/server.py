@@ -22,7 +22,7 @@ import msgspec
 
 from shoal.ledger.sqlite import frames
 from shoal.ledger.sqlite.database import Database
-from shoal.ledger.sqlite.frames import AnyCall, Delete, DropHistory, Get, Reply, Scan, Swap, Watch
+from shoal.ledger.sqlite.frames import AnyCall, Delete, DropHistory, GetEntry, Reply, Scan, Swap, Watch
 
 FIRST_CLIENT_S = 5.0
 WATCH_S = 60.0
@@ -39,7 +39,7 @@ class Server:
         self._path = path
         self._book: Database | None = None
         self._writes: dict[Asker, Swap | Delete] = {}
-        self._reads: dict[Asker, Get | Scan | DropHistory | Watch] = {}
+        self._reads: dict[Asker, GetEntry | Scan | DropHistory | Watch] = {}
         self._held: defaultdict[str, dict[Asker, Watch]] = defaultdict(dict)
         self._clients = 0
         self._deserted = asyncio.Event()
@@ -86,7 +86,7 @@ class Server:
         """Answers every held watch, so that those whose callers have gone do not pile up."""
         for key, watches in self._held.items():
             for asker in watches:
-                self._enqueue(asker, Get(key))
+                self._enqueue(asker, GetEntry(key))
         self._held.clear()
         asyncio.get_running_loop().call_later(WATCH_S, self._release_watches)
 
@@ -114,7 +114,7 @@ class Server:
         get = cache(book.get)
 
         @cache
-        def answer(call: Get | Scan | DropHistory | Watch) -> bytes:
+        def answer(call: GetEntry | Scan | DropHistory | Watch) -> bytes:
             if isinstance(call, DropHistory):
                 book.drop_history()
                 return b""

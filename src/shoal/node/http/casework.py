@@ -42,7 +42,7 @@ FORMATS: dict[str, tuple[str, Callable[[Report], bytes]]] = {
 routes = web.RouteTableDef()
 
 
-class Source(Filter, kw_only=True):
+class ResultAsked(Filter, kw_only=True):
     """A filter, and a version or a query of a range and maybe some rooms. With neither, the latest version.
 
     With `kept`, one group is read from a case that was kept with its verdict: that of this source, or else its newest.
@@ -79,16 +79,16 @@ class Source(Filter, kw_only=True):
         return Filter(**{name: getattr(self, name) for name in Filter.__struct_fields__})
 
 
-class ReportAsked(Source, kw_only=True):
+class ReportAsked(ResultAsked, kw_only=True):
     group: GroupId | None = None
     format: Literal["json", "csv", "graphml"] = "json"
 
 
-class CaseAsked(Source, kw_only=True):
+class CaseAsked(ResultAsked, kw_only=True):
     group: GroupId
 
 
-class VerdictAsked(Source, kw_only=True):
+class VerdictAsked(ResultAsked, kw_only=True):
     """The source is where the analyst saw the group. With none, it is the newest retained range that has the group.
 
     With `seen`, the call is refused unless that is still the `revision` of the group's verdicts.
@@ -108,7 +108,7 @@ class UndoAsked(msgspec.Struct, forbid_unknown_fields=True):
             raise ValueError("`revert` needs `seen`, or a repeat of the call would go back twice")
 
 
-class EvidenceAsked(Source, kw_only=True):
+class EvidenceAsked(ResultAsked, kw_only=True):
     group: GroupId
     member: Text | None = None
 
@@ -134,13 +134,13 @@ class LookUp(Paging):
         return Term("keyword", self.keyword) if self.keyword else Term("group", self.group or "")
 
 
-async def _result(request: web.Request, source: Source) -> Result:
+async def _result(request: web.Request, source: ResultAsked) -> Result:
     if span := source.range:
         return await parts_of(request).casework.query(*span.seconds, source.room or None, source.allow_missing)
     return msgspec.json.decode((await published(request, str(source.version or "latest"))).result, type=Result)
 
 
-async def _found(request: web.Request, source: Source, id: str) -> Found:
+async def _found(request: web.Request, source: ResultAsked, id: str) -> Found:
     result = await _result(request, source)
     id = await parts_of(request).casework.id_in(result, id)
     if (group := next((each for each in result.groups if each.id == id), None)) is None:
@@ -148,7 +148,7 @@ async def _found(request: web.Request, source: Source, id: str) -> Found:
     return result, group
 
 
-async def _of_one_group(request: web.Request, source: Source, id: str) -> Report:
+async def _of_one_group(request: web.Request, source: ResultAsked, id: str) -> Report:
     result, group = await _found(request, source, id)
     return await parts_of(request).casework.report(result, group.id)
 
@@ -159,12 +159,12 @@ def _shown(report: Report, id: str) -> Report:
     return report
 
 
-async def _kept(request: web.Request, source: Source, id: str) -> CaseFile | None:
+async def _kept(request: web.Request, source: ResultAsked, id: str) -> CaseFile | None:
     return await parts_of(request).casework.keeping.read(id, source.holds)
 
 
 async def _or_kept(
-    request: web.Request, source: Source, id: str, read: Callable[[], Awaitable[T]], *, from_anywhere: bool = False
+    request: web.Request, source: ResultAsked, id: str, read: Callable[[], Awaitable[T]], *, from_anywhere: bool = False
 ) -> T | CaseFile:
     """What `read` gives, or once that has expired, the case that was kept of the same source.
 

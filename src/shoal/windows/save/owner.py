@@ -15,7 +15,7 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.save.batching import Batcher, Fate, Parcels, Unsaved
 from shoal.windows.save.crew import Append
-from shoal.windows.save.tallies import Tallies
+from shoal.windows.save.tallies import SlotTallies
 from shoal.windows.settings import Window
 
 
@@ -25,7 +25,7 @@ class Save(Call[Unsaved]):
 
 
 class Owner:
-    def __init__(self, calendar: Calendar, network: Network, tallies: Tallies, gap_s: Callable[[], float]) -> None:
+    def __init__(self, calendar: Calendar, network: Network, tallies: SlotTallies, gap_s: Callable[[], float]) -> None:
         self.batcher = Batcher(self._save_batch, gap_s)
         self.handlers: Handlers = {Save: lambda call: self.batcher.submit(call.parcels)}
         self._calendar, self._network, self._tallies = calendar, network, tallies

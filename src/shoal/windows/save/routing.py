@@ -37,7 +37,7 @@ class Forward(Call[Unsaved]):
     parcels: Parcels
 
 
-class Pool(Call[Unsaved]):
+class Gather(Call[Unsaved]):
     """To the hub of the sender's row."""
 
     traffic = "ingest"
@@ -116,7 +116,7 @@ class Router:
         self._batchers = self.entering, passing, pooling, spreading
         self.handlers: Handlers = {
             Forward: lambda call: passing.submit(call.parcels),
-            Pool: lambda call: pooling.submit(call.parcels),
+            Gather: lambda call: pooling.submit(call.parcels),
             Spread: lambda call: spreading.submit(call.parcels),
         }
 
@@ -143,7 +143,7 @@ class Router:
             hub = self._calendar.placement().names[self._hub_seat(self._to_hub_s())]
             if hub not in self._calendar.page.avoided:
                 with contextlib.suppress(Unavailable):
-                    return await self._network.call(hub, Pool(parcels))
+                    return await self._network.call(hub, Gather(parcels))
         return await self._to_corners.send(parcels)
 
     async def _spread(self, parcels: Parcels) -> Unsaved:

@@ -34,7 +34,7 @@ LAST_WINDOW_BYTES_A_SECOND, LEAST_LAST_WINDOW_BYTES = 2 << 20, 32 << 20
 LEFT_TO_THE_CLOSE_BYTES = 2 << 20
 
 
-class Tally:
+class SlotTally:
     """One window's knowledge of one slot."""
 
     def __init__(self, slot: int, quota: Quota) -> None:
@@ -78,13 +78,13 @@ class Tally:
 
 class _OpenWindow:
     def __init__(self) -> None:
-        self.tallies: dict[int, Tally] = {}
+        self.tallies: dict[int, SlotTally] = {}
         self.backlog_bytes = self.late_bytes = self.alias_bytes = 0
         self.sealed = defaultdict[int, list[Source]](list)  # by the slots that they have records of
         self.slots_seen, self.seals_seen = set[int](), 0
 
 
-class Tallies:
+class SlotTallies:
     def __init__(
         self,
         calendar: Calendar,
@@ -99,7 +99,7 @@ class Tallies:
         self._memory, self._bytes, self._closed = memory_limit(), 0, calendar.page.closed
         self._one_at_a_time = asyncio.Lock()
 
-    async def admit(self, window: Window, records: bytes) -> tuple[dict[Tally, bytes], dict[int, Limit]]:
+    async def admit(self, window: Window, records: bytes) -> tuple[dict[SlotTally, bytes], dict[int, Limit]]:
         """The records that the crew must be sent, each under the tally to add it to then; and the refused accounts."""
         self._forget()
         state, settings = self._windows[window], self._calendar.settings
@@ -108,7 +108,7 @@ class Tallies:
             self._list_sealed(window, state)
             if behind := [tally for tally, blob in late.items() if self._is_worth_reading(state, tally, blob)]:
                 await asyncio.wait([spawn(self._read_sealed(state, behind))], timeout=READ_WAIT_S)
-        fresh, refused, is_full = dict[Tally, bytes](), dict[int, Limit](), self._is_full(window, state)
+        fresh, refused, is_full = dict[SlotTally, bytes](), dict[int, Limit](), self._is_full(window, state)
         has_alias_room = self._has_alias_room(window, state)
         for tally, blob in offers.items():
             is_backlog, before, aliases_before = tally.slot < window.slot - 1, tally.nbytes, tally.alias_bytes
@@ -124,10 +124,10 @@ class Tallies:
     def _lanes_a_node(self) -> int:
         return -(-self._calendar.settings.lanes // len(self._calendar.urls))
 
-    def _tally(self, state: _OpenWindow, slot: int) -> Tally:
+    def _tally(self, state: _OpenWindow, slot: int) -> SlotTally:
         if slot not in state.tallies:
             most_of_lane = int(self._memory * SLOT_SHARE / self._lanes_a_node())
-            state.tallies[slot] = Tally(slot, Quota(name_bytes(self._calendar.settings), most_of_lane))
+            state.tallies[slot] = SlotTally(slot, Quota(name_bytes(self._calendar.settings), most_of_lane))
         return state.tallies[slot]
 
     def _has_alias_room(self, window: Window, state: _OpenWindow) -> bool:
@@ -179,14 +179,14 @@ class Tallies:
                     for own in range(source.first, source.last + 1) if source.within is None else ():
                         state.sealed[own].append(source)
 
-    def _is_worth_reading(self, state: _OpenWindow, tally: Tally, offered: bytes) -> bool:
+    def _is_worth_reading(self, state: _OpenWindow, tally: SlotTally, offered: bytes) -> bool:
         """A few stragglers come after every close, and must not cost a refresh the reading of a whole window."""
         if not (unread := state.sealed[tally.slot][tally.sources_read :]):
             return False
         tally.offered += blobs.count([offered])
         return sum(source.records for source in unread) <= CHEAP_RECORDS + READ_FOR_EACH_LATE * tally.offered
 
-    async def _read_sealed(self, state: _OpenWindow, tallies: Iterable[Tally]) -> None:
+    async def _read_sealed(self, state: _OpenWindow, tallies: Iterable[SlotTally]) -> None:
         """A sealed record is as safe as one that two members have confirmed, so its copies need no saving."""
         unread = [(tally, source) for tally in tallies for source in state.sealed[tally.slot][tally.sources_read :]]
         for tally, _ in unread:
