@@ -22,3 +22,27 @@ def test_an_analysis_that_hangs_ends_as_a_failed_period_and_the_next_goes_ahead(
         cluster.close_through(2 * END - START)
         after = cluster.latest(lambda result: result["from"] == END)
         assert (after["failure"], after["messages"]) == (None, 1)
+
+
+HANG_ONCE = """
+import os, threading, shoal.refresh.lead.attempts as attempts, shoal.refresh.work.seat as seat
+
+def examine(*given, examine=seat.examine):
+    if given[3].is_root and not os.path.exists(mark := os.path.dirname(__file__) + "/hung"):
+        os.mkdir(mark)
+        threading.Event().wait()
+    return examine(*given)
+
+seat.examine, patience_s = examine, iter([2, 300])
+attempts.patience_s = lambda job, settings: next(patience_s)
+"""
+
+
+def test_one_process_that_hangs_fails_no_range(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(HANG_ONCE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    with rig(3, clock=START) as cluster:
+        saved = cluster.save(chatter(20))["saved"]
+        cluster.close_through(END)
+        result = cluster.latest()
+        assert (result["failure"], result["messages"], result["cost"]["attempts"]) == (None, saved, 2)

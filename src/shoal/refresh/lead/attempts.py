@@ -9,7 +9,6 @@ import itertools
 import logging
 import math
 import time
-from typing import NoReturn
 
 from msgspec.structs import replace
 
@@ -34,10 +33,10 @@ log = logging.getLogger(__name__)
 
 
 def patience_s(job: Job, settings: Settings) -> float:
-    """Half a period, so that the next is not held up. A query gets that for each horizon in its range."""
+    """An attempt gets a quarter of a period, so the next is not held up. A query gets that for each horizon."""
     timing = settings.at(job.question.end)
     horizons = (job.question.end - job.question.start) / timing.horizon_s
-    return max(timing.every_s / 2, LEAST_PATIENCE_S) * max(horizons, 1)
+    return max(timing.every_s / 4, LEAST_PATIENCE_S) * max(horizons, 1)
 
 
 class Attempts:
@@ -66,7 +65,8 @@ class Attempts:
                     result.cost = replace(result.cost, lead=name, attempts=number)
                 return result
             end = moment(job.question.end)
-            log.warning("%s dropped out of attempt %d at the range that ends at %s.", outcome.dropped, number, end)
+            why = outcome.error or f"{outcome.dropped} dropped out"
+            log.warning("Attempt %d at the range that ends at %s has ended, because %s.", number, end, why)
             if outcome.error and (errors := errors + 1) == MOST_ERRORS:
                 raise CannotAnalyse(outcome.error)
             if outcome.dropped == name and not outcome.error:
@@ -82,13 +82,13 @@ class Attempts:
         work = self._network.call(self._name, Work(plan, Route.from_root(plan.hosts, plan.root).seats))
         return await first_value(work, self._time_limit(plan.job), *([self._straggler(plan)] if is_first else []))
 
-    async def _time_limit(self, job: Job) -> NoReturn:
+    async def _time_limit(self, job: Job) -> Outcome:
         """It counts from the close, in this node's own ticks, so that neither a pause nor a lost ledger uses it up."""
         calendar = self._calendar
         await calendar.until_closed(job.read_through)
         for _ in range(math.ceil(limit_s := patience_s(job, calendar.settings))):
             await asyncio.sleep(1)
-        raise CannotAnalyse(f"the analysis did not end within {limit_s:.0f} s")
+        return Outcome(dropped=self._name, error=f"the analysis did not end within {limit_s:.0f} s")
 
     async def _straggler(self, plan: Plan) -> Outcome:
         """Waits until a host other than the lead is no longer well."""

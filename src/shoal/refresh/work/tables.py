@@ -7,6 +7,8 @@ from functools import partial
 from typing import NamedTuple, Protocol, TypeVar
 
 from shoal.native import blobs
+from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
+from shoal.refresh.work.cores import cores_for
 from shoal.refresh.work.prepared import Prepared, prepare
 from shoal.refresh.work.reading import look_back_retained
 from shoal.refresh.work.region import Planner
@@ -25,6 +27,7 @@ from shoal.windows.store.objects import Objects
 QUERY_SLACK = 4  # times what the analysis needs, since a node has other work
 QUERY_BYTES_A_RECORD = QUERY_SLACK * ROW_BYTES
 MOST_QUERY_RECORDS = memory_limit() // QUERY_BYTES_A_RECORD
+SHARD_SLACK = 2  # tables are cut for more cores than they should get, since cutting them again costs far more
 MOST_KEPT_BYTES = memory_limit() // 2
 
 
@@ -108,7 +111,8 @@ class Tables:
         self._cores_asked = max(self._cores_asked, cores)
         if (ready := self._kept(source)) and len(ready.shards) >= cores and ready.has_words >= with_words:
             return ready
-        shards = max(self._planner.own_cores(), self._cores_asked)
+        slots = self._calendar.page.timing.horizon_s // self._calendar.settings.window_s
+        shards = max(cores_for(SHARD_SLACK * source.records * slots, self._planner.own_cores()), self._cores_asked)
         return await self._making.run(
             (source.key, shards, with_words), partial(self._make, source, shards, niceness, with_words)
         )
@@ -143,8 +147,9 @@ class Tables:
         self._ready = {at: kept for at, kept in ready if all(each.digest in digests for each in kept.source.objects)}
 
     def _oldest_kept(self) -> int:
+        """A refresh that is running a little late must still find its tables."""
         page = self._calendar.page
-        return page.closed + 1 - 2 * page.timing.horizon_s // page.settings.window_s
+        return page.closed + 1 - (2 * page.timing.horizon_s + CATCH_UP_AFTER_S) // page.settings.window_s
 
     async def keep_ready(self) -> None:
         while True:

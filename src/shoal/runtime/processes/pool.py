@@ -22,6 +22,7 @@ T = TypeVar("T")
 
 KERNEL_COUNTS = Path("/proc/vmstat")
 SAMPLE_EVERY_S = 0.5
+MOST_SPARES, MOST_SPARE_BYTES = 3, 96 << 20  # over half of that is still shared with the forker
 
 
 class Correspondent(NamedTuple):
@@ -126,8 +127,8 @@ def _why_ended(status: int | None, was_short_of_memory: bool) -> Exception:
 class Pool:
     """A task that is cancelled has its process killed, so it stops at once, even in an endless loop."""
 
-    def __init__(self, forker: Forker, most_idle: Callable[[], int]) -> None:
-        self._forker, self._most_idle = forker, most_idle
+    def __init__(self, forker: Forker, cores: Callable[[], int]) -> None:
+        self._forker, self._cores = forker, cores
         self._idle: list[_Child] = []
         self._busy: set[_Child] = set()
         self._sampling, self._peak_bytes = Once[None, None](), 0
@@ -182,9 +183,16 @@ class Pool:
         finally:
             self._busy.remove(child)
         self._idle.append(child)
-        while len(self._idle) > self._most_idle():
-            self._idle.pop(0).kill()
+        self._end_spares()
         return value
+
+    def _end_spares(self) -> None:
+        """A new child is slow at first, so a few more are kept than there are cores, if they hold little."""
+        spares = self._idle[: -self._cores()]
+        for place, child in enumerate(reversed(spares)):
+            if place >= MOST_SPARES or usage.private_bytes(child.pid) > MOST_SPARE_BYTES:
+                self._idle.remove(child)
+                child.kill()
 
     def _take(self) -> tuple[_Child, socket.socket | None]:
         """A new child comes with the socket that it is yet to be connected by."""

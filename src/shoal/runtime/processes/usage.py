@@ -22,12 +22,15 @@ def cpu_s(pids: Iterable[int]) -> float:
 
 def memory_bytes(pids: Iterable[int]) -> int:
     """This process's and theirs, with the files that they share counted once."""
-    total = psutil.Process().memory_info().rss + MemoryFile.bytes_in_all()
-    for pid in pids:
-        with contextlib.suppress(psutil.Error):
-            memory = psutil.Process(pid).memory_info()
-            total += memory.rss - getattr(memory, "shared", 0)
-    return int(total)
+    return int(psutil.Process().memory_info().rss) + MemoryFile.bytes_in_all() + sum(map(private_bytes, pids))
+
+
+def private_bytes(pid: int | None) -> int:
+    """Without the files that it maps. A process that has ended has none."""
+    with contextlib.suppress(psutil.Error):
+        memory = psutil.Process(pid).memory_info()
+        return int(memory.rss - getattr(memory, "shared", 0))
+    return 0
 
 
 def own_peak_bytes() -> int:
