@@ -1,6 +1,7 @@
 """A central run on several processes gives what it gives on one."""
 
 import os
+import time
 
 import numpy as np
 import pytest
@@ -89,6 +90,18 @@ def failing(how, team):
 def test_one_seat_that_fails_ends_the_run(tmp_path, how, error):
     with pytest.raises(error), workers.Workers(tmp_path) as started:
         on_seats(started, Lanes(2, 2), [how, how], 2, failing)
+
+
+class Unsendable:
+    def __reduce__(self):
+        time.sleep(0.2)  # so that the later seats fail while the pool is being stopped
+        raise TypeError("this cannot be pickled")
+
+
+@pytest.mark.timeout(120)
+def test_seats_that_cannot_be_given_their_work_end_the_run(tmp_path):
+    with pytest.raises(TypeError, match="pickled"), workers.Workers(tmp_path) as started:
+        on_seats(started, Lanes(3, 3), [Unsendable()] * 3, 3, failing)
 
 
 def test_shelved_records_come_back_whatever_blocks_they_span(tmp_path):

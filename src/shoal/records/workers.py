@@ -44,9 +44,12 @@ class Workers:
         self.stop()
 
     def stop(self) -> None:
-        """Ends the processes, and so frees their memory."""
+        """Ends the processes, and so frees their memory. The few jobs that still wait are run first.
+
+        With `cancel_futures`, the standard library's pool waits for ever for a job that then cannot be pickled.
+        """
         if self._pool:
-            self._pool.shutdown(cancel_futures=True)
+            self._pool.shutdown()
             self._pool = None
 
     def map(self, work: Callable[[T], R], items: Iterable[T], size_bytes: Callable[[T], int]) -> Iterator[R]:
