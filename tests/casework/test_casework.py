@@ -185,6 +185,19 @@ def test_a_look_up_finds_a_nick_or_an_alias_that_is_newer_than_the_group_also_in
         assert versions("nobody")[0] is None
 
 
+def test_a_look_up_follows_two_renames_of_one_instant_unless_the_name_between_had_a_holder():
+    def members(name):
+        return {match["member"] for match in read(cluster, "/v1/lookup", user=name)["matches"]}
+
+    with rig(3, clock=float(START)) as cluster:
+        run_two_periods(cluster)
+        renames = [("between", BOT), (BOT, BOT), ("last", "between"), ("between", "between")]
+        cluster.save([alias(name, END + 906, same_as) for name, same_as in renames])
+        assert members("last") == {BOT}
+        cluster.save([sighting("holder", END + 903, "between")])
+        assert members("last") == set()
+
+
 def test_a_look_up_is_whole_with_a_node_down_and_says_what_it_could_not_search_with_three():
     with rig(4, clock=float(START)) as cluster:
         run_two_periods(cluster)

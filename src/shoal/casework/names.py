@@ -1,16 +1,17 @@
 """Who is behind a name, by the saved aliases and nicks. A result knows only the names used in its own range."""
 
+import asyncio
 import math
 import sys
 from collections import defaultdict
 from collections.abc import Set
 from typing import NamedTuple
 
-from shoal.casework.excerpts import Excerpts, ReadNames
+from shoal.casework.excerpts import Excerpt, Excerpts, ReadNames
 from shoal.casework.nicks import Nicks
 from shoal.collectives.team import Team
-from shoal.identity.aliases import Aliases
-from shoal.records.record import Alias
+from shoal.identity.aliases import Aliases, Spoken, contested
+from shoal.records.record import Alias, decode_message
 from shoal.refresh.work.reading import Scope
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page
@@ -54,9 +55,10 @@ class Names:
         aliases, asked, further = list[Alias](), set[str](), set(names)
         while further:
             asked |= further
-            aliases += await self._aliases_of(further, scope)
+            aliases += [alias for excerpt in await self._read(further, scope) for alias in excerpt.aliases]
             further = {alias.same_as for alias in aliases} - asked
-        known, asked_about = Aliases(aliases, life), [each for each in aliases if each.user in names]
+        spoken = await self._spoken(contested(aliases), scope)
+        known, asked_about = Aliases(aliases, life, spoken), [each for each in aliases if each.user in names]
         holders = known.people([*asked_about, *known.retakings(end)], Team.solo())
         people = defaultdict[str, set[Person]](set)
         for alias in asked_about:
@@ -65,7 +67,13 @@ class Names:
                 people[alias.user].add(Person(shown, holder.name, *known.tenure(holder)))
         return people
 
-    async def _aliases_of(self, names: set[str], scope: Scope) -> list[Alias]:
+    async def _spoken(self, names: set[str], scope: Scope) -> Spoken:
+        """Whether a contested name spoke decides if one person passed through it, here as in a result."""
+        excerpts = await self._read(names, scope, with_messages=True)
+        messages = (decode_message(record) for excerpt in excerpts for record in excerpt.messages)
+        return await asyncio.to_thread(Spoken.of, scope.since, ((each.user, each.ts) for each in messages))
+
+    async def _read(self, names: set[str], scope: Scope, *, with_messages: bool = False) -> list[Excerpt]:
         by_lane = self._calendar.settings.names_by_lane(names, self._calendar.page.alias_floor)
-        calls = (ReadNames(lane, scope, [], some, with_messages=False) for lane, some in by_lane.items())
-        return [alias for excerpt in await together(map(self._excerpts.ask_crew, calls)) for alias in excerpt.aliases]
+        calls = (ReadNames(lane, scope, [], some, with_messages) for lane, some in by_lane.items())
+        return await together(map(self._excerpts.ask_crew, calls))

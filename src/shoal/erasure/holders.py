@@ -1,7 +1,6 @@
 """Who held each name when, by the rules that results follow. An erasure must spare a name's other holders. No I/O."""
 
 import math
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
@@ -35,11 +34,9 @@ class NameHolders:
     """It needs every alias of the names that it is asked about, and of the names that those lead to."""
 
     def __init__(self, aliases: Sequence[Alias], said: Sequence[Utterance], life: Lifetime, since: float) -> None:
-        times = defaultdict[str, list[float]](list)
-        for each in sorted(said):
-            times[each.name].append(each.ts)
-        self._aliases, self._said, self._times, self._life = aliases, said, times, life
-        self._known = known = Aliases(aliases, life, Spoken(since, times))
+        spoken = Spoken.of(since, ((each.name, each.ts) for each in said))
+        self._aliases, self._said, self._times, self._life = aliases, said, spoken.times, life
+        self._known = known = Aliases(aliases, life, spoken)
         self._given = [alias for alias in aliases if alias.user != alias.same_as]
         self._holders = known.people(self._given, Team.solo())
         self._in_effect = set(known.of_names(dict.fromkeys((alias.user for alias in aliases), 0)))

@@ -52,6 +52,13 @@ class Spoken(NamedTuple):
     since: float = math.inf
     times: Mapping[str, Sequence[float]] = MappingProxyType({})
 
+    @classmethod
+    def of(cls, since: float, speeches: Iterable[tuple[str, float]]) -> "Spoken":
+        times = defaultdict[str, list[float]](list)
+        for name, ts in sorted(speeches):
+            times[name].append(ts)
+        return cls(since, times)
+
     def between(self, name: str, start: float, end: float) -> bool:
         times = self.times.get(name, ())
         return bisect_left(times, start) < bisect_left(times, end)

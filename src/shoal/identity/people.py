@@ -96,14 +96,12 @@ def counted(
 def _spoken(seat: _Seat, names: set[str], since: float, end: float) -> Spoken:
     stack, outside = seat.stack, seat.outside
     numbers = {stack.numbers[name]: name for name in names if name in stack.numbers}
-    times = defaultdict[str, list[float]](list)
-    if numbers:
-        now = np.flatnonzero(np.isin(stack.user, list(numbers)) & seat.inside)
-        before = np.flatnonzero(np.isin(outside.user, list(numbers)) & (outside.ts >= since) & (outside.ts < end))
-        user, ts = np.append(stack.user[now], outside.user[before]), np.append(stack.at("ts", now), outside.ts[before])
-        for each, number in sorted(zip(ts.tolist(), user.tolist(), strict=True)):
-            times[numbers[number]].append(each)
-    return Spoken(since, times)
+    if not numbers:
+        return Spoken(since)
+    now = np.flatnonzero(np.isin(stack.user, list(numbers)) & seat.inside)
+    before = np.flatnonzero(np.isin(outside.user, list(numbers)) & (outside.ts >= since) & (outside.ts < end))
+    user, ts = np.append(stack.user[now], outside.user[before]), np.append(stack.at("ts", now), outside.ts[before])
+    return Spoken.of(since, zip(map(numbers.__getitem__, user.tolist()), ts.tolist(), strict=True))
 
 
 def _drop_copies(seat: _Seat, nearby: Nearby) -> int:
