@@ -204,7 +204,8 @@ def test_a_name_that_several_have_had_is_erased_only_for_the_one_who_is_meant():
         erased = client.erase("guest", at=START + 150)
         assert (erased.messages, erased.names, erased.shared_names) == (2, 2, 1)
         assert client.erase("guest", at=START + 150) == erased
-        assert "0 retained messages" in shoal("erase", NAME, *where).stdout
+        printed = shoal("erase", NAME, *where).stdout
+        assert "0 retained messages" in printed and "write-ahead log still has" in printed
         assert cluster.save([sighting("later", START + 600, NAME), sighting("m21", START + 21, "guest")])["saved"] == 2
         cluster.close_through(END)
         left = {each["id"]: each["user"] for each in cluster.messages(START, END)}
@@ -247,3 +248,26 @@ def test_on_the_wall_clock_refreshes_go_on_and_the_hashes_expire():
 
         assert keeps_hashes()
         wait_for(lambda: not keeps_hashes(), "the hashes to expire")
+
+
+def test_it_reaches_a_window_that_is_being_sealed_ahead_and_the_others_are_still_saved():
+    """The backlog is large enough to be stored in parts about ten seconds before its window closes."""
+
+    def stored_ahead():
+        return any("/objects/late-" in path for path in files_with(cluster.directory, MARKER))
+
+    with rig(3, lanes=1, window_s=30, every_s=30, horizon_s=30, grace_s=0.5) as cluster:
+        wait_for(lambda: time.time() % 30 < 12, "the early part of a window")
+        now, filler = time.time(), "lorem ipsum " * 80
+        others = [sighting(f"m{n}", now - 60, f"user{n % 3000}", filler) for n in range(12_000)]
+        others.append(sighting("live", now))
+        theirs = [sighting("old", now - 60, NAME, MARKER), sighting("new", now, NAME, MARKER)]
+        for some in (theirs, *(others[first : first + 3000] for first in range(0, len(others), 3000))):
+            assert cluster.save(some)["saved"] == len(some)
+        wait_for(stored_ahead, "a part to be stored ahead")
+
+        assert cluster.call("POST", "/v1/erasures", {"name": NAME}).json()["messages"] == 2
+        assert traces(cluster) == []
+        cluster.latest(lambda result: result["to"] > now)
+        assert ids(cluster.messages(now - 61, now + 0.001)) == ids(others)
+        assert traces(cluster) == []

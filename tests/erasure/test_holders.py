@@ -53,6 +53,20 @@ def test_in_any_tangle_of_names_it_takes_one_person_whole_and_moves_nobody_else(
         assert {name: erased.is_member(name, 1000) for name in before} == {n: "m0" in before[n] for n in before}, seed
 
 
+def test_a_seat_that_reads_their_messages_without_their_aliases_counts_them_for_nobody():
+    aliases = [Alias("guest", 10.0, "bob"), Alias("guest", 100.0, "ann"), Alias("guest", 300.0, "guest")]
+    said = [("bob", 1), ("guest", 20), ("ann", 30), ("guest", 200), ("guest", 400)]
+    messages = [Message(user, f"m{ts}", float(ts), "", "") for user, ts in said]
+    holders = NameHolders(aliases, [Utterance(each.user, each.ts, "", each.id) for each in messages], Lifetime(9000), 0)
+    erased = Erased([holders.erasure_of(holders.at("guest", 150), set(), 1, 500)])
+    left = list(map(decode, blobs.split(erased.from_blob(b"".join(map(encode, aliases))))))
+    assert people_of(left + messages, 9000)["bob"] == {"m1", "m20", "m200"}, "so the seat has to leave them out"
+    later = Message("ann", "m600", 600.0, "", "")
+    table = erased.from_table(Table.of(list(map(encode, [*messages, later]))))
+    read = list(map(table.message, range(len(table))))
+    assert people_of(left + read, 9000) == {"bob": {"m1", "m20"}, "guest": {"m400"}, "ann": {"m600"}}
+
+
 def test_their_stamps_go_and_later_records_stay():
     theirs = [Stamp(1, "r0", 5.0, stable_hash("ann")), Message("ann", "1", 49.0, "", ""), Alias("x", 3.0, "ann")]
     kept = [

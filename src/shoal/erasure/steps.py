@@ -46,6 +46,7 @@ class Steps:
     ) -> None:
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
+        self._settled_step = 0
 
     async def run(self) -> None:
         while True:
@@ -69,10 +70,12 @@ class Steps:
 
     async def _take_step(self) -> None:
         step, erased = self._calendar.page.erasure_step, Erased(self._calendar.erased.each[-1:])
-        resealed = await self._on_every_lane(partial(RewriteWindows, step=step))
-        if step % STEPS == 2:
+        if step > self._settled_step:  # only once, or a step that keeps failing would keep replacing the lead
             await self.until_followed(step)
             await self._outlast_lead()
+            self._settled_step = step
+        resealed = await self._on_every_lane(partial(RewriteWindows, step=step))
+        if step % STEPS == 2:
             await self._rewrite_ledger(erased)
             await self._on_every_lane(partial(RewriteRest, step=step, resealed=resealed))
             await self._until_between_refreshes()
@@ -92,7 +95,7 @@ class Steps:
         return [each for some in await together(map(on, range(self._calendar.settings.lanes))) for each in some]
 
     async def _outlast_lead(self) -> None:
-        """The lead may have read the windows as they were. It is replaced, but not while it makes a first result."""
+        """The lead's seats may have begun before this step. It is replaced, but not while it makes a first result."""
         term = (head := await self._archive.fresh_head()).term
         while head.term == term and head.claimed_for > head.done:
             await self._archive.changed.after(self._archive.changed.count, RETRY_S)

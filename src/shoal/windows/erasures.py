@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 
 from shoal.identity.names import founding_name
 from shoal.native import blobs
-from shoal.records.record import STAMP_PREFIX, Alias, Stamp, decode, fold, stable_hash
+from shoal.records.record import STAMP_PREFIX, Alias, Stamp, decode, fold, stable_hash, stable_hashes
+from shoal.records.table import Table
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 
 ERASURES = "erasure/"
@@ -159,6 +160,15 @@ class Erased:
             return batch
         kept = self.from_blob(blob := blobs.unlisted(batch))
         return batch if kept is blob else blobs.listed(kept)
+
+    def from_table(self, table: Table) -> Table:
+        """The other people's rows."""
+        if not self.each:
+            return table
+        names, stays = stable_hashes(table.names), np.ones(len(table), np.bool_)
+        for row in np.flatnonzero(np.isin(names, self._names)[table.user]).tolist():
+            stays[row] = not self._held(names.item(table.user[row]), table.ts.item(row))
+        return table.take(stays)
 
     def from_text(self, text: str) -> str:
         """With MASK for each of their names and nicks that is not part of a longer word."""

@@ -11,6 +11,11 @@ from shoal.erasure.service import ErasedPerson
 from shoal.runtime.terminal import counted, harmless, moment, some
 
 MOST_NAMED = 5
+WHAT_STAYS = (
+    "Earlier backups and exports still have the person.",
+    "If the ledger is etcd, its write-ahead log still has any name of theirs that was in a look-up, a verdict or the "
+    "allowlist. docs/erasing.md says how to clear it, and what else stays.",
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -42,4 +47,4 @@ def _text(erased: ErasedPerson) -> str:
     lines.append(f"The person's records from before {moment(erased.until)} are refused if they are sent again.")
     if erased.away:
         lines.append(harmless(f"Still to erase its disk, when it is back: {some(erased.away, MOST_NAMED)}."))
-    return "\n".join(lines)
+    return "\n".join([*lines, *WHAT_STAYS])

@@ -8,19 +8,27 @@ from shoal.refresh.work.mail import SeatPost
 from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.reading import look_ahead
 from shoal.runtime.processes.child import Notes
+from shoal.windows.erasures import Erased
 from shoal.windows.settings import Settings
 
 
 def sit(
-    plan: Plan, member: int, settings: Settings, readings: list[SeatReading], reading_s: float, notes: Notes
+    plan: Plan,
+    member: int,
+    settings: Settings,
+    erased: Erased,
+    readings: list[SeatReading],
+    reading_s: float,
+    notes: Notes,
 ) -> Result | None:
+    """An erasure may have taken a person's aliases and not yet their messages, which would then count for another."""
     job, post = plan.job, SeatPost(notes, plan.attempt, member)
     team = Handover(post, member, plan, settings)
     team.seconds["seal and read"] = reading_s
     own = team.hand_over(readings)
     scope, until = job.scope, look_ahead(job.scope.end, job.read_through, settings)
     holdings = Holdings(
-        tables=[part.table for part in own.parts],
+        tables=[erased.from_table(part.table) for part in own.parts],
         aliases=own.aliases,
         heard=[heard for part in own.parts for heard in part.heard],
         stamps=[stamp for part in own.parts for stamp in part.stamps],

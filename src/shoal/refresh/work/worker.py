@@ -139,7 +139,8 @@ class Worker:
         reading_s, readings = time.perf_counter() - closing.result(), reading.result()
 
         async def run(member: int) -> Result | None:
-            work = partial(sit, plan, member, calendar.settings, readings, reading_s)
+            erased = calendar.erased.after(job.scope.start)
+            work = partial(sit, plan, member, calendar.settings, erased, readings, reading_s)
             correspondent = Correspondent(boxes[member].connect, partial(self._mail.send, plan, lost))
             return await self._pool.converse(work, correspondent, NICENESS[job.kind])
 
