@@ -83,7 +83,7 @@ def test_earlier_ranges_keep_their_settings_also_after_a_restore(tmp_path):
 
         shown = shoal_json("settings", "--every", 1800, "--retain", 7200, *where)
         assert (timing(shown), shown["applies_after"]) == ((1800, 1800, 7200), change_at)
-        assert shown == shoal_json("settings", *where) == cluster.call("GET", "/v1/settings", role="metrics").json()
+        assert shown == shoal_json("settings", *where) == cluster.call("GET", "/v1/settings", role="analyst").json()
         assert "7,200" in shoal("settings", *where).stdout
         assert "multiple of the window (150 s)" in shoal("settings", "--every", 100, *where, status=1).stderr
         assert cluster.call("PATCH", "/v1/settings", {"window_s": 5}).status == 400
