@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 
+from shoal.refresh.overload import LONGEST_AFTERMATH_S
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
@@ -88,17 +89,54 @@ def test_a_late_record_lies_at_most_one_slot_past_its_acknowledgement(slow_for_s
     perform(script)
 
 
-@pytest.mark.parametrize(("is_late", "is_starved"), [(True, False), (False, True), (True, True)])
-def test_neither_a_late_refresh_nor_a_shortage_of_cpu_refuses_a_query_or_counts_as_a_failure(is_late, is_starved):
+@pytest.mark.parametrize(("is_late", "is_starved"), [(True, False), (False, True)])
+def test_a_late_refresh_or_a_shortage_of_cpu_alone_sheds_nothing(is_late, is_starved):
     async def script(world, clients):
         world.analysis_s = SLOW_ANALYSIS_S if is_late else 0.1
         with starved(world) if is_starved else contextlib.nullcontext():
             await send_for(world, clients, 30)
             assert (clients.now() - world.promises.history.head.done > 12) == is_late
             assert await takes_a_query(world, clients)
-            assert not any(node.calendar.page.away for node in world.ready())
-        assert not world.promises.history.head.failed
+            assert not any(node.keeper.is_shedding for node in world.ready())
         world.analysis_s = 0.1
+
+    perform(script)
+
+
+def test_a_starved_node_refuses_queries_only_while_the_refresh_is_late_and_batches_until_the_shortage_ends():
+    async def appends_in_a_burst(world, clients):
+        before, sends = world.answers["Append"], []
+        for _ in range(30):
+            sends.append(asyncio.create_task(clients.send(world.ready()[0], [clients.line(clients.now())])))
+            await asyncio.sleep(0.1)
+        assert all(await asyncio.gather(*sends))
+        return world.answers["Append"] - before
+
+    async def script(world, clients):
+        world.analysis_s = SLOW_ANALYSIS_S
+        with starved(world):
+            usual = await appends_in_a_burst(world, clients)
+            await send_for(world, clients, 30)
+            assert not await takes_a_query(world, clients)
+            world.analysis_s = 0.1
+            await asyncio.sleep(2 * SLOW_ANALYSIS_S)
+            assert await takes_a_query(world, clients)
+            assert await appends_in_a_burst(world, clients) < 0.7 * usual
+        await asyncio.sleep(15)
+        assert not any(node.keeper.is_shedding for node in world.ready())
+
+    perform(script)
+
+
+def test_a_node_that_stays_short_of_cpu_stops_shedding_once_the_refresh_has_long_been_on_time():
+    async def script(world, clients):
+        world.analysis_s = SLOW_ANALYSIS_S
+        with starved(world):
+            await send_for(world, clients, 30)
+            assert all(node.keeper.is_shedding for node in world.ready())
+            world.analysis_s = 0.1
+            await asyncio.sleep(2 * SLOW_ANALYSIS_S + LONGEST_AFTERMATH_S)
+            assert not any(node.keeper.is_shedding for node in world.ready())
 
     perform(script)
 

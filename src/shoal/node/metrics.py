@@ -56,7 +56,7 @@ class _Figures:
             ("missing_windows", "Windows that the newest version of a retained range could not read", self.missing),
             ("backlog_records", "Records on their way through this node", node.backlog),
             ("disk_full", "1 while this node refuses records for want of disk space", int(node.disk_full)),
-            ("shedding", "1 while this node makes senders of backlog wait", int(node.shedding)),
+            ("shedding", "1 while this node makes backlog wait, or sheds queries for want of CPU", int(node.shedding)),
             ("slow", "1 while this node is set aside as slow", int(bool(node.slow))),
             ("copies_short", "Objects that this node should hold and does not", node.copies_short),
             ("listeners_deaf", "Listeners that have told this node that they cannot hear", len(deaf([node.listeners]))),

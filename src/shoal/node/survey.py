@@ -45,7 +45,7 @@ def own_status(parts: Parts) -> NodeStatus:
         level=NEWEST_LEVEL,
         refresh_failure=parts.refresher.lead.setback,
         disk_full=keeper.disk.is_full(),
-        shedding=keeper.backlog_queue.is_slowing,
+        shedding=keeper.is_shedding or keeper.backlog_queue.is_slowing,
         slow=parts.self_check.reason if parts.self_check.is_set_aside else None,
         copies_short=keeper.repair.copies_short,
         backlog=keeper.backlog,

@@ -6,6 +6,7 @@ import math
 from shoal.records.question import Question
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.ranges import RunJob
+from shoal.refresh.overload import Overload
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.reading import Scope, doubt_gaps, look_back_retained, look_elsewhere
@@ -28,9 +29,11 @@ class NotRetained(Exception):
 
 
 class Queries:
-    def __init__(self, calendar: Calendar, liveness: Liveness, archive: Archive, run_job: RunJob) -> None:
+    def __init__(
+        self, calendar: Calendar, liveness: Liveness, archive: Archive, overload: Overload, run_job: RunJob
+    ) -> None:
         self._calendar, self._liveness = calendar, liveness
-        self._archive, self._run_job = archive, run_job
+        self._archive, self._overload, self._run_job = archive, overload, run_job
 
     async def answer(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
@@ -49,6 +52,7 @@ class Queries:
 
     async def scope(self, start: int, end: int) -> Scope:
         """Every window, closed or open, that may hold a record of the range that has been acknowledged by now."""
+        self._overload.admit_query()
         page = await self._calendar.refresh()
         settings = page.settings
         slots, closed_through = settings.slots(start, end), (page.closed + 1) * settings.window_s

@@ -12,6 +12,7 @@ from shoal.refresh.lead.leading import Lead
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges, RunJob
 from shoal.refresh.lead.review import Review
+from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
 from shoal.refresh.work.precedence import Precedence
 from shoal.refresh.work.reading import Reader
@@ -32,16 +33,17 @@ class Results:
         objects, seals, second_opinion = keeper.objects, keeper.seals, keeper.second_opinion
         archive = self.archive = Archive(name, calendar, keeper.ledger, network, objects, second_opinion)
         self.reader = Reader(calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion)
-        self.queries = Queries(calendar, liveness, archive, run_job)
         self.review = Review(calendar, network, objects, seals, liveness, archive)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
         ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, run_job)
         self.lead = Lead(name, calendar, network, liveness, archive, self.review, self.publisher, ranges)
+        self._overload = Overload(calendar, lambda: self.lead.overdue_s, partial(setattr, keeper, "is_shedding"))
+        self.queries = Queries(calendar, liveness, archive, self._overload, run_job)
         self.handlers: Handlers = self.lead.handlers | ClockWatch(calendar, objects, seals).handlers
         keeper.repair.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self.archive.follow(), self.lead.run()]
+        return [self.archive.follow(), self.lead.run(), self._overload.watch()]
 
 
 class Refresher(Results):

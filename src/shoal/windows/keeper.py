@@ -30,6 +30,7 @@ from shoal.windows.store.repair import Repair
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
+SHEDDING_GAP_S = 0.75
 
 log = logging.getLogger(__name__)
 
@@ -46,6 +47,7 @@ class Keeper:
         self.member = CrewMember(me.name, calendar, network, disk, life=wall())
         self.caught_up = asyncio.Event()
         self.is_refreshing = False  # while this node works on a period's first result, which other work gives way to
+        self.is_shedding = False  # while that result is late, and this node is short of CPU
         self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
         self.liveness = Liveness(me.name, calendar, network, wall)
@@ -79,7 +81,7 @@ class Keeper:
 
     def _is_busy(self) -> bool:
         """Live records and the newest result come first, then backlog, then repair."""
-        return self.is_refreshing or self.backlog_queue.is_slowing
+        return self.is_refreshing or self.is_shedding or self.backlog_queue.is_slowing
 
     def _gap_s(self) -> float:
         """A batch costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
@@ -88,6 +90,8 @@ class Keeper:
 
     def _own_gap_s(self) -> float:
         """For the batches that need not keep step with other nodes', as the hubs' must."""
+        if self.is_shedding:
+            return SHEDDING_GAP_S
         return LONGEST_GAP_S if self.live_relays.are_many else self._gap_s()
 
     @property

@@ -1,4 +1,4 @@
-"""The order in which a node's work gets its cores. It never changes, so no overload has to be noticed first.
+"""The order in which a node's work gets its cores.
 
 | Order | Work                                    | How the rest gives way                                      |
 |-------|-----------------------------------------|-------------------------------------------------------------|
@@ -7,6 +7,7 @@
 | 3     | Reissues, queries and repair            | Their processes have a lower priority, and queries wait     |
 
 The last never stops for good: it keeps a quarter of a contested core, and a query waits only so long in all.
+Where that is not enough for the result to be on time, `refresh/overload.py` sheds more.
 """
 
 import asyncio
