@@ -9,6 +9,7 @@ from shoal.records.parse import parse
 from shoal.refresh.lead import retention
 from shoal.refresh.lead.schedule import turn
 from shoal.windows.save.owner import Save
+from shoal.windows.seal.seals import change_holders
 from tests.simulation.faults import LEDGER, in_force
 from tests.simulation.history import counted_in
 from tests.simulation.stage import WINDOW, WINDOW_S, perform
@@ -163,6 +164,23 @@ def test_a_stand_in_that_loses_its_disk_is_struck_off_the_holders():
             stage.world.stop(stage.outsider)
         await asyncio.sleep(30)
         await stage.restart(stage.outsider, wiped=True)
+
+    perform(script)
+
+
+def test_a_stand_in_is_struck_off_only_with_the_crews_unlisted_copies_listed():
+    async def script(stage):
+        seals, crew = stage.history.seals, (stage.a, stage.b, stage.c)
+        assert await stage.save(stage.record())
+        await stage.close()
+        await asyncio.sleep(30)
+        assert len(seals[WINDOW].holders) == 3
+        listed = stage.a.name, stage.outsider.name
+        with stage.without_ledger(stage.b), stage.without_ledger(stage.c):
+            stage.blame(stage.b, stage.c)
+            await stage.on(stage.a, lambda node: change_holders(node.keeper.ledger, seals[WINDOW], lambda _: listed))
+            await asyncio.sleep(60)
+            assert sorted(seals[WINDOW].holders) == sorted(each.name for each in crew)
 
     perform(script)
 

@@ -159,7 +159,11 @@ class Repair:
         gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
         expected = {self._name} if self._is_busy() else set(crew)
         if lacking or gone or not expected <= set(item.holders):
-            await self._change_holders(catalog, item, add=[self._name], remove=gone)
+            # A copy that came after the quorum's is not listed yet, so striking a holder off could leave only one.
+            unlisted = [
+                name for name in crew if gone and name not in item.holders and await self._has_all(name, copies)
+            ]
+            await self._change_holders(catalog, item, add=[self._name, *unlisted], remove=gone)
         return True
 
     async def _put(self, copy: Copy, blob: bytes) -> None:
@@ -176,11 +180,15 @@ class Repair:
             return name not in self._calendar.urls
         return await or_none(self._network.call(name, Holds([copy.digest for copy in copies]))) == []
 
+    async def _has_all(self, name: str, copies: list[Copy]) -> bool:
+        digests = [copy.digest for copy in copies]
+        return await or_none(self._network.call(name, Holds(digests))) == digests
+
     async def _hand_over(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
         """Lets go once the whole crew has copies. The ledger orders this, so two nodes never rely on each other."""
-        crew, digests = self._calendar.placement().crews[item.lane], [copy.digest for copy in copies]
+        crew = self._calendar.placement().crews[item.lane]
         for name in crew:
-            if await or_none(self._network.call(name, Holds(digests))) != digests:
+            if not await self._has_all(name, copies):
                 return False
         changed = await change_holders(
             self._ledger, item, lambda now: [n for n in now if n != self._name] if set(crew) <= set(now) else now
@@ -188,8 +196,8 @@ class Repair:
         if changed and not set(crew) <= set(changed.holders):
             return False
         catalog.learn(changed or item)
-        for digest in digests:
-            await self._disk.remove(digest)
+        for copy in copies:
+            await self._disk.remove(copy.digest)
         return True
 
     async def _change_holders(
