@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import os
 
-from tests.promises import network, outages
+from tests.promises import network, outages, single_faults
 from tests.promises.gaps import DOWN_AFTER_S
 from tests.promises.history import now
 from tests.promises.machines import MEMORY_BYTES
@@ -15,20 +15,21 @@ LINES_A_BATCH = 500
 LONG_TEXT = 2000  # characters, so that a few thousand messages weigh what hours of chat do
 
 
-async def _bring(stage, start, end, count, padding=0, copies=COPIES, at_once=COPIES):
-    """Every relay sends the same backlog, `at_once` relays at a time."""
+async def _bring(stage, start, end, count, padding=0, gap_s=0):
+    """Every relay sends the same backlog. They begin `gap_s` apart."""
     lines = sorted(stage.recorder.traffic.backlog(start, end, count, padding), key=_time)
     batches = [lines[at : at + LINES_A_BATCH] for at in range(0, count, LINES_A_BATCH)]
-    relays = [f"spool{number}" for number in range(copies)]
+    relays = [f"spool{number}" for number in range(COPIES)]
     numbers = [stage.recorder.register(batch, relays) for batch in batches]
 
-    async def send_all(some):
-        for relay, (number, batch) in itertools.product(some, zip(numbers, batches, strict=True)):
-            await stage.recorder.deliver(number, _from(relay, batch))
+    async def send_all(turn, relay):
+        await asyncio.sleep(turn * gap_s)
+        for number, batch in zip(numbers, batches, strict=True):
+            async with stage.patiently("a batch of the backlog to be acknowledged"):
+                await stage.recorder.deliver(number, _from(relay, batch))
 
-    async with stage.patiently("the backlog to be acknowledged"):
-        await asyncio.gather(*(send_all(relays[first::at_once]) for first in range(at_once)))
-    stage.note(f"{copies} relays each brought {count} messages from {start:.0f} on")
+    await asyncio.gather(*itertools.starmap(send_all, enumerate(relays)))
+    stage.note(f"{COPIES} relays each brought {count} messages from {start:.0f} on")
 
 
 def _time(line):
@@ -40,21 +41,24 @@ def _from(relay, lines):
 
 
 async def power_cut(stage):
-    """It comes in mid-refresh, and again as the cluster catches up. Each time every relay returns with its backlog."""
-    began = await stage.at(stage.every_s, stage.grace_s + 0.1)
-    await outages.outage(stage, DOWN_AFTER_S + 2 * stage.window_s)
-    bringing = asyncio.create_task(_bring(stage, began, now(), 5000))
-    await stage.result(covering=began)
-    await outages.outage(stage, 0)
-    await bringing
+    """In mid-refresh the machines go out one by one, the lead's last. Every relay then returns with its backlog."""
+    calm = await stage.result()
+    began = await stage.at(stage.every_s, stage.grace_s)
+    with stage.away(stage.nodes):
+        for node in stage.others(single_faults.lead_of(stage, calm, began))[:3]:
+            await asyncio.sleep(0.15)
+            node.kill()
+        await asyncio.sleep(stage.every_s)
+        await outages.outage(stage, DOWN_AFTER_S + 2 * stage.window_s)
+    await _bring(stage, began, now(), 5000)
     await stage.carries_on()
 
 
 async def long_backlog(stage):
-    """The relays come two at a time, so the copies arrive in many windows. Together they are more than a node holds."""
+    """Each copy arrives in another window. Together they are more than a node holds."""
     end = stage.recorder.origin // stage.every_s * stage.every_s
     async with _memory_enforced(stage):
-        await _bring(stage, end - 3 * stage.every_s, end, 6000, LONG_TEXT, at_once=2)
+        await _bring(stage, end - 3 * stage.every_s, end, 10_000, LONG_TEXT, gap_s=stage.window_s)
         await stage.carries_on()
         await stage.carries_on()
 

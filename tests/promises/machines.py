@@ -20,7 +20,7 @@ from tests.support.release import RELEASE_0_1, release_environment
 NODES = 5
 SETTINGS = ["--window", "2", "--every", "6", "--horizon", "6", "--grace", "0.5"]
 PATIENCE_S = 120
-MEMORY_BYTES = 512 << 20  # of each node in `small_memory`
+MEMORY_BYTES = 512 << 20  # of each node, after `limit_memory`
 
 
 def wait_for(condition, what):
@@ -204,13 +204,12 @@ def released_site(folder, etcd, nodes, commit=RELEASE_0_1):
     return local_site(folder, etcd, nodes, environment=release_environment(folder / "release", commit))
 
 
-def small_memory(folder, etcd, nodes):
-    """A local site whose nodes read a limit as they would in a container. Needs a private mount namespace."""
+def limit_memory():
+    """Nodes that start from now on read a limit as they would in a container. Needs a private mount namespace."""
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", cgroups.MOUNT], check=True)
     for group in (cgroups.MOUNT, cgroups.MOUNT / "memory"):
         group.mkdir(exist_ok=True)
         (group / "memory.max").write_text(str(MEMORY_BYTES))
-    return local_site(folder, etcd, nodes)
 
 
 @contextlib.contextmanager

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from tests.promises import changes, child_faults, drills, hub_faults, joint_faults, outages, single_faults, upkeep
-from tests.promises.machines import NODES, local_site, released_site, small_disks, small_memory, three_regions
+from tests.promises.machines import NODES, limit_memory, local_site, released_site, small_disks, three_regions
 from tests.promises.network import networked_site
 from tests.support.release import RELEASE_0_1, RELEASE_0_2
 
@@ -27,11 +27,16 @@ class Scenario:
 
     @property
     def needs_root(self):
-        return self.site in (small_disks, small_memory, networked_site)
+        return self.site in (small_disks, _in_small_memory, networked_site)
 
 
 def _with_short_retain(folder, etcd, nodes):
     return local_site(folder, etcd, nodes, ["--retain", str(outages.SHORT_RETAIN_S)])
+
+
+def _in_small_memory(folder, etcd, nodes):
+    limit_memory()
+    return local_site(folder, etcd, nodes, ["--lanes", "1"])
 
 
 def _with_a_lane_a_node(folder, etcd, nodes):
@@ -51,7 +56,7 @@ SCENARIOS = {
     ),
     "outage-with-backlogs": Scenario(outages.with_backlogs, one_at_a_time=False, soak_only=SQLITE),
     "power-cut": Scenario(drills.power_cut, one_at_a_time=False, soak_only=SQLITE, is_drill=True),
-    "long-backlog": Scenario(drills.long_backlog, site=small_memory, nodes=3, soak_only=ETCD, is_drill=True),
+    "long-backlog": Scenario(drills.long_backlog, site=_in_small_memory, nodes=3, soak_only=ETCD, is_drill=True),
     "region-returns": Scenario(
         drills.region_returns, one_at_a_time=False, site=networked_site, ledgers=ETCD, nodes=6, is_drill=True
     ),

@@ -61,7 +61,7 @@ async def lead_killed(stage, third):
             return
         phase, offset_s = moments[turn]
         end = await stage.at(stage.every_s, stage.grace_s + offset_s)
-        lead = _lead(stage, calm, end)
+        lead = lead_of(stage, calm, end)
         lead.kill()
         stage.note(f"killed the lead {lead.name}, aiming at {phase}")
         last = await stage.result(covering=end - 1)
@@ -70,7 +70,7 @@ async def lead_killed(stage, third):
         await stage.healthy()
 
 
-def _lead(stage, calm, end):
+def lead_of(stage, calm, end):
     """The lead rotates through the nodes, so one result made without faults tells who leads every other."""
     first = [node.name for node in stage.nodes].index(calm["cost"]["lead"])
     return stage.nodes[(first + int(end - calm["to"]) // stage.every_s) % len(stage.nodes)]
@@ -85,7 +85,7 @@ async def lead_paused(stage):
     """The old lead wakes after another has published."""
     calm = await stage.result()
     end = await stage.at(stage.every_s, stage.grace_s + sum(calm["cost"]["seconds"].values()) / 2)
-    await _paused(stage, _lead(stage, calm, end), 0)
+    await _paused(stage, lead_of(stage, calm, end), 0)
 
 
 async def _paused(stage, machine, at_least_s):
