@@ -24,6 +24,7 @@ CREWS = [("n0", "n1", "n2"), ("n1", "n2", "n3")]
     [
         ({}, 0, 5, "All 4 nodes are up, and nothing is missing."),
         ({2: {"state": "draining"}}, 0, 0, "All 4 nodes are up (n2 is draining), and nothing is missing."),
+        ({1: {"shedding": True}}, 0, 0, "All 4 nodes are up (n1 is shedding work), and nothing is missing."),
         ({}, 0, 95, "The refresh is 95 s overdue."),
         ({1: {"backlog": 900_000}}, 0, 0, "n1 is falling behind on saving."),
         ({3: {"disk_full": True}}, 0, 0, "n3 is out of disk space."),

@@ -120,6 +120,7 @@ def summary(nodes: list[NodeStatus], troubles: list[Trouble], silent_relays: Ite
         "silent": _relays(silent_relays),
         "sending a few lines that are too old or too far ahead": _relays(_untimely(nodes)),
         "draining": [node.name for node in nodes if node.state == "draining"],
+        "shedding work": [node.name for node in nodes if node.shedding],
     }
     for node in nodes:
         if node.slow:
