@@ -1,5 +1,6 @@
 """Erasing a person from real clusters."""
 
+import asyncio
 import base64
 import contextlib
 import itertools
@@ -12,8 +13,12 @@ import pytest
 
 import shoal as api
 from shoal.access.audit_parts import PART_EVENTS
+from shoal.erasure.holders import NameHolders
+from shoal.ledger.sqlite.ledger import SqliteLedger
+from shoal.records.lifetime import Lifetime
+from shoal.records.record import Alias
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
-from tests.support.etcd import require_etcd
+from tests.support.etcd import closing, require_etcd
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 from tests.support.traces import files_with
 
@@ -210,6 +215,31 @@ def test_a_name_that_several_have_had_is_erased_only_for_the_one_who_is_meant():
         cluster.close_through(END)
         left = {each["id"]: each["user"] for each in cluster.messages(START, END)}
         assert left == {"m1": "bob", "m20": "bob", "m21": "bob", "m400": "guest", "m500": "mallory", "later": NAME}
+
+
+def test_a_range_that_is_read_between_the_loss_of_an_alias_and_of_its_messages_gives_those_to_nobody():
+    """That moment is made to last: the alias is never saved, and the erasure is entered as if it had ended."""
+
+    async def enter(erasure):
+        async with closing(SqliteLedger(cluster.directory / "ledger.db")) as ledger:
+            entry = await ledger.get("calendar")
+            page = json.dumps(json.loads(entry.value) | {"erasure_step": erasure.last_step}).encode()
+            return await ledger.swap("calendar", entry.revision, page, {erasure.key: erasure.encoded})
+
+    def messages():
+        return cluster.when_sealed("POST", "/v1/queries", {"from": START, "to": START + 600}).json()["messages"]
+
+    with rig(3, clock=START) as cluster:
+        cluster.save([sighting("bob's", START + 20, "guest"), sighting("theirs", START + 200, "guest")])
+        cluster.save([{"ts": START + 10, "user": "guest", "same_as": "bob"}])
+        cluster.close_through(START + 600)
+        assert messages() == 2
+        aliases = [Alias("guest", START + 10.0, "bob"), Alias("guest", START + 100.0, NAME)]
+        holders = NameHolders(aliases, [], Lifetime(86_400), START)
+        erasure = holders.erasure_of(holders.at("guest", START + 200), set(), 1, START + 600)
+        wait_for(lambda: asyncio.run(enter(erasure)), "the erasure to be entered")
+        cluster.close_through(END)
+        assert (cluster.latest()["messages"], messages()) == (1, 1)
 
 
 def test_it_reaches_packed_audit_events_and_a_case_whose_messages_have_expired():
