@@ -1,4 +1,5 @@
 import ast
+from collections import Counter
 from pathlib import Path
 
 import shoal
@@ -47,3 +48,9 @@ def test_each_layer_imports_only_those_before_it():
         if other in LAYERS[place + 1 :]
     ]
     assert backwards == []
+
+
+def test_no_class_name_is_defined_twice():
+    nodes = (node for path in ROOT.rglob("*.py") for node in ast.parse(path.read_text()).body)
+    names = Counter(node.name for node in nodes if isinstance(node, ast.ClassDef))
+    assert [name for name, count in names.items() if count > 1] == []

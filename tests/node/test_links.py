@@ -18,7 +18,7 @@ from shoal.node.rpc.channel import PIECE_BYTES
 from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.link import DOWN_AFTER_TICKS, MOST_PATIENT_TICKS
-from shoal.runtime.network import Call, Unavailable
+from shoal.runtime.network import Call, RetryLater
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -65,7 +65,7 @@ class Peer:
                 self.cancelled.set()
         if call.how == "misreply":
             return "not a number"
-        raise {"refuse": Unavailable("not now"), "fail": KeyError("bug"), "cancel": asyncio.CancelledError()}[call.how]
+        raise {"refuse": RetryLater("not now"), "fail": KeyError("bug"), "cancel": asyncio.CancelledError()}[call.how]
 
     async def relay(self, reader, writer):
         inner_reader, inner_writer = await asyncio.open_connection(*self.address)
@@ -185,7 +185,7 @@ async def test_cancelling_a_call_cancels_its_work_and_no_other(connect, peer):
 )
 async def test_a_call_that_goes_wrong_is_unavailable_and_keeps_the_link(connect, how, reason):
     network = connect()
-    with pytest.raises(Unavailable, match=reason):
+    with pytest.raises(RetryLater, match=reason):
         await network.call("b", Act(how))
     assert not network.is_down("b")
 
@@ -199,7 +199,7 @@ async def test_a_silent_peer_fails_its_calls_and_is_used_again_when_it_wakes(con
     network = connect()
     await network.call("b", Echo(b""))
     peer.flowing.clear()
-    with pytest.raises(Unavailable, match="silent"):
+    with pytest.raises(RetryLater, match="silent"):
         await network.call("b", Echo(b""))
     assert network.is_down("b")
     peer.flowing.set()
@@ -211,7 +211,7 @@ async def test_a_cut_link_ends_the_work_on_both_sides(connect, peer):
     call = asyncio.create_task(network.call("b", Act("wait")))
     await peer.waiting.wait()
     peer.cut()
-    with pytest.raises(Unavailable):
+    with pytest.raises(RetryLater):
         await call
     await peer.cancelled.wait()
     assert await answers_again(network)
@@ -268,7 +268,7 @@ async def test_a_patient_call_outlasts_a_silent_link_and_others_do_not(connect, 
     patient = asyncio.create_task(network.call("b", Wait("wait")))
     await peer.waiting.wait()
     peer.flowing.clear()
-    with pytest.raises(Unavailable, match="silent"):
+    with pytest.raises(RetryLater, match="silent"):
         await network.call("b", Echo(b""))
     peer.flowing.set()
     assert await answers_again(network) and not patient.done() and not peer.cancelled.is_set()
@@ -288,7 +288,7 @@ async def test_patience_is_only_for_a_node_that_others_hear_and_has_an_end(conne
     while not patient.done():
         longest = max(longest, link._quiet_ticks)
         await asyncio.sleep(0.01)
-    assert isinstance(patient.exception(), Unavailable) and longest == ticks - 1 and lost.done() != is_heard
+    assert isinstance(patient.exception(), RetryLater) and longest == ticks - 1 and lost.done() != is_heard
 
 
 async def test_only_the_answer_to_a_ping_vouches_for_a_note(connect, peer):
@@ -308,7 +308,7 @@ async def test_only_the_answer_to_a_ping_vouches_for_a_note(connect, peer):
     [("wrong", "a", "b", 401), ("secret", "gone", "b", 403), ("secret", "a", "c", 404)],
 )
 async def test_a_wrong_token_or_name_reaches_no_handler(connect, peer, token, name, node, status):
-    with pytest.raises(Unavailable, match=f"\\({status}"):
+    with pytest.raises(RetryLater, match=f"\\({status}"):
         await connect(token, name).call(node, Echo(b""))
     assert not peer.dispatcher.received
 
@@ -336,5 +336,5 @@ async def test_a_peer_with_another_wire_version_is_named_in_the_log_even_if_it_w
     peer.cut()
     while "another release" not in caplog.text:
         await asyncio.sleep(0.02)
-    with pytest.raises(Unavailable, match="another release"):
+    with pytest.raises(RetryLater, match="another release"):
         await network.call("b", Echo(b""))

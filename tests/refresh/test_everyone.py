@@ -6,7 +6,7 @@ import pytest
 
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.work.worker import RollCall
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 
 NAMES = [f"n{seat}" for seat in range(100)]
 
@@ -19,7 +19,7 @@ class Nodes:
 
     async def call(self, name, call):
         if name in self.down:
-            raise Unavailable(f"{name} is down")
+            raise RetryLater(f"{name} is down")
         if name in self.away:
             await asyncio.Future()
         return [name, *await ask_the_rest(self, call.route, RollCall, self.away)]

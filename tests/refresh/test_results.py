@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Replaced
 from shoal.refresh.queries import NotRetained, NotSealed
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.store.objects import Objects
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
@@ -96,7 +96,7 @@ def test_an_earlier_window_that_cannot_be_read_is_listed_and_holds_up_no_refresh
 
         async def read_the_rest(objects, digest):
             if digest == lost:
-                raise Unavailable("every holder's disk has failed")
+                raise RetryLater("every holder's disk has failed")
             return await read(objects, digest)
 
         stage.blame(stage.a, stage.b, stage.c)
@@ -179,7 +179,7 @@ def test_a_node_that_is_cut_off_does_not_answer_without_the_late_records_that_it
         assert await stage.clients.send(stage.b.node, [stage.clients.line(EPOCH + 1.0)])
         with stage.cut_off(stage.outsider):
             await refreshed(stage, 2)
-            assert "cut off" in await refusal(stage, Unavailable, through=stage.outsider)
+            assert "cut off" in await refusal(stage, RetryLater, through=stage.outsider)
 
     perform(script)
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.processes import pool as pool_module
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.forker import Forker
@@ -54,11 +54,11 @@ async def test_a_child_or_its_forker_that_is_stopped_holds_up_no_task(pool):
 async def test_only_an_error_of_the_task_itself_is_a_failure(pool):
     with pytest.raises(TaskFailed, match="ZeroDivisionError: no room"):
         await pool.run(partial(throw, ZeroDivisionError("no room")))
-    with pytest.raises(Unavailable, match="not now"):
-        await pool.run(partial(throw, Unavailable("not now")))
+    with pytest.raises(RetryLater, match="not now"):
+        await pool.run(partial(throw, RetryLater("not now")))
 
 
-@pytest.mark.parametrize(("kills", "error"), [(7, Unavailable), (8, TaskFailed)])
+@pytest.mark.parametrize(("kills", "error"), [(7, RetryLater), (8, TaskFailed)])
 async def test_a_kill_is_a_failure_only_if_the_kernel_did_it_for_memory(pool, kills, error, tmp_path, monkeypatch):
     monkeypatch.setattr(pool_module, "KERNEL_COUNTS", counts := tmp_path / "vmstat")
     counts.write_text("pgfault 1\noom_kill 7\n")
@@ -66,7 +66,7 @@ async def test_a_kill_is_a_failure_only_if_the_kernel_did_it_for_memory(pool, ki
     counts.write_text(f"pgfault 2\noom_kill {kills}\n")
     os.kill(pid, signal.SIGTERM)  # the node's to act on
     os.kill(pid, signal.SIGKILL)
-    with pytest.raises(error, match="killed" if error is Unavailable else "ran out of memory"):
+    with pytest.raises(error, match="killed" if error is RetryLater else "ran out of memory"):
         await task
 
 

@@ -3,7 +3,7 @@
 import io
 from collections import Counter, deque
 
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.store.interface import START, Batches, Bookmark
 from tests.simulation.loop import settle
 
@@ -105,7 +105,7 @@ class Disk:
 
     def _need_room(self):
         if self.is_full():
-            raise Unavailable("the disk is full")
+            raise RetryLater("the disk is full")
 
     def _request(self, work):
         self._node.still_alive()

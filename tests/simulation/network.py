@@ -6,7 +6,7 @@ from typing import get_args
 
 import msgspec
 
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING
 from tests.simulation.loop import settle
 
@@ -26,7 +26,7 @@ def _call_decoder(kinds):
 
 
 class Links:
-    """Implements `Network` for one node."""
+    """Implements `Messenger` for one node."""
 
     def __init__(self, world, node):
         self.world, self.node = world, node
@@ -37,10 +37,10 @@ class Links:
         if name == self.node.name:
             return await self.node.answer(request)
         if (target := self._machine(name)) is None or self.is_down(name):
-            raise Unavailable(f"{name} is down")
+            raise RetryLater(f"{name} is down")
         if target.node is None or not target.node.handlers:
             self.mark_down(target, RECONNECT_S)
-            raise Unavailable(f"{name} refused the link")
+            raise RetryLater(f"{name} refused the link")
         return await _Exchange(self, target.node, request).run()
 
     def sound(self, name):
@@ -99,9 +99,9 @@ class _Exchange:
     def _judge_silence(self):
         if not self._links.hears(self._peer):
             self._links.mark_down(self._there, RECONNECT_S)
-            settle(self._reply, Unavailable(f"{self._peer.name} is silent"))
+            settle(self._reply, RetryLater(f"{self._peer.name} is silent"))
         elif self._stalled:
-            settle(self._reply, Unavailable(f"the link to {self._peer.name} broke"))
+            settle(self._reply, RetryLater(f"the link to {self._peer.name} broke"))
         else:
             self._timer = self._world.loop.call_later(SILENCE_S, self._judge_silence)
 
@@ -115,7 +115,7 @@ class _Exchange:
         try:
             outcome = msgspec.msgpack.encode(await peer.answer(_call_decoder(peer.calls).decode(self._payload)))
         except PASSING as error:
-            outcome = Unavailable(f"{peer.name} says: {error}")
+            outcome = RetryLater(f"{peer.name} says: {error}")
         except Exception as error:
             return self._world.crashed(error)
         weather, self._stalled = self._world.weather, True

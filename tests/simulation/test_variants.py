@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.settings import Settings
 from tests.simulation import promises
 from tests.simulation.clients import Clients
@@ -86,7 +86,7 @@ async def a_query_follows_a_late_record(stage):
 async def a_draft_with_one_more_record_loses_to_a_rival(stage):
     async def fail_slowly(_):
         await asyncio.sleep(1)
-        raise Unavailable("the write was lost")
+        raise RetryLater("the write was lost")
 
     crew = stage.a, stage.b, stage.c
     owner, *mates = (crew[(WINDOW.slot + turn) % 3] for turn in range(3))

@@ -6,7 +6,7 @@ import json
 import pytest
 
 from shoal.node.http.records import _newest_time
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.save import backlog
 from tests.support.cluster import json_lines
 from tests.support.scripted import START, sighting
@@ -31,7 +31,7 @@ async def test_backlog_goes_in_turn_and_gives_way_without_stopping(monkeypatch):
     await asyncio.sleep(0.01)
     assert started == [0, 2, 3, 4]
     monkeypatch.setattr(backlog, "LONGEST_WAIT_S", 0.01)
-    with pytest.raises(Unavailable, match="again shortly"):
+    with pytest.raises(RetryLater, match="again shortly"):
         await send(0)
     for each in finish:
         each.set()

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from shoal.ledger.calls import MOST_BYTES
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import (
     MOST_OUTAGES,
     MOST_ROSTER_BYTES,
@@ -47,7 +47,7 @@ def test_slots_are_remembered_for_as_long_as_their_aliases_apply():
 
 def test_consecutive_slots_take_no_more_room_but_scattered_ones_are_bounded():
     assert len(NEW.opening(range(3 * MOST_SPANS)).opened) == 1
-    with pytest.raises(Unavailable, match="scattered"):
+    with pytest.raises(RetryLater, match="scattered"):
         NEW.opening(range(0, 3 * MOST_SPANS, 2))
 
 

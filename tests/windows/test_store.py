@@ -13,7 +13,7 @@ import threading
 
 import pytest
 
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.settings import Window
 from shoal.windows.store.appends import FILE_NAME
 from shoal.windows.store.disk import Store
@@ -132,7 +132,7 @@ async def test_a_file_damaged_while_in_use_never_passes_for_whole(tmp_path, rest
     for path in tmp_path.glob(FILE_NAME + "*"):
         with path.open("r+b") as file:
             file.write(b"\xa5" * path.stat().st_size)
-    with pytest.raises(Unavailable):
+    with pytest.raises(RetryLater):
         await read(store, WINDOW)
     await store.append(WINDOW, b"later")
     assert await read(store, WINDOW) == ([b"later"], False)
@@ -144,7 +144,7 @@ async def test_a_nearly_full_disk_refuses_batches_but_still_takes_seals(tmp_path
     with monkeypatch.context() as full:
         usage = shutil.disk_usage(tmp_path)._replace(total=1 << 40, free=1 << 20)
         full.setattr(shutil, "disk_usage", lambda _: usage)
-        with pytest.raises(Unavailable, match="full"):
+        with pytest.raises(RetryLater, match="full"):
             await store.append(WINDOW, b"two")
         await store.put(COPY, b"sealed")
         assert store.is_full()
@@ -157,7 +157,7 @@ async def test_writes_that_fail_part_way_lose_nothing_that_was_confirmed(tmp_pat
     """A limit on file sizes makes real writes fail, as a disk that fills between the check and the write does."""
     program = """
         import asyncio, pathlib, resource, sys
-        from shoal.runtime.network import Unavailable
+        from shoal.runtime.network import RetryLater
         from shoal.windows.settings import Window
         from shoal.windows.store.disk import Store
 
@@ -170,7 +170,7 @@ async def test_writes_that_fail_part_way_lose_nothing_that_was_confirmed(tmp_pat
                 try:
                     await store.append(Window(3, 100), bytes([number]) * 100_000)
                     confirmed.append(number)
-                except Unavailable:
+                except RetryLater:
                     pass
             assert (await store.read(Window(3, 100))).is_whole
             print(*confirmed)
@@ -190,7 +190,7 @@ async def test_an_object_that_cannot_be_synced_is_not_held(tmp_path, restart, mo
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     store = restart()
-    with monkeypatch.context() as full, pytest.raises(Unavailable, match="No space"):
+    with monkeypatch.context() as full, pytest.raises(RetryLater, match="No space"):
         full.setattr(os, "fsync", no_space)
         await store.put(COPY, b"sealed")
     assert not store.copies()
@@ -224,13 +224,13 @@ async def test_an_object_whose_file_is_gone_is_unknown_and_then_not_held(tmp_pat
     store = restart()
     await store.put(COPY, b"sealed")
     next((tmp_path / "objects").iterdir()).unlink()
-    with pytest.raises(Unavailable):
+    with pytest.raises(RetryLater):
         await store.get(COPY.digest)
     assert not store.copies()
 
 
 async def test_an_object_is_named_only_by_its_kind_place_and_digest(restart):
-    with pytest.raises(Unavailable, match="not an object's name"):
+    with pytest.raises(RetryLater, match="not an object's name"):
         await restart().put(COPY._replace(digest="../elsewhere"), b"")
 
 
@@ -243,12 +243,12 @@ async def test_a_full_disk_gets_back_the_room_of_discarded_windows(tmp_path, res
     monkeypatch.setattr(shutil, "disk_usage", usage)
     store = restart()
     await store.append(OTHER, b"kept")
-    with pytest.raises(Unavailable, match="full"):
+    with pytest.raises(RetryLater, match="full"):
         for _ in range(200):
             await store.append(WINDOW, bytes(100_000))
     assert shutil.disk_usage(tmp_path).free > sum(map(len, (await read(store, WINDOW))[0])), "no room to seal it"
     await store.discard(WINDOW)
-    with contextlib.suppress(Unavailable):  # a refusal starts the shrinking
+    with contextlib.suppress(RetryLater):  # a refusal starts the shrinking
         await store.append(OTHER, bytes(4 << 20))
     assert await read(store, OTHER) == ([b"kept"], True)
     await store.append(OTHER, bytes(4 << 20))
@@ -257,7 +257,7 @@ async def test_a_full_disk_gets_back_the_room_of_discarded_windows(tmp_path, res
 async def test_a_window_that_sqlite_cannot_number_costs_only_its_own_batch(restart):
     store = restart()
     await store.append(WINDOW, b"kept")
-    with pytest.raises(Unavailable):
+    with pytest.raises(RetryLater):
         await store.append(Window(3, 2**63), b"odd")
     assert await read(store, WINDOW) == ([b"kept"], True)
 

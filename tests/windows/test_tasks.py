@@ -4,7 +4,7 @@ import itertools
 import pytest
 
 from shoal.runtime.errors import LedgerUnavailable
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, Signal, first_answer, together
 
 
@@ -20,7 +20,7 @@ async def test_a_slow_source_may_still_answer_after_the_next_has_failed():
 
     async def second():
         second_failed.set()
-        raise Unavailable
+        raise RetryLater
 
     assert await first_answer([second_failed.wait, second], patience_s=0) is True
 
@@ -28,13 +28,13 @@ async def test_a_slow_source_may_still_answer_after_the_next_has_failed():
 @pytest.mark.parametrize("order", [1, -1])
 async def test_when_every_source_fails_the_ledger_gets_the_blame(order):
     with pytest.raises(LedgerUnavailable):
-        await first_answer([failing(LedgerUnavailable()), failing(Unavailable())][::order], patience_s=60)
+        await first_answer([failing(LedgerUnavailable()), failing(RetryLater())][::order], patience_s=60)
 
 
 async def test_the_first_failure_cancels_the_rest():
     rest = asyncio.Future()
-    with pytest.raises(Unavailable):
-        await together([rest, failing(Unavailable())()])
+    with pytest.raises(RetryLater):
+        await together([rest, failing(RetryLater())()])
     assert rest.cancelled()
 
 

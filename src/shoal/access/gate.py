@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from shoal.access.revoked import KeptSet
 from shoal.access.table import STAMP, AccessTable, Token, change_table, read_table, sha256_of
 from shoal.ledger.interface import Ledger
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING, Once
 
 CONFIRM_EVERY_S = 2.0  # under the pause after which an idle node would ask etcd for a sign of life anyway
@@ -41,7 +41,7 @@ class Gate:
             while self._confirmed_at < since:
                 await self._confirming.run(None, self._confirm)
         except PASSING as error:
-            raise Unavailable(CUT_OFF) from error
+            raise RetryLater(CUT_OFF) from error
 
     async def token_for(self, secret: str) -> Token | None:
         """An unknown token is looked for afresh, so that a new one works on every node as soon as it is added."""
@@ -77,7 +77,7 @@ class Gate:
 
     async def keep_confirming(self) -> None:
         while True:
-            with contextlib.suppress(Unavailable):
+            with contextlib.suppress(RetryLater):
                 await self.require(0)
             for is_welcome, expel in list(self._inside.values()):
                 if not is_welcome():

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 
 TABLE = "access/table"
 STAMP = "access/stamp"  # empty, and written with the table: its revision tells a node cheaply that nothing has changed
@@ -112,7 +112,7 @@ class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
 
 async def read_table(ledger: Ledger) -> tuple[AccessTable, int]:
     if (entry := await ledger.get(TABLE)) is None:
-        raise Unavailable("the ledger has no tokens yet")
+        raise RetryLater("the ledger has no tokens yet")
     return msgspec.json.decode(entry.value, type=AccessTable), entry.revision
 
 

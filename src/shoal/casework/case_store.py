@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.erasing import case_without
 from shoal.ledger.interface import Ledger
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Erased
@@ -82,11 +82,11 @@ class CaseStore:
             return
         blob = await asyncio.to_thread(packed_case, left, pointer.number)
         if not await self._change(pointer, lambda now: replace(now, digest=digest_of(blob), case=KeptCase.of(left))):
-            raise Unavailable("the case was given up while it was being stored")
+            raise RetryLater("the case was given up while it was being stored")
         pointer = replace(pointer, digest=digest_of(blob))
         holders = await self._objects.store([(pointer.copies[0], blob)], self._calendar.placement().crews[pointer.lane])
         if not await self._change(pointer, lambda now: replace(now, holders=holders)):
-            raise Unavailable("the case was given up while it was being stored")
+            raise RetryLater("the case was given up while it was being stored")
         own = [each for each, kept in await self.listed() if kept.group == case.group]
         await together(map(self._forget, own[MOST_FOR_A_GROUP - 1 : -1]))
 

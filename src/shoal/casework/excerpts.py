@@ -22,7 +22,7 @@ from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.work.reading import Reader, Scope, look_ahead
 from shoal.refresh.work.tables import Tables
-from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import first_answer, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import messages_among, unpack
@@ -63,7 +63,7 @@ class Excerpts:
         self,
         name: str,
         calendar: Calendar,
-        network: Network,
+        network: Messenger,
         objects: Objects,
         seals: Seals,
         sealer: Sealer,

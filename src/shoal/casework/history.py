@@ -9,7 +9,7 @@ from shoal.casework.names import Names
 from shoal.casework.search import Search, Term
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Outage
 
@@ -101,7 +101,7 @@ class History:
     async def appearances(self, group: str, by: float | None = None) -> list[Match]:
         """The group's newest matches in ranges that had ended `by` then, or its oldest if it has none so early.
 
-        Raises Unavailable if it was found in none, and some version could not be searched.
+        Raises RetryLater if it was found in none, and some version could not be searched.
         """
         term, later, is_whole = Term("group", group), list[Match](), True
         found = await self.look_up(term, limit=FIRST_PAGE_VERSIONS)
@@ -113,7 +113,7 @@ class History:
                 break
             found = await self.look_up(term, found.next)
         if not later and not is_whole:
-            raise Unavailable("some versions cannot be searched just now")
+            raise RetryLater("some versions cannot be searched just now")
         return later
 
     async def _page(self, before: int | None, limit: int) -> tuple[list[tuple[Pointer, Version]], int | None]:

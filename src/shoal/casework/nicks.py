@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from shoal.native import blobs
 from shoal.records.record import fold, stable_hash, stable_hashes
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Once, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
@@ -66,7 +66,7 @@ class Nicks:
         self,
         name: str,
         calendar: Calendar,
-        network: Network,
+        network: Messenger,
         objects: Objects,
         seals: Seals,
         sealer: Sealer,
@@ -81,17 +81,17 @@ class Nicks:
         self._indexing, self._one_at_a_time = Once[Window, NDArray[np.uint64]](), asyncio.Lock()
 
     async def names_showing(self, nick: str) -> set[str]:
-        """In every retained message that has been acknowledged. Raises Unavailable if some could not be searched."""
+        """In every retained message that has been acknowledged. Raises RetryLater if some could not be searched."""
         page = await self._calendar.refresh()
         found = await self._search_share(WhoShowed(Route.from_node(self._name, self._calendar), nick, page.closed))
         votes = Counter((each.lane, each.open_slot) for each in found)
         for lane, slot in page.settings.windows_in(page.opened_in(page.closed + 1, sys.maxsize)):
             if votes[lane, slot] < quorum(self._calendar.placement(slot).crews[lane]):
-                raise Unavailable("an open window could not be searched")
+                raise RetryLater("an open window could not be searched")
         rest = [lane for lane in range(page.settings.lanes) if not votes[lane, None]]
         found += await _in_time(self._search_closed(nick, lane, page.closed) for lane in rest)
         if len({each.lane for each in found if each.open_slot is None}) < page.settings.lanes:
-            raise Unavailable("a lane could not be searched")
+            raise RetryLater("a lane could not be searched")
         return {name for each in found for name in each.names}
 
     async def keep_ready(self) -> None:
@@ -146,7 +146,7 @@ class Nicks:
         if window.slot <= self._calendar.page.closed:  # its batches may have been dropped
             names = await self._search_sealed(nick, await self._sealer.settled(window))
         elif not testimony.vouches:
-            raise Unavailable("this node cannot vouch for the window")
+            raise RetryLater("this node cannot vouch for the window")
         return _Searched(*window, list(set(names)))
 
     async def _search_sealed(self, nick: str, seal: Seal) -> list[str]:

@@ -19,7 +19,7 @@ from shoal.records.record import stable_hash, stable_hashes
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import Once, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.store.interface import Copy, Disk
@@ -136,7 +136,7 @@ class _Index:
 class Search:
     """The first of a lane's crew looks after its results. Whatever nobody has searched, the asker fetches itself."""
 
-    def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk, archive: Archive) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk, archive: Archive) -> None:
         self.handlers: Handlers = {SearchResults: self._search_share}
         self._name, self._calendar, self._network, self._disk, self._archive = name, calendar, network, disk, archive
         self._cache, self._cached_bytes = OrderedDict[str, _Index](), 0

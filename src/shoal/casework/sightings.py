@@ -23,7 +23,7 @@ from shoal.records.parse import Parsed
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import mixed
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.windows.calendar import Calendar
 
 FLUSH_EVERY_S = 1.0
@@ -60,7 +60,7 @@ def _keys(name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> NDArray[np.
 class Sightings:
     """A file is named SPAN-RUN. Each run of the node has its own, so a torn frame is always a file's last."""
 
-    def __init__(self, name: str, calendar: Calendar, network: Network, folder: Path) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Messenger, folder: Path) -> None:
         self.handlers: Handlers = {WhoSighted: self._who_sighted}
         self._name, self._calendar, self._network = name, calendar, network
         self._folder, self._run = folder, time.time_ns()
@@ -116,7 +116,7 @@ class Sightings:
                 try:
                     path.write_bytes(b"".join(_SIZE.pack(len(each)) + each for each in map(_encode, frames)))
                 except OSError as error:
-                    raise Unavailable(f"the disk failed: {error}") from error
+                    raise RetryLater(f"the disk failed: {error}") from error
 
     async def keep_writing(self) -> None:
         forgotten_below = 0

@@ -16,7 +16,7 @@ from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, first_done, keep_trying
 from shoal.windows.calendar import Calendar
 
@@ -122,7 +122,7 @@ class Webhooks:
             else:
                 self.failing.discard(id)
             if after.seen == before.seen and after.waiting:
-                raise Unavailable(f"{id}: {after.webhook.trouble}")
+                raise RetryLater(f"{id}: {after.webhook.trouble}")
             if after.seen == before.seen:
                 return
         self.failing.discard(id)
@@ -134,7 +134,7 @@ class Webhooks:
         if version > head.version or len(progress.waiting) >= MOST_WAITING:
             return progress
         if (report := await self._report_of(version)) is None:
-            raise Unavailable(f"version {version} has just expired")
+            raise RetryLater(f"version {version} has just expired")
         known, waiting = dict.fromkeys(progress.known), {alert.key: alert for alert in progress.waiting}
         for group in report.groups:
             track = report.tracking[group.id]

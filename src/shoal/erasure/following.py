@@ -7,7 +7,7 @@ from pathlib import Path
 
 from shoal.erasure.steps import HasFollowed
 from shoal.refresh.everyone import ask_the_rest
-from shoal.runtime.network import Handlers, Network, Unavailable
+from shoal.runtime.network import Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Signal, keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import STEPS, Erased
@@ -22,7 +22,7 @@ class ErasureFollower:
         self,
         name: str,
         calendar: Calendar,
-        network: Network,
+        network: Messenger,
         file: Path,
         clear_memory: Callable[[], Awaitable[None]],
         clear_disk: Callable[[Erased], Awaitable[None]],
@@ -40,7 +40,7 @@ class ErasureFollower:
     def require_caught_up(self) -> None:
         """A node must answer no client while an erasure has ended without it."""
         if self.step < self._calendar.page.erasure_step // STEPS * STEPS - 1:
-            raise Unavailable("this node is catching up with an erasure")
+            raise RetryLater("this node is catching up with an erasure")
 
     async def run(self) -> None:
         while True:

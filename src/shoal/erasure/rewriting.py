@@ -19,7 +19,7 @@ from shoal.erasure import contents
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.erasing import Resealed, ResealedWindows
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Pool
 from shoal.runtime.tasks import together
@@ -63,7 +63,7 @@ class Rewriter:
         self,
         calendar: Calendar,
         ledger: Ledger,
-        network: Network,
+        network: Messenger,
         objects: Objects,
         seals: Seals,
         sealer: Sealer,
@@ -79,7 +79,7 @@ class Rewriter:
     async def _erased_at(self, step: int) -> Erased:
         await self._calendar.require(lambda page: page.erasure_step >= step, "the erasure is not known")
         if self._calendar.page.erasure_step != step:
-            raise Unavailable("the erasure has moved on")
+            raise RetryLater("the erasure has moved on")
         return Erased(self._calendar.erased.each[-1:])
 
     async def _rewrite_windows(self, call: RewriteWindows) -> list[WindowNow]:
@@ -143,13 +143,13 @@ class Rewriter:
             try:
                 return None if blob is None else await self._pool.run(partial(work, blob), NICENESS)
             except TaskFailed as error:
-                raise Unavailable(f"object {copy.digest} could not be rewritten: {error}") from error
+                raise RetryLater(f"object {copy.digest} could not be rewritten: {error}") from error
 
     async def _fetch(self, item: Stored, copy: Copy) -> bytes | None:
         """None if every node that may have it says that it has not. It has then expired, or is lost."""
         try:
             return await self._objects.fetch(copy.digest, item.holders, item.lane)
-        except Unavailable:
+        except RetryLater:
             entry = await self._ledger.get(item.key)
             holders = msgspec.json.decode(entry.value, type=type(item)).holders if entry else ()
             nodes = {*holders, *self._calendar.placement().crews[item.lane]}.intersection(self._calendar.urls)
@@ -168,7 +168,7 @@ class Rewriter:
         while entry := await self._ledger.get(old.key):
             if replace(now := msgspec.json.decode(entry.value, type=type(old)), holders=old.holders) != old:
                 if isinstance(now, CasePointer) and now.case and not old.holders:
-                    raise Unavailable("a case is being stored")
+                    raise RetryLater("a case is being stored")
                 return
             if await self._ledger.swap(old.key, entry.revision, msgspec.json.encode(replace(new, holders=holders))):
                 return

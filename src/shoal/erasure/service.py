@@ -15,7 +15,7 @@ from shoal.erasure.rewriting import Rewriter
 from shoal.erasure.steps import Steps
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
-from shoal.runtime.network import Handlers, Unavailable
+from shoal.runtime.network import Handlers, RetryLater
 from shoal.windows.erasures import ERASURE_LEVEL, STEPS, Erased, Erasure, number_at
 from shoal.windows.keeper import Keeper
 from shoal.windows.store.disk import Store
@@ -63,7 +63,7 @@ class Eraser:
         return [self._steps.run(), self.follower.run()]
 
     async def erase(self, name: str, at: float | None, on_begun: Callable[[int], Awaitable[None]]) -> ErasedPerson:
-        """Raises Unavailable if it takes long. Once begun it goes on, and asking again waits for it."""
+        """Raises RetryLater if it takes long. Once begun it goes on, and asking again waits for it."""
         erasure = await self._begin(name, at)
         await on_begun(erasure.number)
         away = await self._until_ended(erasure.number)
@@ -94,7 +94,7 @@ class Eraser:
                     await self._calendar.changed.after(self._calendar.changed.count)
                 return await self._steps.until_followed(last_step) if last_step else []
         except TimeoutError:
-            raise Unavailable(f"erasure {number} is still under way; ask again to wait for it") from None
+            raise RetryLater(f"erasure {number} is still under way; ask again to wait for it") from None
 
     async def _rewrite_ledger(self, erased: Erased) -> None:
         await self._casework.decisions.erase(erased)

@@ -11,7 +11,7 @@ from shoal.erasure.rewriting import RewriteRest, RewriteWindows, WindowNow
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.versions import Archive, Replaced
 from shoal.refresh.everyone import Route
-from shoal.runtime.network import Call, Network
+from shoal.runtime.network import Call, Messenger
 from shoal.runtime.tasks import PASSING, first_answer, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import STEPS, Erased, erasure_key, number_at
@@ -40,7 +40,7 @@ class Steps:
         name: str,
         calendar: Calendar,
         ledger: Ledger,
-        network: Network,
+        network: Messenger,
         archive: Archive,
         rewrite_ledger: Callable[[Erased], Awaitable[object]],
     ) -> None:

@@ -15,7 +15,7 @@ from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.self_check import SelfCheck
 from shoal.node.turns import Turns
 from shoal.refresh.service import Refresher
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.keeper import Keeper
 
 
@@ -49,5 +49,5 @@ READINESS = web.AppKey("readiness", Readiness)
 def parts_of(request: web.Request) -> Parts:
     readiness = request.app[READINESS]
     if readiness.parts is None:
-        raise Unavailable(f"this node is waiting for {readiness.waiting_for}")
+        raise RetryLater(f"this node is waiting for {readiness.waiting_for}")
     return readiness.parts

@@ -18,7 +18,7 @@ from typing import Any
 
 from shoal.node.measures import FEWEST_PEERS, LEAST_CORE, Measures, Readings, Slowness, Trip, core_share, is_starved
 from shoal.node.rpc.links import Links
-from shoal.runtime.network import Call, Handlers, Unavailable
+from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.tasks import PASSING, Once, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
@@ -123,7 +123,7 @@ class SelfCheck:
         sent_at = self._loop.time()
         try:
             measures = await self._network.call(peer, AskMeasures())
-        except Unavailable:
+        except RetryLater:
             return
         self._readings.add(Trip(peer, self._loop.time() - sent_at, measures, self._overslept_s[-1]))
 

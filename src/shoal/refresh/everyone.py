@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from shoal.runtime.grid import Grid
-from shoal.runtime.network import Call, Network, Unavailable
+from shoal.runtime.network import Call, Messenger, RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 
@@ -54,7 +54,7 @@ class Route(msgspec.Struct, array_like=True):
 
 
 async def ask_the_rest(
-    network: Network, route: Route, question: Callable[[Route], Call[list[T]]], away: Collection[str] = ()
+    network: Messenger, route: Route, question: Callable[[Route], Call[list[T]]], away: Collection[str] = ()
 ) -> list[T]:
     """The answers of the route's other seats, less those that give none. A node in `away` holds nobody up."""
 
@@ -69,7 +69,7 @@ async def ask_the_rest(
         try:
             async with asyncio.timeout(AWAY_PATIENCE_S if is_away else None):
                 return await network.call(onward.asked, question(onward))
-        except (Unavailable, TimeoutError):
+        except (RetryLater, TimeoutError):
             return await ask_each([seat] for seat in seats[1:])  # all at once, since more of them may be silent
 
     return await ask_each(branches(Grid.of(len(route.names), route.width), route.root, route.seats))

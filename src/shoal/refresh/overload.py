@@ -12,7 +12,7 @@ import statistics
 from collections.abc import Callable
 
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 
 CHECK_EVERY_S = 0.5
@@ -43,7 +43,7 @@ class Overload:
 
     def admit_query(self) -> None:
         if self._is_shedding and _since(self._behind_at) < HOLD_S:
-            raise Unavailable("this node is short of CPU and the refresh is late, so it takes no queries for now")
+            raise RetryLater("this node is short of CPU and the refresh is late, so it takes no queries for now")
 
     async def watch(self) -> None:
         loop = asyncio.get_running_loop()

@@ -9,7 +9,7 @@ import msgspec
 Reply = TypeVar("Reply")
 
 
-class Unavailable(Exception):
+class RetryLater(Exception):
     """No good answer for now. The outcome is unknown, which is never the same as "absent"."""
 
 
@@ -26,9 +26,9 @@ class Call(msgspec.Struct, Generic[Reply], array_like=True, tag=True):
 Handlers = dict[type[Call[Any]], Callable[[Any], Awaitable[Any]]]
 
 
-class Network(Protocol):
+class Messenger(Protocol):
     async def call(self, node: str, request: Call[Reply]) -> Reply:
-        """Raises Unavailable when the node refuses or falls silent. The request may still take effect later.
+        """Raises RetryLater when the node refuses or falls silent. The request may still take effect later.
 
         A node may call itself. Cancelling a call may cancel its handler.
         """

@@ -8,11 +8,11 @@ from functools import partial
 from typing import Any, Generic, TypeVar
 
 from shoal.runtime.errors import LedgerUnavailable
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
-PASSING = (Unavailable, LedgerUnavailable)
+PASSING = (RetryLater, LedgerUnavailable)
 
 log = logging.getLogger(__name__)
 _running: set[asyncio.Task[Any]] = set()
@@ -35,7 +35,7 @@ def _finished(task: asyncio.Task[Any]) -> None:
 async def or_none(work: Awaitable[T]) -> T | None:
     try:
         return await work
-    except Unavailable:
+    except RetryLater:
         return None
 
 
@@ -87,7 +87,7 @@ async def first_answer(sources: Iterable[Callable[[], Coroutine[Any, Any, T]]], 
     If all fail, the ledger's failure is the one raised, since it may explain the others.
     """
     waiting, asked = list(sources), list[asyncio.Task[T]]()
-    failure: BaseException = Unavailable("there is nobody to ask")
+    failure: BaseException = RetryLater("there is nobody to ask")
     try:
         while waiting or asked:
             if waiting:

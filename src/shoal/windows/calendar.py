@@ -19,7 +19,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from shoal.ledger.interface import Entry, Ledger
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
 from shoal.windows.erasures import STEPS, Erased, Erasure, erasure_key, number_at
 from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL, ReleaseTooOld
@@ -171,7 +171,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
             else:
                 spans.append(span)
         if len(spans) > MOST_SPANS:
-            raise Unavailable(f"records are scattered over more than {MOST_SPANS} stretches of time; move the clock on")
+            raise RetryLater(f"records are scattered over more than {MOST_SPANS} stretches of time; move the clock on")
         return replace(self, opened=tuple(spans))
 
     def closing_at(self, now: float) -> "Page":
@@ -305,7 +305,7 @@ class Calendar:
         """A page at least as new as the ledger was when this was called."""
         entry = await self._ledger.get(KEY)
         if entry is None:
-            raise Unavailable("the ledger has no calendar")
+            raise RetryLater("the ledger has no calendar")
         await self._accept(entry)
         return self.page
 
@@ -316,7 +316,7 @@ class Calendar:
         if not holds(self.page):
             await first_done(self._until(holds), self.refresh())
         if not holds(self.page):
-            raise Unavailable(otherwise)
+            raise RetryLater(otherwise)
 
     async def until_closed(self, end: int) -> None:
         """Waits for the slots before this time to close, but fails if the ledger cannot be reached."""
@@ -398,7 +398,7 @@ class Calendar:
         for number in sorted({number for number, _ in in_use} - self._rosters.keys()):
             roster = await self._ledger.get(roster_key(number))
             if roster is None:
-                raise Unavailable(f"the ledger has no roster {number}")
+                raise RetryLater(f"the ledger has no roster {number}")
             self._rosters[number] = msgspec.json.decode(roster.value, type=Roster)
         if (last := number_at(page.erasure_step)) > self._last_erasure:
             found = await self._ledger.scan(erasure_key(self._last_erasure + 1), erasure_key(last + 1))

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Any
 
 from shoal.ledger.interface import Ledger
-from shoal.runtime.network import Handlers, Network, Unavailable
+from shoal.runtime.network import Handlers, Messenger, RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.leaving import Leaving
 from shoal.windows.liveness import Liveness
@@ -39,7 +39,7 @@ class Keeper:
     """Made only once the calendar has been read and lists this node, so that it knows what it cannot vouch for."""
 
     def __init__(
-        self, me: Member, calendar: Calendar, ledger: Ledger, network: Network, disk: Disk, wall: Callable[[], float]
+        self, me: Member, calendar: Calendar, ledger: Ledger, network: Messenger, disk: Disk, wall: Callable[[], float]
     ) -> None:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
@@ -107,7 +107,7 @@ class Keeper:
         """A replaced node must not answer for its successor. It learns of the move with any later slot's fate."""
         reply = await handler(call)
         if self._leaving.has_begun or not self.is_listed:
-            raise Unavailable(f"{self.name} has left the cluster")
+            raise RetryLater(f"{self.name} has left the cluster")
         return reply
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:

@@ -11,7 +11,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import PASSING, Once, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.outages import OutageWatch
@@ -34,7 +34,7 @@ class Probe(Call[float]):
 
 
 class Liveness:
-    def __init__(self, name: str, calendar: Calendar, network: Network, wall: Callable[[], float]) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Messenger, wall: Callable[[], float]) -> None:
         self.handlers: Handlers = {Probe: self._tell_time}
         self._name, self._calendar, self._network, self._wall = name, calendar, network, wall
         self._loop = asyncio.get_running_loop()

@@ -15,7 +15,7 @@ from shoal.access.table import NAME, AccessTable, BadChange, Token, read_table
 from shoal.node.http.records import Epoch
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 
 routes = web.RouteTableDef()
 
@@ -65,7 +65,7 @@ async def list_revocations(request: web.Request) -> web.Response:
 async def tell_revocations(request: web.Request) -> web.Response:
     """It takes no token, since a client asks before it trusts any node with one. It never reads the ledger."""
     if not (gate := parts_of(request).access.gate).holds(TOKEN_LEASE_S):
-        raise Unavailable(CUT_OFF)
+        raise RetryLater(CUT_OFF)
     return json(Revocation(sorted(gate.revoked_certificates)))
 
 

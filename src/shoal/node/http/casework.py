@@ -25,7 +25,7 @@ from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_pa
 from shoal.node.parts import parts_of
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 
 T = TypeVar("T")
 
@@ -292,7 +292,7 @@ async def _newest(request: web.Request, id: str) -> Found | None:
     casework = parts_of(request).casework
     try:
         found = await casework.keeping.newest(id)
-    except Unavailable:
+    except RetryLater:
         return None
     if found is None and not (await casework.decisions.verdicts_on(id)).rulings:
         raise Refusal(404, f"no retained version has a group {id}; if a query found it, give that query's range")

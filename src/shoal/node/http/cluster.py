@@ -18,7 +18,7 @@ from shoal.node.metrics import scrape
 from shoal.node.parts import parts_of
 from shoal.node.rpc import link
 from shoal.node.survey import cluster_status
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import Roster, zones_in_turn
 from shoal.windows.settings import Member
@@ -35,9 +35,9 @@ async def health(request: web.Request) -> web.Response:
     """A node that cannot catch up, because a mate is down, is ready all the same after a while: it can take writes."""
     keeper = parts_of(request).keeper
     if keeper.liveness.uptime_s < (LINKS_RETURN_S if keeper.caught_up.is_set() else CATCH_UP_WAIT_S):
-        raise Unavailable("this node is catching up with its crews")
+        raise RetryLater("this node is catching up with its crews")
     if not parts_of(request).access.gate.holds(TOKEN_LEASE_S):
-        raise Unavailable(CUT_OFF)
+        raise RetryLater(CUT_OFF)
     parts_of(request).eraser.follower.require_caught_up()
     return json({"ready": True, "node": keeper.name})
 

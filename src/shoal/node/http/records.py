@@ -21,7 +21,7 @@ from shoal.node.parts import Parts, parts_of
 from shoal.records.parse import Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
 from shoal.records.receipt import Receipt
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
 from shoal.windows.save.backlog import is_backlog
 from shoal.windows.save.intake import UNTIMELY
@@ -113,7 +113,7 @@ def _room(gauges: Gauges) -> Iterator[Callable[[int], None]]:
     def hold(size: int) -> None:
         nonlocal held
         if gauges.bytes_in_flight + size > MOST_BYTES_IN_FLIGHT:
-            raise Unavailable("this node is full; send the records again shortly, or to another node")
+            raise RetryLater("this node is full; send the records again shortly, or to another node")
         gauges.bytes_in_flight += size
         held += size
 
@@ -135,7 +135,7 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
                 saving.append(spawn(_save(parts, parsed)))
             receipts = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
     except TimeoutError:
-        raise Unavailable("saving took too long; send the records again") from None
+        raise RetryLater("saving took too long; send the records again") from None
     finally:
         while saving:  # a failed task that stayed here would keep this frame, and so the body, until a full collection
             saving.pop().cancel()

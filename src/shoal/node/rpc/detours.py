@@ -6,7 +6,7 @@ That also tells a failed link from a failed node, which no third node can reach 
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import first_answer
 from shoal.windows.placement import Placement
 
@@ -39,7 +39,7 @@ def go_betweens(layout: Placement, source: str, target: str) -> list[str]:
 
 class Detours:
     def __init__(
-        self, network: Network, go_betweens: Callable[[str], Sequence[str]], accept: Callable[[bytes], None]
+        self, network: Messenger, go_betweens: Callable[[str], Sequence[str]], accept: Callable[[bytes], None]
     ) -> None:
         self._network, self._go_betweens, self._accept = network, go_betweens, accept
         self.handlers: Handlers = {
@@ -53,7 +53,7 @@ class Detours:
         return True
 
     async def send(self, target: str, notes: list[bytes]) -> bool:
-        """Raises Unavailable unless the target has answered since this was called. A note may arrive twice."""
+        """Raises RetryLater unless the target has answered since this was called. A note may arrive twice."""
         names = [name for name in self._go_betweens(target) if not self._network.is_down(name)][:MOST_GO_BETWEENS]
         patience_s = PATIENCE_S * (4 if notes else 1)  # notes may be large, and the target has just been heard of
         return await first_answer(

@@ -12,7 +12,7 @@ import msgspec
 
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node.rpc.channel import UNREADABLE, Channel, Kind
-from shoal.runtime.network import Call, Handlers, Unavailable
+from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.tasks import PASSING
 
 CALLER_GONE_AFTER_S = 20.0
@@ -89,6 +89,6 @@ class Dispatcher:
         try:
             call: Call[Any] = self._decode(payload)
         except UNREADABLE as error:
-            raise Unavailable(f"the call could not be read: {error}") from error
+            raise RetryLater(f"the call could not be read: {error}") from error
         self.count(call.traffic, len(payload))
         return call

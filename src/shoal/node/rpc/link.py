@@ -17,7 +17,7 @@ import aiohttp
 from shoal.node.rpc.channel import Channel, Kind
 from shoal.node.rpc.dialler import PATH, Dialler
 from shoal.node.rpc.segments import Segments, segments_of
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, spawn
 
 STRANGER = f"refuses {PATH} (404): it runs another release (upgrade all nodes at once), or has lost its address"
@@ -60,7 +60,7 @@ class Link:
     async def call(self, payload: bytes, is_patient: bool) -> bytes:
         self.unused_ticks = 0
         if self.down and not (is_patient and self._stalled):
-            raise Unavailable(f"{self.name} {self.down}")
+            raise RetryLater(f"{self.name} {self.down}")
         number, channel = next(self._numbers), self._channel
         reply = self._waiting[number] = asyncio.get_running_loop().create_future()
         if is_patient:
@@ -142,7 +142,7 @@ class Link:
         self._send_round()
         for number, reply in self._waiting.items():
             if number not in self._patient and not reply.done():
-                reply.set_exception(Unavailable(f"{self.name} {SILENT}"))
+                reply.set_exception(RetryLater(f"{self.name} {SILENT}"))
 
     def _take_notes(self) -> list[_Note]:
         notes, self._notes, self._pinged = self._notes, [], self._pinged and 0
@@ -169,7 +169,7 @@ class Link:
             if kind is Kind.REPLY:
                 reply.set_result(payload)
             else:
-                reply.set_exception(Unavailable(f"{self.name} says: {payload.decode(errors='replace')}"))
+                reply.set_exception(RetryLater(f"{self.name} says: {payload.decode(errors='replace')}"))
 
     def _fail(self, why: str, quietly: bool = False) -> None:
         is_news = self.down != STRANGER if why == STRANGER else not self.down
@@ -181,7 +181,7 @@ class Link:
         self._arrivals = self._quiet_ticks = self._heard_of_at = 0
         for reply in waiting.values():
             if not reply.done():
-                reply.set_exception(Unavailable(f"{self.name} {why}"))
+                reply.set_exception(RetryLater(f"{self.name} {why}"))
 
     async def _connect(self) -> None:
         while True:

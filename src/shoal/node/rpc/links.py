@@ -13,7 +13,7 @@ from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.link import Link
 from shoal.node.rpc.segments import Segments
-from shoal.runtime.network import Call, Reply, Unavailable
+from shoal.runtime.network import Call, Reply, RetryLater
 
 TICK_S = 0.25
 FORGET_DOWN_AFTER_TICKS = 120  # longer than a hub waits for its next turn
@@ -26,7 +26,7 @@ def _reply_reader(call: type[Call[Any]]) -> Callable[[bytes], Any]:
 
 
 class Links:
-    """Implements `Network`."""
+    """Implements `Messenger`."""
 
     def __init__(
         self,
@@ -49,7 +49,7 @@ class Links:
         try:
             return cast(Reply, _reply_reader(type(request))(payload))
         except UNREADABLE as error:
-            raise Unavailable(f"{node}'s reply could not be read: {error}") from error
+            raise RetryLater(f"{node}'s reply could not be read: {error}") from error
 
     def tell(self, node: str, note: bytes, lost: asyncio.Future[str]) -> None:
         if node == self._name:
@@ -87,6 +87,6 @@ class Links:
 
     def _link(self, node: str) -> Link:
         if (url := self._url_of(node)) is None:
-            raise Unavailable(f"{node} is not in the cluster")
+            raise RetryLater(f"{node} is not in the cluster")
         self._links[node] = Link(node, url, self._dialler, self._detours.send)
         return self._links[node]

@@ -16,7 +16,7 @@ from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
 from shoal.refresh.result import Result
-from shoal.runtime.network import Network, Unavailable
+from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar, Outage
 from shoal.windows.erasures import Erased
@@ -44,7 +44,7 @@ class Archive:
         name: str,
         calendar: Calendar,
         ledger: Ledger,
-        network: Network,
+        network: Messenger,
         objects: Objects,
         second_opinion: SecondOpinion,
     ) -> None:
@@ -125,7 +125,7 @@ class Archive:
         """Read from the ledger every time, so it never goes back. None only if nothing has been published."""
         version = (await self.fresh_head()).latest
         if (published := await self.read(version)) is None and version:
-            raise Unavailable(f"version {version} expired while it was being read")
+            raise RetryLater(f"version {version} expired while it was being read")
         return published
 
     async def load(self, copy: Copy, holders: Sequence[str]) -> Published:
@@ -173,7 +173,7 @@ class Archive:
                 raise Replaced
             question, what = CanFetch(pointer.digest, pointer.holders, pointer.lane), f"version {head.version}"
             if not await self._second_opinion.confirm_loss(question, what):
-                raise Unavailable(f"{what} cannot be read, but this node is cut off")
+                raise RetryLater(f"{what} cannot be read, but this node is cut off")
             if loop.time() > give_up_at:
                 log.warning("Version %d cannot be read. Until it can, some groups may have other ids.", head.version)
                 break
@@ -181,12 +181,12 @@ class Archive:
         return await self.memory(head, most_tried=None)
 
     async def _newest_memory(self, head: Head, most_tried: int | None) -> tuple[int, Memory]:
-        """Raises Unavailable rather than pass over a version that a node has, once `most_tried` such have failed."""
+        """Raises RetryLater rather than pass over a version that a node has, once `most_tried` such have failed."""
         if memory := await self._memory_in(head.version):
             return head.version, memory
         for tried, version in enumerate(await self._held(range(head.oldest, head.version))):
             if tried == most_tried:
-                raise Unavailable("the results that give the group ids cannot be fetched")
+                raise RetryLater("the results that give the group ids cannot be fetched")
             if memory := await self._memory_in(version):
                 return version, memory
         return head.oldest - 1, Memory()

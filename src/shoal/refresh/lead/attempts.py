@@ -19,7 +19,7 @@ from shoal.refresh.work.plan import Job, Plan
 from shoal.refresh.work.region import Planner
 from shoal.refresh.work.tables import TooLarge
 from shoal.refresh.work.worker import Outcome, RollCall, Work
-from shoal.runtime.network import Network, Unavailable
+from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import first_value
 from shoal.runtime.terminal import moment
 from shoal.windows.calendar import Calendar
@@ -40,7 +40,7 @@ def patience_s(job: Job, settings: Settings) -> float:
 
 
 class Attempts:
-    def __init__(self, name: str, calendar: Calendar, network: Network, planner: Planner) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Messenger, planner: Planner) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._planner = planner
         self._ids = (f"{self._name}-{time.time_ns()}-{number}" for number in itertools.count())
@@ -50,7 +50,7 @@ class Attempts:
         name, network, calendar = self._name, self._network, self._calendar
         layout = calendar.placement()
         if name not in layout.seats:
-            raise Unavailable(f"{name} has left the cluster")
+            raise RetryLater(f"{name} has left the cluster")
         absent, dropped, errors = set[str](), set[str](), 0
         for number in range(1, MOST_ATTEMPTS + 1):
             left_out = {*absent, *dropped, *calendar.page.avoided, *filter(network.is_down, layout.names)}
@@ -58,7 +58,7 @@ class Attempts:
             if outcome.too_large:
                 raise TooLarge(outcome.too_large)
             if outcome.busy:
-                raise Unavailable(f"{outcome.busy} is busy with other queries")
+                raise RetryLater(f"{outcome.busy} is busy with other queries")
             if outcome.dropped is None:
                 if (result := outcome.result) and result.cost:
                     result.read_through = job.read_through
@@ -75,7 +75,7 @@ class Attempts:
             if number > 1:  # one failure is the usual case, and needs no roll call
                 present = await network.call(name, RollCall(Route.from_node(name, calendar)))
                 absent = set(layout.names).difference(present)
-        raise Unavailable("too many nodes dropped out of the analysis")
+        raise RetryLater("too many nodes dropped out of the analysis")
 
     async def _attempt(self, plan: Plan, is_first: bool) -> Outcome:
         """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""

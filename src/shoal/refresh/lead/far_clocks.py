@@ -19,7 +19,7 @@ from shoal.arrays import Array
 from shoal.identity.clocks import AGREE_S, mistimed
 from shoal.records.record import Stamp
 from shoal.refresh.archive.entries import FarClock
-from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import first_answer, or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.placement import Placement
@@ -77,7 +77,7 @@ def _voted(new: Sequence[_Sample], retained: Sequence[_Sample], least_error_s: i
     return list(combined(far))
 
 
-async def shown_by(seals: Sequence[Seal], page: Page, layout: Placement, network: Network) -> tuple[FarClock, ...]:
+async def shown_by(seals: Sequence[Seal], page: Page, layout: Placement, network: Messenger) -> tuple[FarClock, ...]:
     """A lane whose crew does not answer is passed over, since the others show the same."""
     settings = page.settings
     horizon = page.timing.horizon_s // settings.window_s

@@ -17,7 +17,7 @@ from shoal.refresh.lead import retention, schedule
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges
 from shoal.refresh.lead.review import Review
-from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import PASSING, first_done, keep_trying, or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
@@ -41,7 +41,7 @@ class Lead:
         self,
         name: str,
         calendar: Calendar,
-        network: Network,
+        network: Messenger,
         liveness: Liveness,
         archive: Archive,
         review: Review,

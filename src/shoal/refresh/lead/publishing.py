@@ -9,7 +9,7 @@ from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import digest_of
@@ -71,7 +71,7 @@ class Publisher:
             storing = self._objects.store([(pointer.copies[0], blob)], nodes, LAST_COPY_WAIT_S)
             if holders := await or_none(storing):
                 return holders
-        raise Unavailable("no two nodes could store the result")
+        raise RetryLater("no two nodes could store the result")
 
     def _places(self, lane: int) -> list[list[str]]:
         """The lane's crew, then the nodes one step along the ring, then this node with its neighbours on each side."""

@@ -12,7 +12,7 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
 from shoal.refresh.lead.far_clocks import combined, shown_by
 from shoal.refresh.work.reading import look_back
-from shoal.runtime.network import Network
+from shoal.runtime.network import Messenger
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
@@ -26,7 +26,13 @@ GAPS_AT_ONCE = 8
 
 class Review:
     def __init__(
-        self, calendar: Calendar, network: Network, objects: Objects, seals: Seals, liveness: Liveness, archive: Archive
+        self,
+        calendar: Calendar,
+        network: Messenger,
+        objects: Objects,
+        seals: Seals,
+        liveness: Liveness,
+        archive: Archive,
     ) -> None:
         self._calendar, self._network, self._objects = calendar, network, objects
         self._seals, self._liveness = seals, liveness

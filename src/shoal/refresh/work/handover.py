@@ -19,7 +19,7 @@ from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.prepared import Loaded, Prepared, draws_of
 from shoal.refresh.work.reading import Reading
 from shoal.runtime.mapped import Mapped, MemoryFile
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.pool import Pool
 from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.shares import shares_of
@@ -94,7 +94,7 @@ class Handover(Team):
         last = max([settings.slot(scope.read_through - 1), *scope.open.slots])
         cuts = settings.lanes_between(settings.first_alias_slot(scope.since), last)
         if cuts[-1].number > len(plan.lanes):
-            raise Unavailable("the cluster has grown since the plan was made")
+            raise RetryLater("the cluster has grown since the plan was made")
         self._cores, self._process, self._seating = cores, member % cores, Seating(plan, settings)
         routes = {
             (plan.lanes[lane] * cores + self._process, target * cores + self._process)

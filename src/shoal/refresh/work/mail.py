@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from shoal.refresh.work.plan import Plan
-from shoal.runtime.network import Network
+from shoal.runtime.network import Messenger
 from shoal.runtime.processes.child import Notes
 
 UNCLAIMED_FOR_S = 120.0
@@ -86,7 +86,7 @@ class Box:
 class Mail:
     """A payload may arrive before its seat has heard of the attempt, so boxes are made on demand."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Messenger) -> None:
         self._network = network
         self._boxes: dict[tuple[str, int], Box] = {}
         self._claimed = set[tuple[str, int]]()

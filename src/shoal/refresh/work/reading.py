@@ -16,7 +16,7 @@ from shoal.native import blobs
 from shoal.records.record import Alias
 from shoal.refresh.archive.entries import FarClock
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
@@ -122,7 +122,7 @@ def doubt_gaps(liveness: Liveness, coverage: Coverage, started: float) -> None:
     `started` is the loop's time when the reading began.
     """
     if coverage.unread and liveness.company_s < asyncio.get_running_loop().time() - started + WARM_UP_S:
-        raise Unavailable("windows are missing, but this node has only just started or been cut off")
+        raise RetryLater("windows are missing, but this node has only just started or been cut off")
 
 
 def _name_of(window: Window) -> str:
@@ -253,7 +253,7 @@ class Reader:
         return reading
 
     async def confirm(self, readings: Iterable[Reading[T, E]]) -> None:
-        """Raises Unavailable unless what was read is what was sealed."""
+        """Raises RetryLater unless what was read is what was sealed."""
         await together(self._sealer.confirm(draft) for reading in readings for draft in reading.drafts)
 
     async def late(self, window: Window, scope: Scope) -> Contents:
@@ -271,7 +271,7 @@ class Reader:
         """A ledger that is out fails the whole reading: it says nothing about a window's crew."""
         loop, give_up_at = asyncio.get_running_loop(), None
         while give_up_at is None or loop.time() < give_up_at:
-            with contextlib.suppress(Unavailable):
+            with contextlib.suppress(RetryLater):
                 return await attempt()
             give_up_at = give_up_at or loop.time() + patience_s
             await asyncio.sleep(RETRY_PAUSE_S)

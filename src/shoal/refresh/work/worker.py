@@ -25,7 +25,7 @@ from shoal.refresh.work.seat import sit
 from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described
-from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Correspondent, Pool
 from shoal.runtime.tasks import PASSING, first_value, or_none, spawn, together
@@ -71,7 +71,7 @@ class Worker:
         self,
         name: str,
         calendar: Calendar,
-        network: Network,
+        network: Messenger,
         objects: Objects,
         seals: Seals,
         liveness: Liveness,

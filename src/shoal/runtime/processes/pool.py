@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeVar, cast
 
 import psutil
 
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.processes import usage
 from shoal.runtime.processes.child import Notes, TaskFailed
 from shoal.runtime.processes.forker import NUMBER, Forker
@@ -118,7 +118,7 @@ def _memory_kills() -> int:
 def _why_ended(status: int | None, was_short_of_memory: bool) -> Exception:
     """A process that somebody else has killed, alone or with its node, says nothing about its task."""
     if status is None or (status == -signal.SIGKILL and not was_short_of_memory):
-        return Unavailable("its process was killed")
+        return RetryLater("its process was killed")
     if status == -signal.SIGKILL:
         return TaskFailed("its process ran out of memory")
     return TaskFailed(f"its process crashed ({signal.strsignal(-status) if status < 0 else 'it exited'})")

@@ -5,7 +5,7 @@ import contextlib
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Page
 
 LIVE_FOR_S = 10.0
@@ -33,9 +33,9 @@ class BacklogQueue:
 
     @contextlib.asynccontextmanager
     async def turn(self, size: int) -> AsyncIterator[Callable[[], None]]:
-        """Gives the call that ends the turn early. Raises Unavailable if the wait is too long."""
+        """Gives the call that ends the turn early. Raises RetryLater if the wait is too long."""
         if len(self._waiting) >= MOST_WAITING:
-            raise Unavailable("too much backlog is waiting here; send the records again shortly")
+            raise RetryLater("too much backlog is waiting here; send the records again shortly")
         granted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._waiting.append((granted, size))
         self._grant()
@@ -51,7 +51,7 @@ class BacklogQueue:
 
         try:
             if not granted.done() and not (await asyncio.wait([granted], timeout=LONGEST_WAIT_S))[0]:
-                raise Unavailable("live records and the newest result come first; send this backlog again shortly")
+                raise RetryLater("live records and the newest result come first; send this backlog again shortly")
             yield end
         finally:
             end()

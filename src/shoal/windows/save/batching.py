@@ -7,7 +7,7 @@ from typing import Literal
 
 from shoal.native import blobs
 from shoal.runtime.memory import memory_limit
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
 from shoal.windows.settings import Window
 
@@ -55,7 +55,7 @@ class Batcher:
     async def submit(self, parcels: Parcels) -> Unsaved:
         """The windows whose records are not known to be saved."""
         if self._held_bytes > MOST_HELD_BYTES:
-            raise Unavailable("the node's queue is full")
+            raise RetryLater("the node's queue is full")
         gathered, size = self._gathered, sum(map(len, parcels.values()))
         for window, blob in parcels.items():
             gathered[window].append(blob)

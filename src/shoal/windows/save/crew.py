@@ -7,7 +7,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import digest_of
@@ -66,7 +66,7 @@ class CrewMember:
     read: its disk may be old or empty, so it vouches for a slot that had been opened by then only after catching up.
     """
 
-    def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk, life: float) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk, life: float) -> None:
         """`life` tells this process from the node's earlier ones."""
         self._life = life
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
@@ -93,7 +93,7 @@ class CrewMember:
         await self._calendar.require(lambda page: call.window.slot <= page.closed, "the slot is not closed")
         testimony = await self.testify(call.window, call.after, partial(_unknown, call.known) if call.known else None)
         if call.window.slot < self._calendar.page.alias_floor:
-            raise Unavailable("the window is not retained")  # its batches may have been dropped unsealed
+            raise RetryLater("the window is not retained")  # its batches may have been dropped unsealed
         return testimony
 
     async def testify(

@@ -13,7 +13,7 @@ from shoal.records.parse import Parsed
 from shoal.records.receipt import Receipt, RejectedLine
 from shoal.records.record import Heard, encode
 from shoal.records.stamps import Sampler
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.batching import Limit, Parcels
 from shoal.windows.save.heard import HeardRelays
@@ -83,7 +83,7 @@ class Intake:
             kept = np.delete(np.arange(len(parsed.rows)), list(over))
             hands, _ = parsed.only(kept).deal(lanes[kept], slots[kept])
         if "later" in over.values():
-            raise Unavailable("this window has taken all the backlog that it can; send the records again shortly")
+            raise RetryLater("this window has taken all the backlog that it can; send the records again shortly")
         return blobs.count(blob for at, blob in hands if at in late) if late else 0, over
 
     def _untimely(self, parsed: Parsed) -> dict[int, str]:
@@ -138,7 +138,7 @@ class Intake:
             if "unknown" in unsaved.values():
                 give_up_at = give_up_at or loop.time() + RETRY_FOR_S
                 if loop.time() > give_up_at:
-                    raise Unavailable("a window's crew could not confirm two copies")
+                    raise RetryLater("a window's crew could not confirm two copies")
                 await asyncio.sleep(RETRY_PAUSE_S)
         if aim_at:  # what is acknowledged lies no further ahead than the next slot
             await asyncio.sleep((settings.slot(aim_at) - 1) * settings.window_s - self._now())
@@ -151,7 +151,7 @@ class Intake:
         if far and calendar.settings.clock is not None:  # but not on a replay, which may open slots far ahead
             await calendar.require(lambda page: max(far) <= page.closed + MOST_SKIPPED + 1, "a slot is not closed")
         if any(own < calendar.settings.oldest_in(slot) for own, slot in moves):
-            raise Unavailable("a record grew too old while it was being saved")
+            raise RetryLater("a record grew too old while it was being saved")
 
     def _slot_with_new_crew(self, own: Window, window: Window) -> int | None:
         """Once most of a window's crew is marked away, its lane's records move on to a slot with another crew."""

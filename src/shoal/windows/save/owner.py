@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import Callable
 
 from shoal.native import blobs
-from shoal.runtime.network import Call, Handlers, Network
+from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import PASSING, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
@@ -25,7 +25,9 @@ class Save(Call[Unsaved]):
 
 
 class Owner:
-    def __init__(self, calendar: Calendar, network: Network, tallies: SlotTallies, gap_s: Callable[[], float]) -> None:
+    def __init__(
+        self, calendar: Calendar, network: Messenger, tallies: SlotTallies, gap_s: Callable[[], float]
+    ) -> None:
         self.batcher = Batcher(self._save_batch, gap_s)
         self.handlers: Handlers = {Save: lambda call: self.batcher.submit(call.parcels)}
         self._calendar, self._network, self._tallies = calendar, network, tallies

@@ -14,7 +14,7 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from shoal.native.copies import distinct
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.batching import Batcher, Parcels, Unsaved
@@ -57,7 +57,7 @@ class _Leg:
     def __init__(
         self,
         calendar: Calendar,
-        network: Network,
+        network: Messenger,
         call: Callable[[Parcels], Call[Unsaved]],
         choices: Callable[[Window], Sequence[str]],
     ) -> None:
@@ -84,7 +84,7 @@ class _Leg:
     async def _send_to(self, node: str, parcels: Parcels, turn: int) -> Unsaved:
         try:
             unsaved = await self._network.call(node, self._call(parcels))
-        except Unavailable:
+        except RetryLater:
             return await self.send(parcels, turn + 1)
         if again := {window: parcels[window] for window, why in unsaved.items() if why == "unknown"}:
             known = {window: why for window, why in unsaved.items() if window not in again}
@@ -97,7 +97,7 @@ class Router:
         self,
         name: str,
         calendar: Calendar,
-        network: Network,
+        network: Messenger,
         gap_s: Callable[[], float],
         own_gap_s: Callable[[], float],
         wall: Callable[[], float],
@@ -142,7 +142,7 @@ class Router:
             # A batch that reached a distant hub after its turn would wait there for a whole turn more.
             hub = self._calendar.placement().names[self._hub_seat(self._to_hub_s())]
             if hub not in self._calendar.page.avoided:
-                with contextlib.suppress(Unavailable):
+                with contextlib.suppress(RetryLater):
                     return await self._network.call(hub, Gather(parcels))
         return await self._to_corners.send(parcels)
 

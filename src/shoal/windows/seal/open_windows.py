@@ -11,7 +11,7 @@ import msgspec
 
 from shoal.native import blobs
 from shoal.runtime.memory import memory_limit
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.rows import ALIAS_TAG, joined, rows_of, tags_of
 from shoal.windows.save.crew import CrewMember, Testimony
@@ -58,7 +58,7 @@ def _wanted_batches(call: Peek, batches: list[bytes]) -> list[bytes]:
 
 class OpenWindows:
     def __init__(
-        self, calendar: Calendar, network: Network, member: CrewMember, seals: Seals, objects: Objects
+        self, calendar: Calendar, network: Messenger, member: CrewMember, seals: Seals, objects: Objects
     ) -> None:
         self.handlers: Handlers = {Peek: self._peek}
         self._calendar, self._network, self._member, self._seals = calendar, network, member, seals
@@ -87,7 +87,7 @@ class OpenWindows:
             nonlocal has_closed
             if (testimony := await self._network.call(name, msgspec.structs.replace(call, after=after))) is None:
                 has_closed = True
-                raise Unavailable("the window has closed")
+                raise RetryLater("the window has closed")
             return testimony
 
         async def take(batches: list[bytes]) -> None:
@@ -95,7 +95,7 @@ class OpenWindows:
 
         try:
             await hear_crew(crew, ask, take)
-        except Unavailable:
+        except RetryLater:
             if has_closed:
                 return None
             raise
@@ -116,4 +116,4 @@ class OpenWindows:
     async def _add(self, late: Distinct, blob: bytes) -> None:
         await asyncio.to_thread(lambda: late.add(self._calendar.erased.from_blob(blob)))
         if late.least_bytes > self._most_bytes:
-            raise Unavailable("the range has more late records than fit in memory")
+            raise RetryLater("the range has more late records than fit in memory")

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Once, Signal, first_answer, first_done, keep_trying
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.sealing import Sealing
@@ -42,7 +42,7 @@ class Draft(Call[Seal]):
 
 class Sealer:
     def __init__(
-        self, name: str, calendar: Calendar, network: Network, disk: Disk, seals: Seals, objects: Objects
+        self, name: str, calendar: Calendar, network: Messenger, disk: Disk, seals: Seals, objects: Objects
     ) -> None:
         self.sealed = Signal()
         self.handlers: Handlers = {
@@ -96,10 +96,10 @@ class Sealer:
         return self._at_hand(window) or await self._ask_owners(Draft(window))
 
     async def confirm(self, draft: Seal) -> None:
-        """Raises Unavailable unless the ledger has sealed the same records."""
+        """Raises RetryLater unless the ledger has sealed the same records."""
         seal = await self.settled(draft.window)
         if seal.copies != draft.copies:
-            raise Unavailable(f"lane {draft.lane} of slot {draft.slot} was sealed by a rival, with other records")
+            raise RetryLater(f"lane {draft.lane} of slot {draft.slot} was sealed by a rival, with other records")
 
     def _at_hand(self, window: Window) -> Seal | None:
         if seal := self._seals.known.get(window):
@@ -133,7 +133,7 @@ class Sealer:
             if not self._is_first_try(window) and (seal := await self._seals.get(window)):
                 return seal
             if window.slot < self._calendar.page.alias_floor or self._calendar.page.span(window.slot) is None:
-                raise Unavailable("the window is not retained")
+                raise RetryLater("the window is not retained")
             if window in self._ahead and self._ahead[window].is_outdated:
                 await self._drop_ahead(window)
             sealing = self._ahead.pop(window, None) or self._begin(window)
@@ -143,7 +143,7 @@ class Sealer:
                 await sealing.close()
             if seal := await self._propose(proposal):
                 return seal
-            raise Unavailable("the window is not retained")
+            raise RetryLater("the window is not retained")
 
     def _begin(self, window: Window) -> Sealing:
         page = self._calendar.page
@@ -171,7 +171,7 @@ class Sealer:
                         self._ahead[window] = self._begin(window)
                     try:
                         await self._ahead[window].advance([self._name, *mates], until_close_s)
-                    except Unavailable:
+                    except RetryLater:
                         await self._drop_ahead(window)  # its scratch file failed, and may have taken records with it
 
     def late_bytes_stored(self, window: Window) -> int:

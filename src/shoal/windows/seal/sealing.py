@@ -8,7 +8,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 
-from shoal.runtime.network import Network, Unavailable
+from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.crew import Fence, Recall, Testimony
@@ -29,7 +29,7 @@ class Sealing:
     """`late_bytes_stored` is how much of the window's late records has been stored ahead."""
 
     def __init__(
-        self, name: str, window: Window, union: Union, calendar: Calendar, network: Network, objects: Objects
+        self, name: str, window: Window, union: Union, calendar: Calendar, network: Messenger, objects: Objects
     ) -> None:
         self.late_bytes_stored = self._late_bytes_packed = 0
         self._name, self._window, self._union = name, window, union
@@ -65,7 +65,7 @@ class Sealing:
         self._is_finishing = True
         async with self._using_union:
             if self._union.has_failed:
-                raise Unavailable("the scratch file failed")
+                raise RetryLater("the scratch file failed")
             await hear_crew(self._crew, self._fence, self._take, first=self._name)
             return await self._store()
 

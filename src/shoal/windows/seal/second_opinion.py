@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from functools import partial
 
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import first_answer, or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness, Probe
@@ -40,7 +40,7 @@ class SecondOpinion:
     def __init__(
         self,
         calendar: Calendar,
-        network: Network,
+        network: Messenger,
         liveness: Liveness,
         sealer: Sealer,
         objects: Objects,
@@ -56,12 +56,12 @@ class SecondOpinion:
         self._sealer, self._objects, self._open_windows = sealer, objects, open_windows
 
     async def confirm_loss(self, question: CanFetch | CanRead | CanPeek, what: str) -> bool:
-        """Raises Unavailable unless a mate fails at it too. False if this node has no company to ask."""
+        """Raises RetryLater unless a mate fails at it too. False if this node has no company to ask."""
         if not (mates := self._liveness.company):
             return self._liveness.has_company
         asks = (partial(self._network.call, name, question) for name in mates)
         if await first_answer(asks, WITNESS_PATIENCE_S):
-            raise Unavailable(f"another node can read {what}, but this one cannot")
+            raise RetryLater(f"another node can read {what}, but this one cannot")
         return True
 
     async def is_gone(self, name: str) -> bool | None:
@@ -78,7 +78,7 @@ class SecondOpinion:
     async def _can_peek(self, call: CanPeek) -> bool:
         try:
             late = await self._open_windows.read(call.peek)
-        except Unavailable:
+        except RetryLater:
             return False
         return late is not None or await self._can_read(CanRead(call.peek.window, with_messages=True))
 

@@ -51,7 +51,7 @@ class Source(msgspec.Struct, frozen=True):
         return self.first < slots.stop and slots.start <= self.last
 
     async def locate(self, objects: Objects) -> None:
-        """Raises Unavailable unless each object is held by a node that answers."""
+        """Raises RetryLater unless each object is held by a node that answers."""
         for each in self.objects:
             await objects.locate(*each, self.lane)
 

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.placement import quorum
 from shoal.windows.save.crew import Testimony
@@ -47,4 +47,4 @@ async def hear_crew(
                 await take(testimony.batches)
         if len(vouching) == len(crew) or sum(vouching) >= quorum(crew):
             return
-    raise Unavailable(f"{len(vouching)} of {', '.join(crew)} answered, and {sum(vouching)} can vouch")
+    raise RetryLater(f"{len(vouching)} of {', '.join(crew)} answered, and {sum(vouching)} can vouch")

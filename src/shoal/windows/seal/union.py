@@ -15,7 +15,7 @@ import zstandard
 
 from shoal.native import blobs
 from shoal.runtime.memory import memory_limit
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.rows import by_slot
 from shoal.windows.seal.contents import Packed, PackedLate, digest_of, pack, pack_late
 from shoal.windows.settings import Settings, Window
@@ -139,4 +139,4 @@ class Union:
             yield self._file
         except (OSError, zstandard.ZstdError) as error:
             self.has_failed = True  # records may have gone with it
-            raise Unavailable(f"the disk failed: {error}") from error
+            raise RetryLater(f"the disk failed: {error}") from error

@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 import xxhash
 
 from shoal.runtime.memory import memory_limit
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Batches, Bookmark
 
@@ -84,14 +84,14 @@ class Appends:
             self._uncommitted.append(window)
 
         if self._queued_bytes > MOST_QUEUED_BYTES:
-            raise Unavailable("the disk is too far behind")
+            raise RetryLater("the disk is too far behind")
         was_full, size = self._refused_bytes > 0, self._queued_bytes + len(batch)
         self._refused_bytes = 0 if self._has_room(size) else size
         if self._refused_bytes:
             if not was_full:
                 log.warning("The disk under %s is nearly full, so records are refused.", self._path.parent)
             self._request(self._shrink).cancel()  # it still runs
-            raise Unavailable("the disk is full")
+            raise RetryLater("the disk is full")
         self.sizes[window] += len(batch)
         return self._request(insert, len(batch))
 
@@ -267,7 +267,7 @@ class Appends:
                 self._written.update(self._uncommitted)
             except Exception as error:  # if this thread ended, every later request would wait for ever
                 self._recover_from(error)
-                outcomes = [Unavailable(f"the disk failed: {error}") for _ in group]
+                outcomes = [RetryLater(f"the disk failed: {error}") for _ in group]
             self._loop.call_soon_threadsafe(self._answer, group, outcomes)
             if request is None:
                 break
@@ -278,4 +278,4 @@ class Appends:
         for (_, future, size), outcome in zip(group, outcomes, strict=True):
             self._queued_bytes -= size
             if not future.cancelled():
-                (future.set_exception if isinstance(outcome, Unavailable) else future.set_result)(outcome)
+                (future.set_exception if isinstance(outcome, RetryLater) else future.set_result)(outcome)

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import IO, TypeVar
 from weakref import WeakValueDictionary
 
-from shoal.runtime.network import Unavailable
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
 from shoal.windows.settings import Window
 from shoal.windows.store.appends import Appends
@@ -79,7 +79,7 @@ class Store:
             return None
         try:
             return await self._in_thread(self._path(copy).read_bytes)
-        except Unavailable:
+        except RetryLater:
             self._copies.pop(digest, None)  # repair will write it again
             raise
 
@@ -111,7 +111,7 @@ class Store:
     def _path(self, copy: Copy) -> Path:
         name = "-".join(map(str, copy))
         if not _OBJECT_NAME.fullmatch(name):
-            raise Unavailable(f"{name!r} is not an object's name")
+            raise RetryLater(f"{name!r} is not an object's name")
         return self._objects / name
 
     def _write(self, path: Path, blob: bytes) -> None:
@@ -131,4 +131,4 @@ class Store:
         try:
             return await asyncio.to_thread(work)
         except OSError as error:
-            raise Unavailable(f"the disk failed: {error}") from error
+            raise RetryLater(f"the disk failed: {error}") from error

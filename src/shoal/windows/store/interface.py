@@ -45,7 +45,7 @@ class Batches(NamedTuple):
 
 
 class Disk(Protocol):
-    """Every method raises Unavailable when the disk fails or is full."""
+    """Every method raises RetryLater when the disk fails or is full."""
 
     def append(self, window: Window, batch: bytes) -> Awaitable[None]:
         """Queues the batch at once, so that every later `read` sees it. The awaitable ends when it is synced."""

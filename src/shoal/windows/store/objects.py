@@ -5,7 +5,7 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
-from shoal.runtime.network import Call, Handlers, Network, Unavailable
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import first_answer, or_none, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
@@ -44,7 +44,7 @@ class Holds(Call[list[str]]):
 
 
 class Objects:
-    def __init__(self, name: str, calendar: Calendar, network: Network, disk: Disk) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk) -> None:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self.handlers: Handlers = {Put: self._put, Get: lambda call: self.read(call.digest), Holds: self._holds}
 
@@ -55,7 +55,7 @@ class Objects:
         page = self._calendar.page
         is_ahead = any(copy.kind == "late" and copy.serial > call.closed for copy, _ in call.objects)
         if is_ahead and call.erasure_step < page.erasure_step:
-            raise Unavailable("the parts were made before an erasure")
+            raise RetryLater("the parts were made before an erasure")
         for first in range(0, len(call.objects), PUTS_AT_ONCE):
             await together(self._disk.put(*each) for each in call.objects[first : first + PUTS_AT_ONCE])
         return all(digest in self._disk.copies() for digest in call.having)
@@ -72,7 +72,7 @@ class Objects:
         if blob is not None:
             log.error("Object %s does not match its digest, so it will be fetched again.", digest)
             await self._disk.remove(digest)
-        raise Unavailable(f"{self._name} has no copy of {digest}")
+        raise RetryLater(f"{self._name} has no copy of {digest}")
 
     async def store(
         self,
@@ -94,7 +94,7 @@ class Objects:
                 if prompt := [put for name, put in puts.items() if name not in self._calendar.page.avoided]:
                     await asyncio.wait(prompt, timeout=last_copy_s)
                 return holders()
-        raise Unavailable(f"only {len(holders())} of {', '.join(nodes)} could store an object")
+        raise RetryLater(f"only {len(holders())} of {', '.join(nodes)} could store an object")
 
     async def fetch(self, digest: str, holders: Sequence[str], lane: int | None = None) -> bytes:
         """From this node if it can, else from a holder or the lane's present crew."""
@@ -106,7 +106,7 @@ class Objects:
 
         async def ask(name: str) -> str:
             if not await self._network.call(name, Holds([digest])):
-                raise Unavailable(f"{name} has no copy of {digest}")
+                raise RetryLater(f"{name} has no copy of {digest}")
             return name
 
         return await first_answer((partial(ask, name) for name in self._sources(holders, lane)), FETCH_PATIENCE_S)

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
-from shoal.runtime.network import Network, Unavailable
+from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import PASSING, first_done, or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.seals import Seals, Stored, change_holders
@@ -36,7 +36,7 @@ class Repair:
         name: str,
         calendar: Calendar,
         ledger: Ledger,
-        network: Network,
+        network: Messenger,
         disk: Disk,
         objects: Objects,
         seals: Seals,
@@ -153,7 +153,7 @@ class Repair:
         try:
             for copy in lacking:
                 await self._put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
-        except Unavailable:
+        except RetryLater:
             await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
             return False
         gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
@@ -169,7 +169,7 @@ class Repair:
     async def _put(self, copy: Copy, blob: bytes) -> None:
         try:
             await self._disk.put(copy, blob)
-        except Unavailable:
+        except RetryLater:
             self._is_out_of_room = self._disk.is_full()  # or each pass would fetch all that it lacks, only to drop it
             raise
 
@@ -213,7 +213,7 @@ class Repair:
         page, unsealed = self._calendar.page, 0
         for window in self._disk.windows():
             if window.slot < page.alias_floor or window in self._seals.known:
-                with contextlib.suppress(Unavailable):
+                with contextlib.suppress(RetryLater):
                     await self._disk.discard(window)
             else:
                 unsealed += window.slot <= page.closed
