@@ -1,7 +1,7 @@
 PYTHON ?= $(shell command -v python3.11 || command -v python3)
 BIN := .venv/bin
 # Each test worker runs clusters of several processes, so it gets two cores.
-WORKERS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); n=$$((n / 2)); echo $$((n < 2 ? 2 : n > 8 ? 8 : n)))
+WORKERS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); n=$$((n / 2)); echo $$((n < 2 ? 2 : n > 12 ? 12 : n)))
 # Installing compiles the native modules, so it is done again when one changes.
 BUILT_FROM := pyproject.toml setup.py $(wildcard src/shoal/native/*.[ch])
 

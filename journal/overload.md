@@ -127,8 +127,8 @@ range, forcing it on gave lags of 8.0 s, and 15.0 s with an owner killed, agains
 ## Senders need a window too
 
 Four one-core machines were offered 25 times their usual load, by 9,600 relays with up to eight batches under way each. The nodes had
-bounded queues and refused the rest with 503. They still collapsed: two of the four were listed as down, calls to etcd timed out, and one
-result came in ten minutes, after 145 s. A profile of a node had parsing at 1% of its samples. The rest was TLS handshakes, reading
+bounded queues and refused the rest with 503. They still collapsed: two of the four were listed as down, calls to etcd timed out, and the
+first result came after 145 s. A profile of a node had parsing at 1% of its samples. The rest was TLS handshakes, reading
 bodies that were then refused, and writing refusals. A refusal costs nearly what saving does, because the bytes have already crossed
 the network, and a client that gives up on a slow node adds a handshake. The same storm stalled a whole day's backlog at 3% for a
 quarter of an hour.
@@ -140,5 +140,5 @@ quarter of an hour.
 | Accepting connections slowly | Not built. Peers share the port, and would queue behind the flood. |
 | A congestion window in each sender | **Chosen.** It halves at an answer slower than 4 s or at a second failure, and doubles in each good round. |
 
-With the window alone, the same flood gave a result in every period, after 21 to 56 s, and no node was listed as down. A first failure does not
+With the window alone, the same flood gave a result in every period, after 27 to 56 s, and no node was listed as down. A first failure does not
 count, or the loss of one node would hold back live records. A sender that is not ours and never slows down can still do what the first run did.
