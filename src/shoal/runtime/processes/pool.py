@@ -39,6 +39,7 @@ class _Child(asyncio.Protocol):
         self._correspondent: Correspondent | None = None
         self._transport: asyncio.Transport | None = None
         self.pid: int | None = None
+        self._memory_kills = _memory_kills()
         tether.setblocking(False)
 
     async def connect(self, connection: socket.socket) -> None:
@@ -55,7 +56,7 @@ class _Child(asyncio.Protocol):
         return self._transport is not None and not self._transport.is_closing()
 
     async def run(self, task: Task, correspondent: Correspondent | None) -> object:
-        loop, memory_kills = asyncio.get_running_loop(), _memory_kills()
+        loop = asyncio.get_running_loop()
         self._answer, self._correspondent = loop.create_future(), correspondent
         self._send(FrameKind.TASK, pickle.dumps(task, 5))
         if correspondent:
@@ -63,7 +64,7 @@ class _Child(asyncio.Protocol):
         answer = await self._answer if self.is_alive else None
         self._correspondent = None
         if answer is None:
-            raise _why_ended(await self._word_from_forker(), _memory_kills() > memory_kills)
+            raise _why_ended(await self._word_from_forker(), _memory_kills() > self._memory_kills)
         value = pickle.loads(answer[1])
         if answer[0] == FrameKind.RAISED:
             raise value

@@ -27,7 +27,8 @@ from shoal.windows.store.objects import Objects
 
 MEMORY_SHARE = 1 / 16  # on a node of 2 GiB, several windows full of backlog
 REPLAY_MEMORY_SHARE = 1 / 6  # a replay's window may stay open for a whole day's backlog
-CHEAP_RECORDS, READ_FOR_EACH_LATE = 20_000, 16  # sealed records are read only once enough late ones have come
+READ_FOR_EACH_LATE = 16  # sealed records are read only once enough late ones have come
+OBJECT_RECORDS, RECORD_BYTES = 2_000, 256  # what opening an object costs, and the size that counts as one record more
 MOST_UNBILLED_BYTES = 16 << 10  # a bill costs as much for one record as for hundreds
 READ_WAIT_S = 0.25
 LAST_WINDOW_BYTES_A_SECOND, LEAST_LAST_WINDOW_BYTES = 2 << 20, 32 << 20
@@ -183,8 +184,8 @@ class SlotTallies:
         """A few stragglers come after every close, and must not cost a refresh the reading of a whole window."""
         if not (unread := state.sealed[tally.slot][tally.sources_read :]):
             return False
-        tally.offered += blobs.count([offered])
-        return sum(source.records for source in unread) <= CHEAP_RECORDS + READ_FOR_EACH_LATE * tally.offered
+        tally.offered += blobs.count([offered]) + len(offered) // RECORD_BYTES
+        return sum(OBJECT_RECORDS + source.records for source in unread) <= READ_FOR_EACH_LATE * tally.offered
 
     async def _read_sealed(self, state: _OpenWindow, tallies: Iterable[SlotTally]) -> None:
         """A sealed record is as safe as one that two members have confirmed, so its copies need no saving."""
