@@ -1,5 +1,46 @@
 # Checking the promises from outside
 
+## Drills, and the trials of release 0.3.0
+
+Release 0.2.0 held all 72 of its trials, and still spent a quarter of an hour in trouble after a power cut. No trial had
+brought a large backlog, and the checker allowed a range to fail whenever several nodes had. So four drills were added,
+and now no range or query may fail in any scenario.
+
+Each drill ran once on release 0.2.0, with `--released a75ada0` and seed 1. Wrong tokens are left out of those runs,
+because they can freeze that release and would hide its other faults.
+
+| Drill | On 0.2.0 | On 0.3.0 |
+|---|---|---|
+| `power-cut` | Fails. A version and a query failed because "n0 and n1 went down while analysing it". | Holds |
+| `long-backlog` | Fails. A node reached 686 MiB, there were 25 kills at the limit of 512 MiB, and a range failed. | Holds, at 171 MiB |
+| `region-returns` | Holds. Its known fault there needs hundreds of lanes and a distant ledger. | Holds |
+| `overload` | Holds, with a worst lag of 1.2 s. | Holds, with worst lags of 5.4 and 9.7 s. It timed out once; see below. |
+
+The first `long-backlog` did not catch the release. Its relays sent as fast as they could, so the copies shared a few
+windows, and they were spread over several lanes. It now has one lane, and each copy comes in another window. The memory
+limit is a file that the nodes read as a container's, and a watcher that kills any node which passes it with its children.
+A real control group would need rights that CI may lack.
+
+### What the trials found
+
+| Scenario | Seen | Cause |
+|---|---|---|
+| `children-paused` | No result for two minutes | The node went on answering, so nobody took over its seat. A node now wakes its stopped children. |
+| `random-joint-faults` | A version listed two windows on one node | Three nodes had them. Repair struck off a stand-in that had lost its disk, before the crew's later copies were listed. It now lists those in the same write. |
+| `short-of-cpu` | Two results and then none, where 0.2.0 kept its lags under 6 s | Seats in child processes cost more at these tiny windows, and nothing gave way when the refresh was late. |
+| `random-joint-faults`, `overload` and `long-backlog`, on two slow cores or fewer | A refresh 56 to 119 s overdue, which did not catch up | The same. With one recorder and seed, a trial's nodes took 2.45 cores, against 1.54 on 0.2.0. |
+
+None of these gave a wrong count or lost a message. The first guess for the last two was that batches no longer waited
+0.75 s under a shortage. Forcing that wait did not cure it. Once it was behind, the cluster spent 69% of its core in
+the nodes' own processes, and 5% in their children.
+
+### Limits of the checks
+
+- An erased person's messages may count or not, at any time. The checks show that everyone else's are kept, and that no
+  later answer or disk has the person, also after a node returns on a disk from before the erasure.
+- Of the settings, only the period changes in a trial. The simulator changes all three.
+- No trial passes a lane's quota, or has a relay with a wrong clock.
+
 ## What the checker lacked
 
 Release 0.1.0 passed 106 trials and still lost backlogs and answered queries from partial data. Both faults lay in what
@@ -43,7 +84,7 @@ A reissue that takes longer than the gap between two refreshes is cut short by e
 machine, four trials timed out on that, or on a late refresh, and gave no wrong answer. Letting the reissue finish would
 delay the refresh of a cluster that is already behind, so it still waits until the queue has held the floor for an hour.
 
-One finding stands. In `webhook` a slow query outlived four restarts in turn, and got 422. A node that a query kills, and
+One finding stood until release 0.3.0. In `webhook` a slow query outlived four restarts in turn, and got 422. A node that a query kills, and
 that is started again at once, looks the same from outside. A 503 would have clients repeat a deadly query for ever, and a
 higher count only moves the case. Telling them apart needs the cause of each death, which nothing records.
 
