@@ -34,6 +34,16 @@ None of these gave a wrong count or lost a message. The first guess for the last
 0.75 s under a shortage. Forcing that wait did not cure it. Once it was behind, the cluster spent 69% of its core in
 the nodes' own processes, and 5% in their children.
 
+Keeping small idle children, and cutting only large tables, let `short-of-cpu` catch up again. It is still slower than on
+0.2.0. Its worst lag was 11 s on seed 1, against 5.9 s, and 35 s on seed 8811.
+
+### Trials on new seeds
+
+| Commit | Ledger | Seeds | Trials | Held |
+|---|---|---|---|---|
+| "Check an erasure, a new period and a backup while nodes fail" | etcd | 8811 | 30 | 29; not `short-of-cpu` |
+| "Size the drills so that they catch the last release" | SQLite | 8812, 8813 | 25 | 25 |
+
 ### Limits of the checks
 
 - An erased person's messages may count or not, at any time. The checks show that everyone else's are kept, and that no
