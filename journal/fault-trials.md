@@ -34,8 +34,10 @@ None of these gave a wrong count or lost a message. The first guess for the last
 0.75 s under a shortage. Forcing that wait did not cure it. Once it was behind, the cluster spent 69% of its core in
 the nodes' own processes, and 5% in their children.
 
-Keeping small idle children, and cutting only large tables, let `short-of-cpu` catch up again. It is still slower than on
-0.2.0. Its worst lag was 11 s on seed 1, against 5.9 s, and 35 s on seed 8811.
+Nodes now keep small idle children, cut only large tables, and shed work again when the refresh is late. `short-of-cpu` then
+held on seed 1, with a worst lag of 11 s against 5.9 s on 0.2.0. It still failed on seed 8811. Results kept coming, up to 43 s
+late, but two minutes after the disk was freed, status still showed the same 236 copies waiting for repair. The likely cause
+is that a busy node repairs one object at a time, and counts again only at the end of a pass.
 
 ### Trials on new seeds
 
