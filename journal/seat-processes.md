@@ -55,6 +55,9 @@ failure to overlapping ranges all went.
 - **Shedding could not go.** I thought that low priorities for children would replace it. With five nodes on one core the nodes'
   own loops took 69% of it and the children 5%, and results stopped. Small batches and the reading for queries run in the node.
   Shedding is back as it was, but as back-pressure only: no other node hears of it.
+- **That was not enough either.** On a saturated core every record is late, and owners read a sealed object for each few of them, which
+  was a fifth of the nodes' CPU. Repair on a busy node also fetched one object at a time, slower than they were made. Both are load
+  that adds load. An object is now read only for about 125 late records or more, and repair is back to eight at once.
 - **Ending every spare child was costly.** A small cluster forked 67 children in 37 s. Keeping three small spares made it 12,
   and took a quarter off the children's CPU.
 - **Load still passed for slowness.** Under a backlog, nodes set themselves aside for "stalls", which restarted an attempt. A node

@@ -142,7 +142,7 @@ class Repair:
         async def hold_some() -> int:
             return sum([not await self._hold(catalog, item, copies) for item, copies in wanted])
 
-        at_once = 1 if self._disk.is_full() or self._is_busy() else HOLDS_AT_ONCE
+        at_once = 1 if self._disk.is_full() else HOLDS_AT_ONCE
         return sum(await together(hold_some() for _ in range(at_once)))
 
     async def _hold(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
