@@ -61,7 +61,10 @@ async def test_only_an_error_of_the_task_itself_is_a_failure(pool):
 @pytest.mark.parametrize(("kills", "error"), [(7, RetryLater), (8, TaskFailed)])
 async def test_a_kill_is_a_failure_only_if_the_kernel_did_it_for_memory(pool, kills, error, tmp_path, monkeypatch):
     monkeypatch.setattr(pool_module, "KERNEL_COUNTS", counts := tmp_path / "vmstat")
-    counts.write_text("pgfault 1\noom_kill 7\n")
+    counts.write_text("pgfault 0\noom_kill 6\n")
+    await pool.run(os.getpid)
+    counts.write_text("pgfault 1\noom_kill 7\n")  # some other process, while the child was idle
+    await asyncio.sleep(pool_module.SAMPLE_EVERY_S + 0.1)
     task, pid = await spinning(pool)
     counts.write_text(f"pgfault 2\noom_kill {kills}\n")
     os.kill(pid, signal.SIGTERM)  # the node's to act on

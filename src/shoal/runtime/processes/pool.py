@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import pickle
 import signal
 import socket
@@ -39,7 +40,7 @@ class _Child(asyncio.Protocol):
         self._correspondent: Correspondent | None = None
         self._transport: asyncio.Transport | None = None
         self.pid: int | None = None
-        self._memory_kills = _memory_kills()
+        self._memory_kills, self._counted_at = 0, -math.inf
         tether.setblocking(False)
 
     async def connect(self, connection: socket.socket) -> None:
@@ -57,6 +58,8 @@ class _Child(asyncio.Protocol):
 
     async def run(self, task: Task, correspondent: Correspondent | None) -> object:
         loop = asyncio.get_running_loop()
+        if loop.time() > self._counted_at + SAMPLE_EVERY_S:  # reading it costs as much as a small task
+            self._memory_kills, self._counted_at = _memory_kills(), loop.time()
         self._answer, self._correspondent = loop.create_future(), correspondent
         self._send(FrameKind.TASK, pickle.dumps(task, 5))
         if correspondent:
