@@ -57,7 +57,8 @@ failure to overlapping ranges all went.
   Shedding is back as it was, but as back-pressure only: no other node hears of it.
 - **That was not enough either.** On a saturated core every record is late, and owners read a sealed object for each few of them, which
   was a fifth of the nodes' CPU. Repair on a busy node also fetched one object at a time, slower than they were made. Both are load
-  that adds load. An object is now read only for about 125 late records or more, and repair is back to eight at once.
+  that adds load. For records that are only just late, or on a node that is shedding, an object is now read only for
+  about 125 of them or more. Doing that for every record stored a small backlog five times. Repair is back to eight at once.
 - **Ending every spare child was costly.** A small cluster forked 67 children in 37 s. Keeping three small spares made it 12,
   and took a quarter off the children's CPU.
 - **Load still passed for slowness.** Under a backlog, nodes set themselves aside for "stalls", which restarted an attempt. A node

@@ -54,7 +54,14 @@ class Keeper:
         self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.checked_now)
         self.live_relays = LiveRelays(self.liveness.now)
         self.sealer = Sealer(me.name, calendar, network, disk, self.seals, self.objects)
-        tallies = SlotTallies(calendar, self.seals, self.objects, self.liveness.now, self.sealer.late_bytes_stored)
+        tallies = SlotTallies(
+            calendar,
+            self.seals,
+            self.objects,
+            self.liveness.now,
+            self.sealer.late_bytes_stored,
+            lambda: self.is_shedding,
+        )
         self.owner = Owner(calendar, network, tallies, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
         self.intake = Intake(calendar, self.router, self.liveness.now)

@@ -16,6 +16,7 @@ from shoal.runtime.memory import memory_limit
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
 from shoal.windows.rows import by_slot
+from shoal.windows.save.backlog import is_backlog
 from shoal.windows.save.batching import Limit
 from shoal.windows.save.quota import ALIAS_SHARE, LEAST_ALIAS_BYTES, SLOT_SHARE, Bill, Quota, name_bytes
 from shoal.windows.seal.contents import records_in
@@ -27,8 +28,8 @@ from shoal.windows.store.objects import Objects
 
 MEMORY_SHARE = 1 / 16  # on a node of 2 GiB, several windows full of backlog
 REPLAY_MEMORY_SHARE = 1 / 6  # a replay's window may stay open for a whole day's backlog
-READ_FOR_EACH_LATE = 16  # sealed records are read only once enough late ones have come
-OBJECT_RECORDS, RECORD_BYTES = 2_000, 256  # what opening an object costs, and the size that counts as one record more
+CHEAP_RECORDS, READ_FOR_EACH_LATE = 20_000, 16  # sealed records are read only once enough late ones have come
+OBJECT_RECORDS = 2_000  # opening an object costs as much as reading so many
 MOST_UNBILLED_BYTES = 16 << 10  # a bill costs as much for one record as for hundreds
 READ_WAIT_S = 0.25
 LAST_WINDOW_BYTES_A_SECOND, LEAST_LAST_WINDOW_BYTES = 2 << 20, 32 << 20
@@ -93,8 +94,9 @@ class SlotTallies:
         objects: Objects,
         now: Callable[[], float],
         late_bytes_stored: Callable[[Window], int],
+        is_shedding: Callable[[], bool] = lambda: False,
     ) -> None:
-        self._now, self._late_bytes_stored = now, late_bytes_stored
+        self._now, self._late_bytes_stored, self._is_shedding = now, late_bytes_stored, is_shedding
         self._calendar, self._seals, self._objects = calendar, seals, objects
         self._windows = defaultdict[Window, _OpenWindow](_OpenWindow)
         self._memory, self._bytes, self._closed = memory_limit(), 0, calendar.page.closed
@@ -181,11 +183,18 @@ class SlotTallies:
                         state.sealed[own].append(source)
 
     def _is_worth_reading(self, state: _OpenWindow, tally: SlotTally, offered: bytes) -> bool:
-        """A few stragglers come after every close, and must not cost a refresh the reading of a whole window."""
+        """A few stragglers come after every close, and must not cost a refresh the reading of a whole window.
+
+        A small object is always read for a backlog. Records that are only just late, or that a node short of CPU has
+        made late itself, must pay for opening it: or else a busy node would get busier.
+        """
         if not (unread := state.sealed[tally.slot][tally.sources_read :]):
             return False
-        tally.offered += blobs.count([offered]) + len(offered) // RECORD_BYTES
-        return sum(OBJECT_RECORDS + source.records for source in unread) <= READ_FOR_EACH_LATE * tally.offered
+        tally.offered += blobs.count([offered])
+        page, records = self._calendar.page, sum(source.records for source in unread)
+        if is_backlog((tally.slot + 1) * page.settings.window_s - 1, self._now(), page) and not self._is_shedding():
+            return records <= CHEAP_RECORDS + READ_FOR_EACH_LATE * tally.offered
+        return records + OBJECT_RECORDS * len(unread) <= READ_FOR_EACH_LATE * tally.offered
 
     async def _read_sealed(self, state: _OpenWindow, tallies: Iterable[SlotTally]) -> None:
         """A sealed record is as safe as one that two members have confirmed, so its copies need no saving."""
