@@ -8,7 +8,6 @@ from shoal.traffic.score import score
 from shoal.traffic.truth import held_back, truth
 
 LEAST_SHARE = 0.999
-GRACE_S = 2
 
 
 class Refresh(NamedTuple):
@@ -71,8 +70,8 @@ def print_acknowledgements(reports, start, stop, refreshes):
 
 
 def is_whole(messages, facts, network):
-    """A first result cannot have what the generator's relays had not sent by the close."""
-    on_time = facts.unique_messages - held_back(network, facts.start, facts.end, facts.end + GRACE_S)
+    """A first result cannot have what cut-off relays still held at the period's end. The grace is for delivery."""
+    on_time = facts.unique_messages - held_back(network, facts.start, facts.end, facts.end)
     return LEAST_SHARE * on_time <= messages <= facts.unique_messages
 
 

@@ -111,3 +111,18 @@ keywords and scores. The fits agreed to 15 digits.
 The package does not promise those exports, so its major version is bounded. We checked 3.4.1, 3.5.0, 3.6.0 and 4.1.0. The hashes can no longer be
 inlined, which did not show: a table took 433 to 494 ns a message before, and 447 to 459 after. The filter of copies had a hash of its own, made
 from XXH3's parts, and now uses XXH3's 128 bits with a secret, at the same speed.
+
+## The whole release against 0.2.0
+
+These are the two releases in turn, three times, on a quiet machine with each node pinned to one core, and a replay clock. They include
+every change between them, so also seat processes and the wider judge. Both found 36 groups in the same messages.
+
+| Figure | 0.2.0 | 0.3.0 |
+|---|---|---|
+| A first result on 25 nodes of 5,000 users, s | 1.35, 1.13, 1.04 | 1.42, 1.19, 1.12 |
+| A first result on 3 nodes of 50,000 users, s | 3.35, 3.57, 3.86 | 3.84, 3.72, 3.61 |
+| The third query on those 3 nodes, s | 2.46, 2.49, 2.65 | 2.68, 2.87, 2.76 |
+| CPU of the 25 nodes for ingest, the result and three queries, s | 156, 135, 133 | 164, 159, 155 |
+| The same for the 3 nodes, s | 66, 66, 70 | 73, 72, 73 |
+
+By the medians, a first result on one core is 4 to 5% slower, a query 11%, and the nodes use 9 to 18% more CPU in all.
