@@ -6,6 +6,7 @@ import itertools
 import os
 
 from tests.promises import network, outages, single_faults
+from tests.promises.cores import reserved
 from tests.promises.gaps import DOWN_AFTER_S
 from tests.promises.history import now
 from tests.promises.machines import MEMORY_BYTES
@@ -104,7 +105,7 @@ async def region_returns(stage):
 
 async def overload(stage):
     """The nodes share one core, and each relay sends live chat again as soon as it is answered, for three results."""
-    cores, recorder = sorted(os.sched_getaffinity(0)), stage.recorder
+    cores, one_core, recorder = sorted(os.sched_getaffinity(0)), reserved(1), stage.recorder
     relays = [f"spool{number}" for number in range(2 * COPIES)]
     newest = {}
 
@@ -124,7 +125,7 @@ async def overload(stage):
             await stage.result()
 
     for node in stage.nodes:
-        node.hold_to(cores[-1:])
+        node.hold_to(one_core)
     stage.note(f"held the nodes to one core, and let {len(relays)} relays send as fast as they could")
     results = asyncio.create_task(three_results())
     await asyncio.gather(results, *map(send, relays))

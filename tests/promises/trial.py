@@ -13,6 +13,7 @@ from pathlib import Path
 import psutil
 
 from tests.promises.checker import figures, report, violations
+from tests.promises.cores import reserved
 from tests.promises.history import History, now
 from tests.promises.machines import NODES
 from tests.promises.recorder import RATE, recording
@@ -80,7 +81,7 @@ def _main(name, ledger, seed, folder, rate, nodes, released):
         assert os.getpid() == 1, "this scenario mounts and wires things, and runs only in namespaces of its own"
         subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
     if scenario.on_one_core and psutil.LINUX:
-        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-(int(nodes) // NODES) :])
+        os.sched_setaffinity(0, reserved(int(nodes) // NODES))
     if released:
         os.environ.update(release_environment(Path(folder, "release"), released))
     with scenario.site(Path(folder), ledger == "etcd", int(nodes)) as site:
