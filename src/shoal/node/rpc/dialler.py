@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 
 import aiohttp
@@ -15,6 +15,7 @@ from shoal.node.tls import Shown
 
 PATH = "/peer/4"  # the number is the wire format's version
 CONNECT_TIMEOUT_S = 5.0
+MOST_REDIALS = 8
 
 
 @dataclass(frozen=True)
@@ -25,17 +26,22 @@ class Dialler:
     token: str
     tls: ssl.SSLContext | None
     gate: Gate
+    _redials: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MOST_REDIALS), init=False)
 
     @contextlib.asynccontextmanager
-    async def dial(self, peer: str, url: str) -> AsyncIterator[asyncio.Transport]:
-        """Each has a session of its own, because closing that drops it without waiting for a silent peer."""
+    async def dial(self, peer: str, url: str, has_failed: bool = False) -> AsyncIterator[asyncio.Transport]:
+        """Each has a session of its own, because closing that drops it without waiting for a silent peer.
+
+        Links that have failed take turns, or a large cluster that starts all at once would give up handshakes faster
+        than it finishes them. A new link never waits behind those, since their peers may be silent for good.
+        """
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self.tls or True),
             headers={} if self.tls else {"Authorization": f"Bearer {self.token}"},
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
         ) as session:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            async with self._redials if has_failed else contextlib.nullcontext(), asyncio.timeout(CONNECT_TIMEOUT_S):
                 answer = await session.get(
                     url + PATH, params={"from": self.name, "to": peer}, headers=UPGRADE, allow_redirects=False
                 )

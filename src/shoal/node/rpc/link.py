@@ -187,7 +187,7 @@ class Link:
         while True:
             self._connected = False
             try:
-                async with self._dialler.dial(self.name, self.url) as transport:
+                async with self._dialler.dial(self.name, self.url, has_failed=self.down is not None) as transport:
                     self._connected, self.down, self._stalled = True, None, False
                     self._quiet_ticks = self._heard_of_at = 0
                     self._connection, self._counted = transport.get_extra_info("socket"), Segments()
