@@ -24,8 +24,8 @@ does not tell them apart.
 
 ## The second round
 
-The build was "Free a refused body at once". Later commits restored shedding, and changed how spare children are kept and when sealed
-objects are read. No drill ran on real machines after those.
+The build was "Free a refused body at once". Later commits restored shedding, and changed how spare children are kept, when sealed
+objects are read, how fast a busy node repairs, and how links are dialled. No drill ran on real machines after those.
 
 | Drill | Lags before, s | Lags during and after, s | Memory before, GiB | Peak, GiB |
 |---|---|---|---|---|
@@ -41,8 +41,23 @@ On 400 one-core machines the same build gave 7.3, 9.0, 9.9 and 11.0 s, where 0.2
 lead killed 5 s after the period's end it gave 13.7 s. Across regions it gave 17.1 s, in which a running node dropped out of the first
 attempt, and then 12.2 s. So processes neither helped nor clearly hurt small seats, as one machine had predicted.
 
+## A thousand machines
+
+The build was "Let a busy node repair eight copies at once again", on 996 one-core machines. With nodes and relays started together it
+**did not come up**: status showed 768 nodes down, and the node that was sampled spent two thirds of its time in TLS handshakes. Each
+dial gave up after 5 s and was tried again 0.3 s later, with no bound on how many ran at once. It is the same kind of collapse as the
+senders' storm.
+
+The second start allowed eight dials at once, and began the relays 35 to 55 s after the nodes. All nodes were up within 30 s. Both were
+changed together, so it is not known which was the cure. The lags were 30.2 s just after the backfill, and then 16.6, 13.8 and 13.5 s.
+A refresh moved 2,900 MB of counts, 780 MB of evidence and 46 MB of summaries. The cluster used 104 cores for 2.5 million sightings a second.
+
+What was kept limits only the dials of links that have failed. A limit on all would make a new link wait behind a lost region's silent
+hosts. That variant has not run on real machines.
+
 ## What is still wrong
 
+- **A restart of hundreds of nodes under live relays is unproved.** It may meet the storm of dials above.
 - **Memory goes well past 1.5 times its steady figure** in three drills, and had not fallen nine minutes after the overload. Part of that
   is the baseline, which was taken before two horizons of tables had filled. I suspect the allocator for the rest, and did not prove it.
 - **A busy node still sometimes drops out of an attempt,** three times in all. That costs a second attempt, and fails nothing.
