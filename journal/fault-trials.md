@@ -46,6 +46,29 @@ is that a busy node repairs one object at a time, and counts again only at the e
 | "Check an erasure, a new period and a backup while nodes fail" | etcd | 8811 | 30 | 29; not `short-of-cpu` |
 | "Size the drills so that they catch the last release" | SQLite | 8812, 8813 | 25 | 25 |
 
+### Trials after the last fixes
+
+These ran on ten cores that other tests partly shared. All but the three of seed 8811 had new seeds. Of 55 trials, 54 held.
+
+| Commit | Seeds | Scenarios | Trials | Held |
+|---|---|---|---|---|
+| a9fa6cd | 8811, 9911-9914 | `short-of-cpu`, the four drills, both random ones, `rolling-upgrade`, `one-way-cuts`, `erasure`, `shorter-period`, `backup` and six more, on every ledger that each has | 32 | 31 |
+| 2d40fdb, and b5bfaca for nodes that started later | 9915 | Two bad links, and three failures of several nodes | 8 | 8 |
+| b5bfaca | 8811, 9916-9918 | `short-of-cpu`, the four drills, two bad disks, two kills and `loud-senders` | 12 | 12 |
+| 87aad51 | 9919 | `one-way-cuts`, `netsplit` and `everything-killed`, on etcd | 3 | 3 |
+
+`short-of-cpu` now holds on seed 8811. Its worst lag was 6.6 s at a9fa6cd, and 27 s at b5bfaca, with one run of each.
+It is not known whether the code or the machine's load made that difference.
+
+`overload` failed on SQLite with seed 9913, because no new range had a result for 120 s. The trial on etcd ran at the same
+time, and both held their nodes to the same core, so six nodes and 80 relays' load shared it. The failure was only lateness.
+That cluster was started again from its own disks and read back. All five promises then held for its history, with
+2,451,621 acknowledged records and 24 verified versions. The trial on etcd caught up once the other had ended, and held with
+a worst lag of 170 s. Such trials now reserve a core each, and on seed 9917 the worst lags were 4.8 and 8.8 s.
+
+The simulator found no violation in 478 seeds: 50000-50319, 550000-550109, 1050000-1050031 and 1550000-1550015. They ran at
+b5bfaca. A run of 320 seeds from 550000 was cut off after 200 s with no violation reported, and is not counted.
+
 ### Limits of the checks
 
 - An erased person's messages may count or not, at any time. The checks show that everyone else's are kept, and that no
