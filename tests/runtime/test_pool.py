@@ -44,11 +44,10 @@ async def test_a_cancelled_task_in_an_endless_loop_is_stopped(pool):
 
 async def test_a_child_or_its_forker_that_is_stopped_holds_up_no_task(pool):
     child = psutil.Process(await pool.run(os.getpid))
-    for process in (child, child.parent()):
+    for tasks, process in ((2, child), (3, child.parent())):  # more than are idle, so that the forker is needed
         process.suspend()
         async with asyncio.timeout(60):
-            assert len(set(await asyncio.gather(pool.run(os.getpid), pool.run(os.getpid)))) == 2
-        child = psutil.Process(await pool.run(os.getpid))
+            assert len(set(await asyncio.gather(*(pool.run(os.getpid) for _ in range(tasks))))) == tasks
 
 
 async def test_only_an_error_of_the_task_itself_is_a_failure(pool):
