@@ -1,5 +1,6 @@
 """Ranges of hours: what the quarter hours find, once each, and slow campaigns too."""
 
+import itertools
 from dataclasses import replace
 
 import numpy as np
@@ -12,7 +13,7 @@ from shoal.detector.findings import Group, KeywordRate, Timeline
 from shoal.detector.long_range import detect_in_range
 from shoal.detector.stitch import stitched
 from shoal.records.question import Question
-from shoal.records.record import stable_hashes
+from shoal.records.record import Message, encode, stable_hashes
 from shoal.records.table import Table
 from shoal.traffic.scenario import PRESETS, Scenario
 from shoal.traffic.score import score
@@ -52,6 +53,38 @@ def test_a_slow_campaign_is_found_among_its_members_many_habits(seed):
     assert min(match.f1 for match in score(facts, [group.members for group in groups]).matches) >= 0.9
 
 
+def hour_of(scripts):
+    """Each quarter has its own chat, and four waves of each of its scripts, which are people and words."""
+    random, said = np.random.default_rng(1), []
+    for quarter, each in enumerate(scripts):
+        for wave, (people, words) in itertools.product(range(4), each):
+            for person in people:
+                ts = START + 900 * quarter + 100 + 200 * wave + 3 * random.random()
+                text = " ".join(random.permutation(words))
+                said.append(Message(f"crew{person}", f"x{len(said)}", ts, f"#r{random.integers(40)}", text))
+    chat = generated(Scenario(users=300, seed=1, groups=0, decoys=False), 3600)[0]
+    return Table.of([*chat, *map(encode, said)]), said
+
+
+@pytest.mark.parametrize("kind", ["finds that share people", "new words in each part"])
+def test_a_long_ranges_counts_and_rates_are_those_of_the_messages(kind):
+    words = [[f"q{script}x{word}z" for word in range(4)] for script in range(4)]
+    both = words[0] + words[1]
+    scripts = {
+        "finds that share people": [[(range(10), words[0]), (range(10, 20), both), (range(20, 30), words[1])]]
+        + [[(range(30), both)]] * 3,
+        "new words in each part": [[(range(12), own)] for own in words],
+    }
+    table, said = hour_of(scripts[kind])
+    groups = spread(table, 3, Question(START, START + 3600))[0].groups
+    assert {member for group in groups for member in group.members} == {message.user for message in said}
+    for group in groups:
+        theirs = [message.text.split() for message in said if message.user in group.members]
+        assert 0.9 * len(theirs) <= group.messages == sum(group.timeline.counts) <= len(theirs)
+        shares = [sum(word in text for text in theirs) / len(theirs) for word in group.keywords]
+        assert [rate.members for rate in group.rates] == pytest.approx(shares, rel=0.005)
+
+
 def test_a_period_pays_nothing():
     table = Table.of(generated(Scenario(users=500, seed=3))[0])
     assert spread(table, 2, PERIOD) == spread(table, 2, PERIOD, long_range.detect)
@@ -77,13 +110,13 @@ def group(people, words, part=0):
 
 
 def sizes(whole, parts):
-    return sorted(len(one.members) for one in stitched(whole, parts, 0, 900 * len(parts)))
+    return sorted(len(one.members) for one, _ in stitched(whole, parts))
 
 
 def test_accounts_that_take_turns_at_one_script_are_one_group():
     parts = [[group(range(10 * part, 10 * part + 10), "cheap pocket watches", part)] for part in range(4)]
-    [one] = stitched([group(range(5, 45), "cheap watches")], parts, 0, 3600)
-    assert (len(one.members), one.messages, one.keywords) == (45, 40, ["cheap", "pocket", "watches"])
+    [(one, finds)] = stitched([group(range(5, 45), "cheap watches")], parts)
+    assert (len(one.members), sorted(finds), one.keywords) == (45, [0, 1, 2, 3, 4], ["cheap", "pocket", "watches"])
 
 
 def test_a_crew_that_changes_its_words_is_one_group_without_its_bystander():
@@ -102,8 +135,8 @@ def test_crews_that_the_parts_tell_apart_stay_apart():
 def test_the_parts_decide_the_pattern():
     whole, part = group(range(20), "cheap watches"), group(range(20), "cheap watches")
     whole.pattern, whole.messages, part.pattern = "steady", 500, "lockstep"
-    [one] = stitched([whole], [[part], [part]], 0, 1800)
-    assert (one.pattern, one.messages) == ("lockstep", 500)
+    [(one, finds)] = stitched([whole], [[part], [part]])
+    assert (one.pattern, sorted(finds)) == ("lockstep", [0, 1, 2])
 
 
 def test_part_of_a_crew_is_its_own_group_only_with_its_own_words():

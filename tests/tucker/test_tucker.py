@@ -49,6 +49,16 @@ def test_each_planted_group_is_a_component(reference):
     assert found(PLANTED, TENSOR, reference) >= 0.95
 
 
+def test_the_model_is_the_same_when_the_fast_svd_does_not_converge(reference, monkeypatch):
+    """Which matrices it fails on depends on the processor."""
+
+    def fail(*_, **__):
+        raise np.linalg.LinAlgError("SVD did not converge")
+
+    monkeypatch.setattr(np.linalg, "svd", fail)
+    assert_same(model_of(TENSOR), reference, TENSOR)
+
+
 def test_groups_are_found_in_a_sea_of_noise():
     tensor, groups = planted(users=60_000, keywords=4000, groups=8, noise_per_user=4)
     assert found(groups, tensor, model_of(tensor)) >= 0.9

@@ -1,10 +1,12 @@
 """Whether a result matches a central run on the same data, within the stated tolerance."""
 
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import min_weight_full_bipartite_matching
 
 from shoal.detector.findings import Group
 
@@ -47,12 +49,7 @@ class Agreement(msgspec.Struct, frozen=True):
 def compare(
     result_groups: Sequence[Group], result_fit: float, central_groups: Sequence[Group], central_fit: float
 ) -> Agreement:
-    from scipy.optimize import linear_sum_assignment  # slow to load, and no seat of a central run needs it
-
-    f1 = _member_f1(result_groups, central_groups)
-    # A pair within the tolerance outweighs any gain in F1 among pairs outside it.
-    ours, theirs = linear_sum_assignment(f1 + (f1 >= LEAST_F1) * len(f1), maximize=True)
-    pairs = [Pair(int(i), int(j), float(f1[i, j])) for i, j in zip(ours, theirs, strict=True) if f1[i, j] > 0]
+    pairs = _paired(_member_f1(result_groups, central_groups))
     only_in_result = sorted(set(range(len(result_groups))) - {pair.result for pair in pairs})
     only_in_central = sorted(set(range(len(central_groups))) - {pair.central for pair in pairs})
     worst_f1 = 0.0 if only_in_result or only_in_central else min((pair.f1 for pair in pairs), default=1.0)
@@ -63,8 +60,27 @@ def compare(
     return Agreement(agrees, pairs, only_in_result, only_in_central, worst_f1, fit_gap)
 
 
-def _member_f1(ours: Sequence[Group], theirs: Sequence[Group]) -> NDArray[np.float64]:
-    """A row for each of our groups and a column for each of theirs."""
-    rows, columns = ([set(group.members) for group in groups] for groups in (ours, theirs))
-    scores = [[2 * len(row & column) / max(1, len(row) + len(column)) for column in columns] for row in rows]
-    return np.array(scores, np.float64).reshape(len(rows), len(columns))
+def _paired(f1: dict[tuple[int, int], float]) -> list[Pair]:
+    """The best pairing. Each of our groups also gets a column of its own, which stands for having no partner."""
+    if not f1:
+        return []
+    rows, columns = np.array(list(f1)).T
+    scores, count, width = np.array(list(f1.values())), rows.max() + 1, columns.max() + 1
+    # A pair within the tolerance outweighs any gain in F1 among pairs outside it.
+    weights = np.concatenate([1 + scores + (scores >= LEAST_F1) * count, np.ones(count)])
+    places = np.concatenate([[rows, columns], [np.arange(count), width + np.arange(count)]], axis=1, dtype=np.int32)
+    ours, theirs = min_weight_full_bipartite_matching(csr_array((weights, tuple(places))), maximize=True)
+    return [Pair(i, j, f1[i, j]) for i, j in zip(ours.tolist(), theirs.tolist(), strict=True) if j < width]
+
+
+def _member_f1(ours: Sequence[Group], theirs: Sequence[Group]) -> dict[tuple[int, int], float]:
+    """For each of our groups and each of theirs that share a member."""
+    holding = defaultdict(list)
+    for column, group in enumerate(theirs):
+        for member in group.members:
+            holding[member].append(column)
+    return {
+        (row, column): 2 * common / (len(group.members) + len(theirs[column].members))
+        for row, group in enumerate(ours)
+        for column, common in Counter(column for member in group.members for column in holding[member]).items()
+    }

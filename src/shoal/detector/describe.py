@@ -37,18 +37,20 @@ class _Part(NamedTuple):
 
 def describe(
     index: Index, found: list[Found], rejected: list[Found], team: Team
-) -> tuple[list[Group], list[Rejected]] | None:
-    """Groups strongest first, and rejections in their order. None except on the root."""
+) -> tuple[dict[int, Group], list[Rejected]] | None:
+    """Groups strongest first, by their places in `found`, and rejections in their order. None except on the root."""
     own = [*(_part(index, one) for one in found), *(_unnamed(index, one) for one in rejected)]
     reasons = [_reasons(one, reported=True) for one in found] if team.is_root else []  # while the parts travel
     parts = team.collect(own, lambda seats: list(map(_merged, zip(*seats, strict=True))))
     if parts is None:
         return None
-    groups = [_group(index, one, part, why) for one, part, why in zip(found, parts, reasons, strict=False) if part]
-    campaigns = [set(group.members) for group in groups if group.probability is not None]
-    kept = [group for group in groups if group.probability is not None or not _is_one_of(group, campaigns)]
+    each = enumerate(zip(found, parts, reasons, strict=False))
+    groups = {at: _group(index, one, part, why) for at, (one, part, why) in each if part}
+    campaigns = [set(group.members) for group in groups.values() if group.probability is not None]
+    kept = [at for at, group in groups.items() if group.probability is not None or not _is_one_of(group, campaigns)]
+    kept.sort(key=lambda at: (-groups[at].score, groups[at].members))
     rejections = [_rejection(one, part) for one, part in zip(rejected, parts[len(found) :], strict=True) if part]
-    return sorted(kept, key=lambda group: (-group.score, group.members)), rejections
+    return {at: groups[at] for at in kept}, rejections
 
 
 def _reasons(found: Found, *, reported: bool) -> list[str]:
@@ -72,16 +74,29 @@ def _unnamed(index: Index, found: Found) -> _Part | None:
 def _part(index: Index, found: Found) -> _Part:
     table, verdict, acts = index.table, found.verdict, found.acts
     users = distinct(index.user[acts])
-    at, lengths = index.find(verdict.words)
-    message = message_of(index.tokens[at])
-    word = np.repeat(np.arange(len(lengths)), lengths)
-    by_members = np.bincount(word[np.isin(index.user[message], users)], minlength=len(lengths))
-    said = np.array([[*by_members, index.activity[users].sum()], [*lengths, len(index.row)]], np.int64)
     words = spellings(index, acts, verdict.words)
     rooms = _rooms(index, acts, verdict.rooms)
     names = [table.names[user] for user in users.tolist()]
-    said += index.left_out.said(verdict.words, names)
+    said = said_by(index, users, verdict.words)
     return _Part(names, said, np.bincount(index.bin[acts], minlength=len(index.bins)), words, rooms, [])
+
+
+def said_by(index: Index, users: Array, words: Array) -> Array:
+    """2 x (words + 1): these users' messages on this seat and everyone's, with each word and then in all."""
+    at, lengths = index.find(words)
+    word = np.repeat(np.arange(len(lengths)), lengths)
+    by_members = np.bincount(word[np.isin(index.user[message_of(index.tokens[at])], users)], minlength=len(lengths))
+    said = np.array([[*by_members, index.activity[users].sum()], [*lengths, len(index.row)]], np.int64)
+    return np.asarray(said + index.left_out.said(words, [index.table.names[user] for user in users.tolist()]))
+
+
+def rates_of(said: Array, keywords: dict[int, str]) -> list[KeywordRate]:
+    """From the whole team's `said_by`, for the keywords at these places."""
+    theirs, others = said[0], said[1] - said[0]
+    return [
+        KeywordRate(text, _share(theirs[at], theirs[-1]), _share(others[at], others[-1]))
+        for at, text in keywords.items()
+    ]
 
 
 def _rooms(index: Index, acts: Array, wanted: Array) -> dict[int, str]:
@@ -106,11 +121,7 @@ def _merged(seats: tuple[_Part | None, ...]) -> _Part | None:
 
 
 def _group(index: Index, found: Found, part: _Part, reasons: list[str]) -> Group:
-    theirs, others = part.said[0], part.said[1] - part.said[0]
-    rates = [
-        KeywordRate(text, _share(theirs[shown], theirs[-1]), _share(others[shown], others[-1]))
-        for shown, text in shown_spellings(part.words).items()
-    ]
+    rates = rates_of(part.said, shown_spellings(part.words))
     timeline = _timeline(index, part.acts_by_bin)
     return Group(
         members=sorted(part.members),

@@ -8,8 +8,9 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import counts_of, merge_rows
 from shoal.collectives.team import Team
-from shoal.detector.detect import detect
+from shoal.detector.detect import detect, index_of, search
 from shoal.detector.findings import Findings
+from shoal.detector.recount import recounted
 from shoal.detector.stitch import stitched
 from shoal.records.caps import QUARTER_S
 from shoal.records.question import Question
@@ -25,29 +26,30 @@ MOST_PARTS = 200
 
 def detect_in_range(table: Table, question: Question, team: Team, members: set[str] | None = None) -> Findings | None:
     """As `detect`. The fit is that of the whole range."""
-    whole = detect(table, question, team, members)
     if question.end - question.start <= LONGEST_WHOLE_S:
-        return whole
+        return detect(table, question, team, members)
+    index = index_of(table, question, team)
+    whole, finds, acts = search(index, question, team, members)
     with team.phase("index", "counts"):
         quarters, messages = counts_of((table.ts // QUARTER_S).astype(np.int64))
         own = quarters, messages, quarters[:, None][:, :0]
         spans = team.combine(own, merge_rows, lambda all_seats: _spans(all_seats[0], all_seats[1]))
     spans = spans.clip(question.start, question.end).tolist()
+    if not spans:
+        return whole
     order = np.argsort(table.ts)
     cuts = np.searchsorted(table.ts[order], [*(start for start, _ in spans), question.end])
-    parts = [
-        detect(
-            table.take(order[first:last]),
-            msgspec.structs.replace(question, start=start, end=end, rooms=None),
-            team,
-            members,
-        )
-        for (start, end), (first, last) in zip(spans, pairwise(cuts), strict=True)
-    ]
-    if whole is None or not parts:
-        return whole
-    groups = stitched(whole.groups, [part.groups for part in parts if part], spans[0][0], spans[-1][1])
-    return msgspec.structs.replace(whole, groups=groups)
+    parts = []
+    for (start, end), (first, last) in zip(spans, pairwise(cuts), strict=True):
+        rows, asked = order[first:last], msgspec.structs.replace(question, start=start, end=end, rooms=None)
+        part = search(index_of(table.take(rows), asked, team), asked, team, members)
+        parts.append(part.findings.groups if part.findings else [])
+        finds += [len(acts) + at for at in part.finds]
+        acts += [rows[each] for each in part.acts]
+    campaigns = [(group, [finds[at] for at in its]) for group, its in stitched(whole.groups if whole else [], parts)]
+    with team.phase("describe", "evidence"):
+        groups = recounted(index, campaigns, acts, spans[0][0], spans[-1][1], team)
+    return whole and msgspec.structs.replace(whole, groups=groups)
 
 
 def _spans(quarters: Array, messages: Array) -> Array:

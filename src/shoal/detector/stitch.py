@@ -1,15 +1,12 @@
 """One group for each campaign, from what the parts of a long range and the whole of it found. Runs on the root."""
 
-import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
-from shoal.detector.findings import Group, KeywordRate, Timeline
-from shoal.detector.index.bins import FINEST_S, MAX_BINS
+from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash
 
 SAME_PEOPLE = 0.7
@@ -26,6 +23,7 @@ class _Find(NamedTuple):
 
     part: int | None
     group: Group
+    number: int
 
 
 @dataclass(eq=False)
@@ -39,10 +37,14 @@ class _Stitched:
         return {find.part for find in self.finds if find.part is not None}
 
 
-def stitched(whole: list[Group], parts: list[list[Group]], start: int, end: int) -> list[Group]:
-    """Strongest first, with timelines from `start` to `end`."""
-    finds = [_Find(part, group) for part, groups in enumerate(parts) for group in groups]
-    crews = _crews(finds + [_Find(None, group) for group in whole])
+def stitched(whole: list[Group], parts: list[list[Group]]) -> list[tuple[Group, list[int]]]:
+    """Strongest first, each with the numbers of its finds, which count through the whole and then through the parts.
+
+    The groups have yet to be counted: their messages, rates and timelines are those of one find.
+    """
+    given = [(None, group) for group in whole] + [(at, group) for at, groups in enumerate(parts) for group in groups]
+    finds = [_Find(part, group, number) for number, (part, group) in enumerate(given)]
+    crews = _crews(finds[len(whole) :] + finds[: len(whole)])
     campaigns: list[_Stitched] = []
     holding: dict[object, list[_Stitched]] = defaultdict(list)
     for crew in sorted(crews, key=lambda crew: (-len(crew.parts), -len(crew.members))):
@@ -56,8 +58,8 @@ def stitched(whole: list[Group], parts: list[list[Group]], start: int, end: int)
         campaign.finds += crew.finds
         campaign.members |= crew.members
         campaign.words |= crew.words
-    groups = [_group(campaign, start, end) for campaign in campaigns]
-    return sorted(groups, key=lambda group: (-group.score, group.members))
+    groups = [(_group(campaign), [find.number for find in campaign.finds]) for campaign in campaigns]
+    return sorted(groups, key=lambda each: (-each[0].score, each[0].members))
 
 
 def _crews(finds: list[_Find]) -> list[_Stitched]:
@@ -105,48 +107,29 @@ def _take_turns(crew: _Stitched, other: _Stitched) -> bool:
     return same_script and 2 * len(parts & other.parts) <= len(parts)
 
 
-def _group(campaign: _Stitched, start: int, end: int) -> Group:
-    """The parts and the whole count the same messages, so the figures are from whichever saw more."""
+def _group(campaign: _Stitched) -> Group:
+    """The parts and the whole count the same messages, so the score, words and rooms are from whichever saw more."""
     sides = [[find.group for find in campaign.finds if (find.part is None) == is_whole] for is_whole in (False, True)]
     patterns = Counter(group.pattern for group in sides[0] or sides[1])  # wide bins make any pattern look steady
     groups = max(sides, key=lambda side: (sum(group.messages for group in side), len(side)))
     rooms: Counter[str] = Counter()
     for group in groups:
         rooms.update({room: group.messages // place for place, room in enumerate(group.rooms, 1)})
-    rates = _rates(groups)
     return msgspec.structs.replace(
         max(sides[0] or sides[1], key=lambda group: (patterns[group.pattern], group.score)),
         members=sorted(campaign.members),
-        keywords=[rate.keyword for rate in rates],
+        keywords=_keywords(groups),
         rooms=[room for room, _ in rooms.most_common(SHOWN_ROOMS)],
         score=round(sum(group.score for group in groups), 1),
-        messages=sum(group.messages for group in groups),
-        rates=rates,
-        timeline=_timeline([group.timeline for group in groups if group.timeline], start, end),
     )
 
 
-def _rates(groups: list[Group]) -> list[KeywordRate]:
-    """Means over the finds that show the keyword. Those that are high in the most lists come first."""
-    shown: dict[int, list[KeywordRate]] = defaultdict(list)
+def _keywords(groups: list[Group]) -> list[str]:
+    """Those that are high in the most lists come first."""
+    spelled: dict[int, str] = {}
     standing: Counter[int] = Counter()
     for group in groups:
-        for place, rate in enumerate(group.rates):
-            shown[word := keyword_hash(rate.keyword)].append(rate)
+        for place, keyword in enumerate(group.keywords):
+            spelled.setdefault(word := keyword_hash(keyword), keyword)
             standing[word] += 2 * SHOWN_WORDS - place
-
-    def mean(rates: list[KeywordRate]) -> KeywordRate:
-        shares = np.mean([(rate.members, rate.background) for rate in rates], axis=0)
-        return KeywordRate(rates[0].keyword, *(float(f"{share:.3g}") for share in shares))
-
-    return [mean(shown[word]) for word, _ in standing.most_common(SHOWN_WORDS)]
-
-
-def _timeline(timelines: list[Timeline], start: int, end: int) -> Timeline:
-    """A find's bin goes whole to where its middle falls."""
-    bin_s = FINEST_S * math.ceil((end - start) / MAX_BINS / FINEST_S)
-    counts = np.zeros(math.ceil((end - start) / bin_s), np.int64)
-    for timeline in timelines:
-        middles = timeline.start + (np.arange(len(timeline.counts)) + 0.5) * timeline.bin_s
-        np.add.at(counts, ((middles - start) // bin_s).astype(int).clip(0, len(counts) - 1), timeline.counts)
-    return Timeline(float(start), bin_s, counts.tolist())
+    return [spelled[word] for word, _ in standing.most_common(SHOWN_WORDS)]

@@ -2,7 +2,7 @@
 
 import numpy as np
 import scipy.sparse
-from scipy.sparse.csgraph import connected_components
+from scipy.sparse.csgraph import breadth_first_order, connected_components
 
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts
@@ -18,6 +18,11 @@ NEARLY_BEST = 0.6007
 MOST_CELLS = 1000
 """A larger block is slow to solve, so its links must be `STRICTER`, until they reach `SURE_COSINE`."""
 STRICTER, SURE_COSINE = 1.3, 0.6
+LARGEST_CELLS = 2000
+"""A block that is still larger is cut, since a long chain of words costs the cube of its length to solve.
+
+No cell is dropped. A group that is cut gives a candidate from each piece, and confirming makes them one again.
+"""
 
 
 def blocks_of(summary: Summary, bins: int) -> Array:
@@ -53,5 +58,17 @@ def _joined(gram: Matrix, cells: Array) -> Array:
         least *= STRICTER
         too_large = (np.bincount(joined, cells) > MOST_CELLS)[joined[one]] & linked
         if least > SURE_COSINE or not too_large.any():
-            return joined
+            return _cut(joined, links.tocsr(), cells)
         linked &= ~too_large | (cosine > least)
+
+
+def _cut(joined: Array, links: Matrix, cells: Array) -> Array:
+    """Cuts the largest blocks into pieces of MOST_CELLS, along their links, so that neighbours mostly stay together."""
+    first_of, last = np.unique(joined, return_index=True)[1], int(joined.max())
+    for first in first_of[np.bincount(joined, cells) > LARGEST_CELLS].tolist():
+        piece, size = joined[first], 0
+        for old in breadth_first_order(links, first, directed=False, return_predecessors=False).tolist():
+            if size and size + cells[old] > MOST_CELLS:
+                piece, last, size = last + 1, last + 1, 0
+            joined[old], size = piece, size + cells[old]
+    return joined

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
+from shoal.tucker.svd import svd
 from shoal.tucker.tensor import Matrix, Sparse
 from shoal.tucker.varimax import varimax
 
@@ -61,7 +62,7 @@ def hosvd(rows: Matrix, cells: Array, totals: Array, bins: int, least_energy: fl
     by_bin = loadings.reshape(-1, bins)
     time_factor = _axes(by_bin.T @ by_bin, DETAIL * least_energy)[1]
     core = loadings @ time_factor
-    variable_factor, strengths, _ = np.linalg.svd(np.concatenate(core, axis=1), full_matrices=False)
+    variable_factor, strengths, _ = svd(np.concatenate(core, axis=1))
     variable_factor = variable_factor[:, np.square(strengths) > DETAIL * least_energy]
     if not variable_factor.size:
         return None

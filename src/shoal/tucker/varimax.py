@@ -5,6 +5,7 @@ import scipy.linalg
 
 from shoal.arrays import Array
 from shoal.records.record import mixed
+from shoal.tucker.svd import svd
 
 STEPS = 10
 """The start is already close. A fixed number leaves rounding no last step to pick."""
@@ -35,5 +36,5 @@ def varimax(loadings: Array, cells: Array) -> Array:
 
 
 def _nearest_turn(matrix: Array) -> Array:
-    left, _, right = np.linalg.svd(matrix)
+    left, _, right = svd(matrix)
     return np.asarray(left @ right)

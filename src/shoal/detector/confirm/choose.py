@@ -2,13 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import chain, combinations
+from itertools import chain
 
 import numpy as np
 import scipy.sparse
 from scipy.sparse.csgraph import connected_components
 
-from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges
 from shoal.detector.confirm.match import MatchedMessages
 from shoal.detector.confirm.profile import MINORITY, MOST
@@ -33,6 +32,7 @@ _IN_STEP, _SHARED_WORDS, _SCRIPTS = map(NAMES.index, ("same_seconds", "shared_wo
 _HABITS = [NAMES.index(name) for name in ("repeats", "roaming", "devotion")]
 SAME_HABITS = 1.5
 """Groups whose links differ only in their ends are one if they also behave alike, within this factor."""
+_ROUNDING = 1e-6
 
 
 def distinct_groups(verdicts: Sequence[Verdict], before: Sequence[Verdict] = ()) -> list[Verdict]:
@@ -73,9 +73,10 @@ def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
 
 def _loses_link(whole: Verdict, part: Verdict) -> bool:
     """Two adverts for different links may share a word, and everyone who says that word is no campaign."""
+    if whole.features[_SHARED_WORDS] >= 0.5 * part.features[_SHARED_WORDS]:
+        return False
     links = part.words[is_address(part.words) & (part.said[0] >= CLEAR_ANCHOR)]
-    kept = whole.said[0][np.isin(whole.words, links)] >= MOST
-    return bool(len(links) and not kept.any() and whole.features[_SHARED_WORDS] < 0.5 * part.features[_SHARED_WORDS])
+    return bool(len(links) and not (whole.said[0][np.isin(whole.words, links)] >= MOST).any())
 
 
 def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[int], int]]) -> bool:
@@ -112,12 +113,17 @@ def campaigns_of(accepted: Sequence[Verdict]) -> list[list[Verdict]]:
     Two that each keep their own waves were parted on that evidence, and stay apart.
     """
     groups = distinct_groups(best_first(accepted))
-    bonds = scipy.sparse.lil_array((len(groups), len(groups)), dtype=bool)
+    pairs: list[tuple[int, int]] = []
     for bound in chain(_by_word(groups), _by_site(groups), _by_route(groups), _by_playbook(groups)):
         if loose := [at for at in bound if groups[at].pattern != "lockstep"]:
-            bonds[loose[0], [bound[0], *loose]] = True
-    count, labels = connected_components(bonds, directed=False) if groups else (0, [])
-    return [[groups[at] for at in np.flatnonzero(labels == label).tolist()] for label in range(count)]
+            pairs += [(loose[0], at) for at in (bound[0], *loose)]
+    bonds = scipy.sparse.coo_array(
+        (np.ones(len(pairs), bool), np.array(pairs, int).reshape(-1, 2).T), shape=(len(groups), len(groups))
+    )
+    campaigns = defaultdict(list)
+    for group, label in zip(groups, connected_components(bonds, directed=False)[1] if groups else [], strict=True):
+        campaigns[label].append(group)
+    return list(campaigns.values())
 
 
 def _by_word(groups: Sequence[Verdict]) -> Iterator[list[int]]:
@@ -132,10 +138,25 @@ def _by_word(groups: Sequence[Verdict]) -> Iterator[list[int]]:
 
 
 def _by_site(groups: Sequence[Verdict]) -> Iterator[list[int]]:
-    for (at, one), (place, other) in combinations([pair for pair in enumerate(groups) if pair[1].site], 2):
-        habits = np.stack([one.features[_HABITS], other.features[_HABITS]])
-        if one.site == other.site and (habits.max(0) <= SAME_HABITS * habits.min(0)).all():
-            yield [at, place]
+    """Enough pairs to join all that share a site and behave alike, without trying every pair.
+
+    Habits are put on a grid whose step is SAME_HABITS, so all in one cell are alike. Each group is then bound to a
+    cell if it is near any loose group in it.
+    """
+    by_site = defaultdict(list)
+    for at, group in enumerate(groups):
+        by_site[group.site].append(at)
+    for sharing in (np.array(each) for site, each in by_site.items() if site and len(each) > 1):
+        from scipy.spatial import KDTree  # slow to load, and most ranges have no such site
+
+        habits = np.array([groups[at].features[_HABITS] for at in sharing], np.float64)
+        steps = np.log(np.maximum(habits, np.finfo(np.float32).tiny)) / np.log(SAME_HABITS * (1 + _ROUNDING))
+        loose = np.flatnonzero([groups[at].pattern != "lockstep" for at in sharing])
+        cells, cell = np.unique(np.floor(steps[loose]), axis=0, return_inverse=True)
+        for inside in (loose[cell == each] for each in range(len(cells))):
+            tree = KDTree(np.unique(steps[inside], axis=0))
+            is_near = np.isfinite(tree.query(steps, p=np.inf, distance_upper_bound=1)[0])
+            yield from ([at, int(sharing[inside[0]])] for at in sharing[is_near].tolist())
 
 
 def _by_route(groups: Sequence[Verdict]) -> Iterator[list[int]]:
@@ -148,16 +169,15 @@ def _by_route(groups: Sequence[Verdict]) -> Iterator[list[int]]:
     order = np.argsort(stops)
     stops, group = stops[order], np.repeat(np.arange(len(touring)), lengths)[order]
 
-    def followed(bins_later: int) -> Array:
+    def followed(bins_later: int) -> scipy.sparse.csr_array:
         """For two groups: how often the first is at a stop just after the second, had it come so many bins later."""
         first, end = np.searchsorted(stops, stops + bins_later + np.array([[-1], [1]]))
-        pairs = np.repeat(group, end - first) * len(touring) + group[ranges(first, end - first)]
-        return np.bincount(pairs, minlength=len(touring) ** 2).reshape(len(touring), -1)
+        pairs = np.repeat(group, end - first), group[ranges(first, end - first)]
+        return scipy.sparse.csr_array((np.ones(len(pairs[0]), np.int32), pairs), shape=(len(touring), len(touring)))
 
-    beyond_chance = followed(0) - np.maximum(followed(ELSEWHEN), followed(-ELSEWHEN))
-    np.fill_diagonal(beyond_chance, 0)
-    enough = np.maximum(FEWEST_ON_ROUTE - 1, IN_TOW * lengths)
-    yield from touring[np.argwhere(beyond_chance >= enough[:, None])].tolist()
+    beyond_chance = (followed(0) - followed(ELSEWHEN).maximum(followed(-ELSEWHEN))).tocoo()
+    enough = beyond_chance.data >= np.maximum(FEWEST_ON_ROUTE - 1, IN_TOW * lengths)[beyond_chance.row]
+    yield from touring[np.column_stack(beyond_chance.coords)[enough]].tolist()
 
 
 def _by_playbook(groups: Sequence[Verdict]) -> Iterator[list[int]]:

@@ -21,7 +21,9 @@ TIME_SLACK = 1.0
 TOKENS_AT_ONCE = 1 << 20
 """Candidates are matched in batches of about this many tokens, which bounds the temporary arrays."""
 
-ID_BITS = 48
+ID_BITS = 40
+"""A key has a candidate's number above the id of a word, room or text."""
+MOST_CANDIDATES = (1 << 64 - ID_BITS) - 1
 
 _WEIGHT_BITS = 24
 """Any number of half precision is whole, shifted by this many bits."""

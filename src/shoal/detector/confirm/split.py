@@ -20,6 +20,8 @@ LEAST_MARGIN = 12
 """In acts, beyond one for each member. A few members with loose times can fall into two crews by chance."""
 IN_BIN, IN_TURN = 0.4, 0.65
 """The turnout that makes a span a crew's own. A loose group breaks into many turns, so chance has more tries there."""
+ROUNDING = 1e-9
+"""Strengths that differ by a smaller share are equal."""
 STRAY = 0.02
 """A tick with no more than this share of the members is a pause."""
 AHEAD_TICKS, FAR_AHEAD_TICKS = 1, 4
@@ -108,7 +110,7 @@ def _crews(spans: _Spans, left: Array, right: Array, least: float) -> tuple[_Cre
     if min(left.sum(), right.sum()) < FEWEST_FEATURES:
         return ()
     ticks, starts, acted = spans
-    is_left = acted @ (left / left.sum() - right / right.sum()) > 0
+    is_left = acted @ (left * right.sum() - right * left.sum()) > 0
     if min(is_left.sum(), (~is_left).sum()) < FEWEST_MEMBERS:
         return ()
     ours, theirs = acted[is_left].mean(0), acted[~is_left].mean(0)
@@ -161,8 +163,19 @@ def _poles(has: Array) -> tuple[Array, Array]:
     if has.shape[1] < 2 * FEWEST_FEATURES:
         return np.zeros(has.shape[1], bool), np.zeros(has.shape[1], bool)
     centred = has - has.mean(0)
-    axis = np.linalg.eigh(centred.T @ centred)[1][:, -1].round(6)
+    axis = _first_axis(centred.T @ centred).round(6)
     return axis < 0.4 * axis.min(), axis > 0.4 * axis.max()
+
+
+def _first_axis(scatter: Array) -> Array:
+    """Equal crews give several axes of one strength, among which rounding would choose. So of all their blends, this
+    is the one nearest to a single feature, and the first such feature breaks a tie. That settles the sign too.
+    """
+    strengths, axes = np.linalg.eigh(scatter)
+    strongest = axes[:, strengths >= strengths[-1] * (1 - ROUNDING)]
+    nearness = np.square(strongest).sum(1)
+    feature = np.argmax(nearness >= nearness.max() - ROUNDING)
+    return np.asarray(strongest @ strongest[feature] / np.sqrt(nearness[feature]))
 
 
 def _sides(has: Array, left: Array, right: Array) -> tuple[Array, Array] | None:

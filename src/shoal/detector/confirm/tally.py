@@ -11,7 +11,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import merge_rows
 from shoal.collectives.keyed_sum import merge_runs
 from shoal.detector.confirm.manner import Manner
-from shoal.detector.confirm.match import FIXED_POINT, ID_BITS
+from shoal.detector.confirm.match import FIXED_POINT, ID_BITS, MOST_CANDIDATES
 from shoal.detector.confirm.signature import Signatures
 
 MOST_ACTS = 64
@@ -226,6 +226,8 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
 
 
 def keys_of(candidate: Array, ids: Array | np.uint64) -> Array:
+    if candidate.max(initial=0) > MOST_CANDIDATES:
+        raise ValueError(f"An analysis can follow {MOST_CANDIDATES:,} candidates at once. Ask for a shorter range.")
     return np.asarray(candidate.astype(np.uint64) << np.uint64(ID_BITS) | ids)
 
 
