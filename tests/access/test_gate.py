@@ -39,3 +39,11 @@ async def test_a_stream_of_unknown_tokens_shares_its_reads_and_holds_up_no_other
     assert set(await asyncio.gather(*strangers)) == {None}
     for_the_change = 2
     assert ledger.reads - before - for_the_change <= 2 + (time.monotonic() - began) / LOOK_UP_EVERY_S
+
+
+async def test_a_lease_runs_out_while_the_machine_is_suspended(ledger, monkeypatch):
+    await (gate := Gate(ledger)).require(0)
+    assert gate.holds(600)
+    clock = time.clock_gettime
+    monkeypatch.setattr(time, "clock_gettime", lambda kind: clock(kind) + 3600 * (kind == time.CLOCK_BOOTTIME))
+    assert not gate.holds(600)

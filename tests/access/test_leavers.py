@@ -132,3 +132,20 @@ async def test_clients_send_nothing_to_a_host_whose_certificate_is_revoked(site)
     finally:
         await runner.cleanup()
     assert not any(tokens)
+
+
+async def test_two_drains_never_take_the_ledgers_quorum(site):
+    async def members_up():
+        return sum(json.loads(await site.request("admin", "GET", "/v1/status"))["ledger_members"].values())
+
+    await site.nodes("add", site.address(5), "--no-wait")
+    site.start(5)
+    assert (await site.nodes("add", site.address(5)))[0] == 0
+    for name in ("n0", "n1"):
+        await site.request("admin", "DELETE", f"/v1/nodes/{name}")
+    await eventually(members_up, 3)
+    ends = await asyncio.gather(*(site.nodes("drain", name) for name in ("n0", "n1")))
+    assert sorted(status for status, _ in ends) == [0, 1], ends
+    assert "would stop without" in max(ends)[1]
+    await eventually(members_up, 2)
+    assert (await site.nodes("renew", site.address(3)))[0] == 1

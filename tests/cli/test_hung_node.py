@@ -18,7 +18,7 @@ host_supervisor.run_host(pathlib.Path(sys.argv[1]), False)
 """
 
 
-def test_a_node_is_restarted_when_it_hangs_but_not_when_its_machine_pauses(tmp_path):
+def test_a_node_is_restarted_when_it_hangs_or_is_stopped_alone_but_not_when_its_machine_pauses(tmp_path):
     def node():
         return next((each for each in psutil.Process(host.pid).children() if "node" in each.cmdline()), None)
 
@@ -46,6 +46,9 @@ def test_a_node_is_restarted_when_it_hangs_but_not_when_its_machine_pauses(tmp_p
 
                 first.suspend()
                 wait_for(lambda: not first.is_running() and serving(), "another node")
+
+                (second := node()).terminate()
+                wait_for(lambda: not second.is_running() and serving(), "a node after one was stopped alone")
             finally:
                 host.terminate()
     said = (tmp_path / "log").read_text()

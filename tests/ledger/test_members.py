@@ -1,5 +1,6 @@
 """`shoal etcd`: members that return with good, old, empty or damaged disks."""
 
+import os
 import shutil
 import ssl
 import subprocess
@@ -7,7 +8,7 @@ import subprocess
 import aiohttp
 import pytest
 
-from shoal.deploy.etcd_config import read_etcd_config
+from shoal.deploy.etcd_config import etcd_program, read_etcd_config
 from shoal.deploy.local.etcd import client_tls, local_members
 from shoal.ledger.etcd.wal import log_position
 from shoal.node.tls import client_context
@@ -54,18 +55,67 @@ def back_up(disk, backup):
     subprocess.run(["cp", "-R", disk, backup], check=True)
 
 
-@pytest.mark.parametrize("spoil", [empty, old])
-async def test_a_member_that_returns_to_a_quorum_gets_a_new_identity(etcd, tmp_path, spoil):
+@pytest.mark.parametrize("spoil", [empty, old, damaged_database])
+async def test_a_member_that_returns_to_a_quorum_with_a_bad_disk_gets_a_new_identity(etcd, tmp_path, spoil):
+    """A follower, since the leader then knows how much its disk should hold."""
+    leader = await etcd.leader()
+    bad, other = (leader + 1) % 3, (leader + 2) % 3
+    identity = await etcd.identity(bad)
+    back_up(etcd.disk(bad), tmp_path / "backup")
+    await put(etcd, "a")
+    await assert_kept(etcd, "a", bad)
+    etcd.kill(bad)
+    spoil(etcd.disk(bad), tmp_path / "backup")
+    etcd.start(bad)
+    await etcd.serving(bad)
+    assert await etcd.identity(bad) != identity
+    etcd.kill(other)
+    await assert_kept(etcd, "a", bad)
+
+
+async def test_a_leader_that_returns_with_an_old_disk_helps_no_lagging_member_erase_a_write(etcd, tmp_path):
+    first = await etcd.leader()
+    holder, lagging = (first + 1) % 3, (first + 2) % 3
+    back_up(etcd.disk(first), tmp_path / "backup")
+    (paused := etcd.etcd_process(lagging)).suspend()
+    await put(etcd, "a", first, holder)
+    etcd.kill(first)
+    old(etcd.disk(first), tmp_path / "backup")
+    etcd.start(first)
+    paused.resume()
+    await until(lambda: "starting: " in etcd.log(first))
+    (paused := etcd.etcd_process(holder)).suspend()
+    await assert_kept(etcd, "a", lagging, first)
+    paused.resume()
+
+
+async def test_a_restart_and_the_loss_of_another_disk_just_then_lose_nothing(etcd):
+    await put(etcd, "a")
+    await assert_kept(etcd, "a", 0, 1, 2)
     identity = await etcd.identity(0)
-    back_up(etcd.disk(0), tmp_path / "backup")
+    etcd.kill(0)
+    etcd.start(0)
+    await until(lambda: "starting: " in etcd.log(0))
+    etcd.kill(1)
+    empty(etcd.disk(1), None)
+    etcd.start(1)
+    await assert_kept(etcd, "a", 0, 1, 2)
+    assert await etcd.identity(0) == identity
+
+
+async def test_a_member_whose_start_hangs_beside_a_quorum_is_started_again(etcd, tmp_path, monkeypatch):
+    """Its first etcd stands still, as two do that wait for each other."""
+    (program := tmp_path / "bin" / "etcd").parent.mkdir()
+    hang_once = f'case "$1" in --name=*) mkdir {tmp_path}/hung 2>/dev/null && exec sleep 600;; esac'
+    program.write_text(f'#!/bin/sh\n{hang_once}\nexec {etcd_program()} "$@"\n')
+    program.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{program.parent}:{os.environ['PATH']}")
     await put(etcd, "a")
     etcd.kill(0)
-    spoil(etcd.disk(0), tmp_path / "backup")
+    empty(etcd.disk(0), None)
     etcd.start(0)
-    await etcd.serving(0)
-    assert await etcd.identity(0) != identity
-    etcd.kill(1)
     await assert_kept(etcd, "a", 0)
+    assert (tmp_path / "hung").exists()
 
 
 @pytest.mark.parametrize("spoil", [empty, old, damaged])

@@ -19,6 +19,11 @@ LASTING_LEASE_S = 30.0  # for links and running calls: dropping them all costs f
 CUT_OFF = "this node cannot reach the ledger, so it cannot tell whose access has been revoked"
 
 
+def _now() -> float:
+    """The monotonic clock stands still while a machine is suspended, and a lease must not."""
+    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
+
+
 class Gate:
     def __init__(self, ledger: Ledger, barred_from_ledger: KeptSet | None = None) -> None:
         self._barred_from_ledger = barred_from_ledger
@@ -32,11 +37,11 @@ class Gate:
         self._inside: dict[object, tuple[Callable[[], bool], Callable[[], object]]] = {}
 
     def holds(self, lease_s: float) -> bool:
-        return time.monotonic() - self._confirmed_at <= lease_s
+        return _now() - self._confirmed_at <= lease_s
 
     async def require(self, lease_s: float) -> None:
         """Afterwards this node knows of every change that was made up to `lease_s` before the call."""
-        since = time.monotonic() - lease_s
+        since = _now() - lease_s
         try:
             while self._confirmed_at < since:
                 await self._confirming.run(None, self._confirm)
@@ -45,7 +50,7 @@ class Gate:
 
     async def token_for(self, secret: str) -> Token | None:
         """An unknown token is looked for afresh, so that a new one works on every node as soon as it is added."""
-        sha256, asked_at = sha256_of(secret), time.monotonic()
+        sha256, asked_at = sha256_of(secret), _now()
         await self.require(TOKEN_LEASE_S)
         while sha256 not in self._tokens and sha256 not in self._revoked_names and self._confirmed_at < asked_at:
             await self._looking_up.run(None, self._look_up_unknown)
@@ -86,12 +91,12 @@ class Gate:
 
     async def _look_up_unknown(self) -> None:
         """Anyone can send unknown tokens, so they wait and share a read. Their number does not reach the ledger."""
-        await asyncio.sleep(self._looked_up_at + LOOK_UP_EVERY_S - time.monotonic())
-        self._looked_up_at = time.monotonic()
+        await asyncio.sleep(self._looked_up_at + LOOK_UP_EVERY_S - _now())
+        self._looked_up_at = _now()
         await self.require(0)
 
     async def _confirm(self) -> None:
-        asked_at, stamp = time.monotonic(), await self._ledger.get(STAMP)
+        asked_at, stamp = _now(), await self._ledger.get(STAMP)
         if stamp is None or stamp.revision > self._revision:
             table, self._revision = await read_table(self._ledger)
             self._tokens = {token.sha256: token for token in table.tokens}

@@ -8,6 +8,7 @@ from typing import Annotated, Literal, get_args
 import msgspec
 from msgspec.structs import replace
 
+from shoal.ledger.etcd.restart import quorum
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
 
@@ -98,9 +99,12 @@ class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, revoked_certificates=tuple(sorted(revoked)))
 
     def barring_everywhere(self, serials: Iterable[str]) -> "AccessTable":
+        """Never so many members that the rest are no quorum. An only member starts again with a new certificate."""
         barred = set(serials)
         members = {name: serial for name, serial in self.members.items() if serial not in barred}
         retired = tuple(sorted({*self.retired_members, *self.members} - members.keys()))
+        if members != self.members and (count := len(members) + len(retired)) > 1 and len(members) < quorum(count):
+            raise BadChange(f"the ledger would stop without {' and '.join(retired)}; start the new member first")
         return replace(self.barring_from_nodes(barred), members=members, retired_members=retired)
 
     def with_member(self, name: str, serial: str) -> "AccessTable":

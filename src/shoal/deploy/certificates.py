@@ -64,8 +64,9 @@ class Authority:
             .sign(self.key, hashes.SHA256())
         )
         self.publish(folder)
-        (folder / files.cert).write_bytes(certificate.public_bytes(PEM))
         _write_key(folder / files.key, key)
+        (draft := folder / f"{files.cert}.draft").write_bytes(certificate.public_bytes(PEM))
+        draft.replace(folder / files.cert)
 
 
 def located(tls: Tls, folder: Path) -> Tls:

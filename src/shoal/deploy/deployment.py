@@ -100,7 +100,7 @@ def _host_folder(directory: Path, host: Host, authority: Authority, files: Tls) 
     """Made, with that certificate, if it is not there yet."""
     folder = directory / HOSTS / host.folder
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if not (folder / files.key).exists():
+    if not ((folder / files.key).exists() and (folder / files.cert).exists()):
         authority.issue(folder, host.address, files)
     return folder
 

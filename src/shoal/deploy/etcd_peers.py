@@ -80,6 +80,10 @@ class Peers:
             return False
         return True
 
+    async def commit_nothing(self, through: EtcdMember) -> None:
+        """Logs an entry that changes no key. The quorum that takes it then holds every earlier write."""
+        await self.call(through, "kv/deleterange", {"key": b"/"}, Listing)
+
     async def members(self, through: EtcdMember) -> list[Listed]:
         return (await self.call(through, "cluster/member/list", {}, Listing)).members
 

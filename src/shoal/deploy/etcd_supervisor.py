@@ -6,7 +6,9 @@ import logging
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
+from typing import Literal
 
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, etcd_argv, etcd_program
 from shoal.deploy.etcd_peers import TROUBLE, Peers, reporting
@@ -23,12 +25,16 @@ from shoal.runtime.tasks import first_done
 POLL_S = 0.1
 RESTART_S = 1.0
 STOP_GRACE_S = 3.0
+START_S = 15.0
+"""How long etcd may take to serve beside a quorum. It doubles with each stall, so that a large ledger can be copied."""
+START_STAGGER_S = 3.0  # two members that join together wait for each other, until one of them is stopped
+STALLS_OF_A_BAD_DISK = 2
 
 log = logging.getLogger("shoal.etcd")
 
 
-def run_member(config: EtcdConfig, trust_disk: bool) -> None:
-    """Until a stop signal comes."""
+def run_member(config: EtcdConfig, trust_disk: bool) -> bool:
+    """True if a signal ends it, and False if the member's certificate is revoked."""
     etcd_program()
     raise_open_file_limit()
     for variable in [name for name in os.environ if name.startswith("ETCD_")]:  # etcd reads these as flags
@@ -38,10 +44,10 @@ def run_member(config: EtcdConfig, trust_disk: bool) -> None:
         stack.enter_context(sole_use(Path(config.dir), CommandError(f"the member in {config.dir} is already running")))
         children = Children()
         stack.callback(children.close, STOP_GRACE_S)
-        asyncio.run(_until_stopped(config, children, trust_disk))
+        return asyncio.run(_until_stopped(config, children, trust_disk))
 
 
-async def _until_stopped(config: EtcdConfig, children: Children, trust_disk: bool) -> None:
+async def _until_stopped(config: EtcdConfig, children: Children, trust_disk: bool) -> bool:
     peers = Peers(config)
     async with peers.session:
         supervising = asyncio.create_task(Supervisor(config, peers, children, trust_disk).supervise())
@@ -49,6 +55,7 @@ async def _until_stopped(config: EtcdConfig, children: Children, trust_disk: boo
             asyncio.get_running_loop().add_signal_handler(number, supervising.cancel)
         with contextlib.suppress(asyncio.CancelledError):
             await supervising
+    return supervising.cancelled()
 
 
 class Supervisor:
@@ -61,6 +68,7 @@ class Supervisor:
         self._trust_disk = trust_disk
         self._state = Waiting(None)
         self._said = ""
+        self._stalls, self._serve_by = 0, 0.0
         self._space = Space(config, peers)
         self._revocations = EtcdRevocations(config, peers)
 
@@ -86,8 +94,12 @@ class Supervisor:
         process, served = self._start(argv), False
         while process not in self._children.reap():
             if not served and await self._peers.has_quorum(self._config.me):
-                served = True
+                served, self._stalls = True, 0
                 self._say(f"serving at {self._config.me.client_url}")
+            if not served and await self._has_stalled():
+                self._say("starting again, because etcd does not serve although the others have a quorum")
+                self._stalls += 1
+                process.kill()
             if served and not await self._space.tend():
                 process.terminate()
             elif served and await self._revocations.needs_restart():
@@ -101,7 +113,20 @@ class Supervisor:
 
     def _start(self, argv: list[str]) -> subprocess.Popen[bytes]:
         self._revocations.starting()
+        self._allow_time()
         return self._children.start(argv, None)
+
+    def _allow_time(self) -> None:
+        turn = self._config.members.index(self._config.me)
+        self._serve_by = time.monotonic() + START_S * 2**self._stalls + turn * START_STAGGER_S
+
+    async def _has_stalled(self) -> bool:
+        """A member that waits for a quorum has not."""
+        if time.monotonic() < self._serve_by:
+            return False
+        self._allow_time()
+        others_serve = any(await asyncio.gather(*map(self._peers.has_quorum, self._config.others)))
+        return others_serve and not await self._peers.has_quorum(self._config.me)
 
     async def _prepare(self) -> list[str] | None:
         """Readies the disk and gives etcd's command line, or None if it may not start yet."""
@@ -120,8 +145,11 @@ class Supervisor:
             return None
         if step is Step.FOUND:
             self._wipe()
+        return self._argv("new" if step is Step.FOUND else "existing")
+
+    def _argv(self, state: Literal["new", "existing"]) -> list[str]:
         peer_urls = {member.name: member.peer_url for member in self._config.members}
-        return etcd_argv(self._config, "new" if step is Step.FOUND else "existing", peer_urls, self._space.quota)
+        return etcd_argv(self._config, state, peer_urls, self._space.quota)
 
     async def _member_with_quorum(self, reports: dict[str, Report]) -> EtcdMember | None:
         """Two may be a quorum even of five, since a member that rejoins leaves first. One never is."""
@@ -132,15 +160,26 @@ class Supervisor:
         return next((member for member, answer in zip(running, answers, strict=True) if answer), None)
 
     async def _join(self, through: EtcdMember) -> list[str] | None:
-        self._say("starting: the others have a quorum, so this member joins them afresh, with an empty disk")
         await self._revocations.learn([through])
         try:
+            await self._peers.commit_nothing(through)
+            if await self._may_keep_disk(through):
+                self._say("starting: the others have a quorum and every write, so this member catches up on its disk")
+                return self._argv("existing")
+            self._say("starting: the others have a quorum, so this member joins them afresh, with an empty disk")
             await self._peers.remove(self._config.me, through)
             self._wipe()
             return etcd_argv(self._config, "existing", await self._peers.add_me(through), self._space.quota)
         except TROUBLE as error:
             self._say(f"could not join through {through.name}: {str(error) or 'no answer in time'}")
             return None
+
+    async def _may_keep_disk(self, through: EtcdMember) -> bool:
+        """Only if etcd can run on it, and the others still count on this member."""
+        if self._state.blank or self._state.failures or self._stalls >= STALLS_OF_A_BAD_DISK:
+            return False
+        listed = await self._peers.members(through)
+        return any(each.name and self._config.me.peer_url in each.peer_urls for each in listed)
 
     def _wipe(self) -> None:
         """The rename makes it all or nothing."""

@@ -16,6 +16,7 @@ from shoal.runtime.errors import CommandError
 from shoal.windows.settings import Member, Settings
 
 ETCD_SIZES = (1, 3, 5)
+HTTPS_PORT = 443  # a URL leaves it out, and etcd takes none without a port
 
 
 class Placed(NamedTuple):
@@ -82,7 +83,7 @@ def _place_etcd(wanted: Sequence[Host], hosts: Sequence[Host]) -> list[Placed]:
         raise CommandError(f"give --etcd 1, 3 or 5 times, not {len(wanted)}")
     homes = [_home(host, hosts) for host in wanted]
     require_distinct(homes)
-    taken = {host.url() for host in hosts}
+    taken = {host.url() for host in hosts} | {home.url(HTTPS_PORT) for home in homes}
     placed = []
     for index, home in enumerate(homes):
         above = map(home.url, range((home.port or NODE_PORT) + 1, LAST_PORT + 1))

@@ -37,7 +37,7 @@ class Service:
     heartbeat: HeartbeatPipe | None = None
 
     def start(self, children: Children) -> None:
-        argv = [sys.executable, "-P", "-m", "shoal", self.command, "--config", str(self.config), *self.once]
+        argv = [sys.executable, "-P", "-m", "shoal", self.command, "--config", str(self.config), "--hosted", *self.once]
         self.heartbeat = HeartbeatPipe() if self.command == "node" else None
         pipes = [self.heartbeat.pipe] if self.heartbeat else []
         self.process = children.start([*argv, *(f"--heartbeat={pipe}" for pipe in pipes)], None, pipes)

@@ -15,7 +15,15 @@ from shoal.deploy.certificates import FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment, editing
 from shoal.deploy.hosts import Host, require_distinct
 from shoal.deploy.local.layout import LocalFolder
-from shoal.deploy.revoking import can_spare, host_of, members_leaving, remove_node, retire_folders
+from shoal.deploy.revoking import (
+    address_of,
+    folder_of,
+    ledger_members,
+    members_leaving,
+    remove_node,
+    require_spare,
+    retire_folders,
+)
 from shoal.node.tls import Shown, serial_of
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note, some
@@ -34,16 +42,17 @@ class _Nodes(msgspec.Struct):
 async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait: bool, keep_etcd: bool) -> None:
     """A node joins only once it answers: until then it would leave its crews a member short."""
     require_distinct(hosts)
-    Deployment.read(directory)
+    known = Deployment.read(directory).nodes
     async with Cluster.open(directory) as cluster:
         roster = await _roster(cluster)
         if replaced is not None:
             _require_listed(replaced, roster)
-        await retire_folders(directory, cluster, roster.values(), keep_etcd)
+        given = {host.folder for host in hosts}  # an earlier node at one of these addresses may have left its folder
+        await retire_folders(directory, cluster, [*known, *roster.values()], lambda _, at: at.name in given, True)
         revoked = set((await cluster.get("/v1/revocations", Revocation)).serials)
         waiting = await _join_those_up(directory, cluster, _prepare(directory, hosts, replaced, roster, revoked))
         for node, folder in waiting.items():
-            note(f"Copy {folder} to {URL(node.url).host}, and there run: shoal host FOLDER")
+            note(f"Copy {folder} to {address_of(node.url)}, and there run: shoal host FOLDER")
         names = some([node.name for node in waiting], MOST_NAMED)
         if waiting and not wait:
             note(f"Then run this command again, to add {names} to the cluster.")
@@ -53,8 +62,8 @@ async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait
             await asyncio.sleep(POLL_S)
             waiting = await _join_those_up(directory, cluster, waiting)
         if replaced is not None and not waiting:
-            staying = [node for node in roster.values() if node.name != replaced]
-            await retire_folders(directory, cluster, staying, keep_etcd)
+            staying = [*Deployment.read(directory).nodes, *(node for node in roster.values() if node.name != replaced)]
+            await retire_folders(directory, cluster, staying, lambda name, _: name == replaced, keep_etcd)
 
 
 def _prepare(
@@ -73,7 +82,8 @@ def _prepare(
             name = replaced or name_at.get(host.url()) or _new_name(deployment, roster)
             known[name] = Member(name, host.url(), host.zone or (known[name].zone if name in known else ""))
             folders[known[name]] = folder = directory / HOSTS / host.folder
-            if not (folder / NODE_FILE).exists() or serial_of(folder / FILES.cert) in revoked:
+            is_whole = (folder / NODE_FILE).exists() and (folder / FILES.cert).exists()
+            if not is_whole or serial_of(folder / FILES.cert) in revoked:
                 remove_node(folder)
             deployment.write_node(directory, name, host, authority)
         deployment.nodes = list(known.values())
@@ -97,7 +107,7 @@ async def _join_those_up(directory: Path, cluster: Cluster, folders: dict[Member
         url = URL(node.url)
         try:
             async with room, asyncio.timeout(ANSWER_S):
-                _, writer = await asyncio.open_connection(url.host, url.port, ssl=context)
+                _, writer = await asyncio.open_connection(url.raw_host, url.port, ssl=context)
         except OSError:
             return False
         shown = Shown.of(writer.get_extra_info("peercert"))
@@ -116,9 +126,10 @@ async def drain(directory: Path, names: Sequence[str], wait: bool, keep_etcd: bo
     is_deployed = (directory / DEPLOYMENT_FILE).exists()
     async with Cluster.open(directory) as cluster:
         roster = await _roster(cluster)
-        for name in set(names) - {node.name for node in (Deployment.read(directory).nodes if is_deployed else [])}:
-            _require_listed(name, roster)
-        if is_deployed and not keep_etcd:
+        for name in names:
+            if not _was_made(directory, name):
+                _require_listed(name, roster)
+        if not keep_etcd:
             await _require_spare_members(directory, cluster, names, roster)
         for name in [name for name in names if name in roster]:
             await cluster.request("DELETE", f"/v1/nodes/{quote(name, safe='')}")
@@ -131,29 +142,43 @@ async def drain(directory: Path, names: Sequence[str], wait: bool, keep_etcd: bo
         if is_deployed:
             with editing(directory) as (deployment, _):
                 deployment.nodes = [node for node in deployment.nodes if node.name not in names]
-            await retire_folders(directory, cluster, roster.values(), keep_etcd)
+            staying = [*deployment.nodes, *roster.values()]
+            await retire_folders(directory, cluster, staying, lambda name, _: name in names, keep_etcd)
     for name in names:
         if not is_deployed:  # `shoal up` would start it again when it resumes, and wait for it in vain
             LocalFolder(directory).config_file(name).unlink(missing_ok=True)
         note(f"{name} has left the cluster.")
 
 
+def _was_made(directory: Path, name: str) -> bool:
+    """Such a node may have left already, in a drain that is now run again."""
+    if not (directory / DEPLOYMENT_FILE).exists():
+        return LocalFolder(directory).config_file(name).exists()
+    return name in {f"n{number}" for number in range(Deployment.read(directory).names_used)}
+
+
 async def _require_spare_members(
     directory: Path, cluster: Cluster, names: Sequence[str], roster: dict[str, Member]
 ) -> None:
-    folders = [directory / HOSTS / host_of(roster[name]).folder for name in names if name in roster]
-    leaving = members_leaving(folders, [node for node in roster.values() if node.name not in names])
-    if leaving and not await can_spare(cluster, leaving.values()):
+    leaving = [roster[name] for name in names if name in roster]
+    staying = [node for node in roster.values() if node.name not in names]
+    if (directory / DEPLOYMENT_FILE).exists():
+        members = members_leaving([folder_of(directory, node) for node in leaving], staying)
+        await require_spare(cluster, members, ", or give --keep-etcd to drain only the node")
+        return
+    machines = {address_of(node.url) for node in leaving} - {address_of(node.url) for node in staying}
+    if with_member := sorted(machines & set(map(address_of, await ledger_members(cluster)))):
         raise CommandError(
-            f"the ledger would stop without the etcd member in {', '.join(folder.name for folder in leaving)}; "
-            "bring back the members that are down first, or give --keep-etcd to drain only the node"
+            f"{', '.join(with_member)} also runs an etcd member, and revoking it needs the folder that `shoal init` "
+            "wrote; give that as --cluster, or give --keep-etcd to drain only the node"
         )
 
 
 async def tidy(directory: Path, keep_etcd: bool) -> None:
-    Deployment.read(directory)
+    known = Deployment.read(directory).nodes
     async with Cluster.open(directory) as cluster:
-        await retire_folders(directory, cluster, (await _roster(cluster)).values(), keep_etcd)
+        staying = [*known, *(await _roster(cluster)).values()]
+        await retire_folders(directory, cluster, staying, lambda *_: True, keep_etcd)
 
 
 async def _roster(cluster: Cluster) -> dict[str, Member]:

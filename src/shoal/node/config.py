@@ -47,6 +47,11 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     founders: list[Member]
     seed: str | msgspec.UnsetType = msgspec.UNSET
 
+    @property
+    def me(self) -> Member | None:
+        url = self.url or next((member.url for member in self.founders if member.name == self.name), None)
+        return Member(self.name, url) if url else None
+
 
 def read_node_config(path: Path) -> NodeConfig:
     """With its relative paths taken from the file's folder."""

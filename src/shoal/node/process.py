@@ -59,8 +59,8 @@ OLDER_NODES_POLL_S = 1.0
 log = logging.getLogger(__name__)
 
 
-async def run(config: NodeConfig, me: Member, forker: Forker) -> None:
-    """Ends on SIGINT or SIGTERM, or when the node is retired. A duty that fails ends it too, with that error."""
+async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
+    """True if a signal ends it, and False if the node is retired. A duty that fails ends it too, with that error."""
     stop, folder = asyncio.Event(), Path(config.dir)
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
@@ -83,6 +83,7 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> None:
             await first_done(
                 stop.wait(), _live(config, me, ledger, Gate(ledger, barred), store, audit, forker, readiness)
             )
+    return stop.is_set()
 
 
 def _application(config: NodeConfig, readiness: Readiness) -> web.Application:

@@ -5,6 +5,8 @@ import signal
 from types import FrameType
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+START_ME_AGAIN = 128 + signal.SIGTERM
+"""The status of a service of `shoal host` that a signal has stopped. One that ends with 0 has finished for good."""
 
 
 class Stopped(SystemExit):

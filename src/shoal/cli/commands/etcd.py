@@ -6,10 +6,12 @@ from pathlib import Path
 
 from shoal.deploy.etcd_config import read_etcd_config
 from shoal.deploy.etcd_supervisor import run_member
+from shoal.runtime.signals import START_ME_AGAIN
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--config", type=Path, required=True, metavar="FILE", help="the etcd.json from `shoal init`")
+    parser.add_argument("--hosted", action="store_true", help=argparse.SUPPRESS)
     add_trust_disk(parser)
 
 
@@ -24,5 +26,5 @@ def add_trust_disk(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     config = read_etcd_config(arguments.config)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
-    run_member(config, arguments.trust_disk)
-    return 0
+    was_stopped = run_member(config, arguments.trust_disk)
+    return START_ME_AGAIN if was_stopped and arguments.hosted else 0

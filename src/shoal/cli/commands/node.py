@@ -13,6 +13,7 @@ from shoal.node.tuning import tune_process
 from shoal.runtime.errors import CommandError
 from shoal.runtime.heartbeat import keep_beating
 from shoal.runtime.processes.forker import Forker
+from shoal.runtime.signals import START_ME_AGAIN
 from shoal.runtime.tasks import spawn
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.settings import Member
@@ -21,26 +22,26 @@ from shoal.windows.settings import Member
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--config", type=Path, required=True, help="the file that `shoal up` or `shoal init` wrote")
     parser.add_argument("--heartbeat", type=int, help=argparse.SUPPRESS)  # the pipe that `shoal host` watches
+    parser.add_argument("--hosted", action="store_true", help=argparse.SUPPRESS)
 
 
 def run(arguments: argparse.Namespace) -> int:
     config = read_node_config(arguments.config)
-    url = config.url or next((member.url for member in config.founders if member.name == config.name), None)
-    if url is None:
+    if (me := config.me) is None:
         raise CommandError(f"{config.name} is not a founder, so {arguments.config} must give its url")
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name.replace('%', '%%')} %(message)s")
     tune_process()
     (forker := Forker()).copy_this_process()
     try:
-        uvloop.run(_serve(config, Member(config.name, url), forker, arguments.heartbeat))
+        was_stopped = uvloop.run(_serve(config, me, forker, arguments.heartbeat))
     except LedgerWentBack as error:
         raise CommandError(f"stopped, because the ledger has gone backwards: {error}") from error
     except ReleaseTooOld as error:
         raise CommandError(f"stopped, because {error}") from error
-    return 0
+    return START_ME_AGAIN if was_stopped and arguments.hosted else 0
 
 
-async def _serve(config: NodeConfig, me: Member, forker: Forker, heartbeat: int | None) -> None:
+async def _serve(config: NodeConfig, me: Member, forker: Forker, heartbeat: int | None) -> bool:
     if heartbeat is not None:
         spawn(keep_beating(heartbeat))
-    await process.run(config, me, forker)
+    return await process.run(config, me, forker)

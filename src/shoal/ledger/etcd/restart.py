@@ -3,10 +3,12 @@
 Raft assumes that a disk never forgets. A member that returns with an old or empty one can vote for a log that lacks an
 acknowledged write, and so erase it. It cannot tell an old disk by looking, so it never trusts its own:
 
-- If the others have a quorum, it gives up its identity and its disk, and joins as a new member.
+- If the others have a quorum, it has them commit an entry without it. Every acknowledged write is then on a quorum of
+  the others, so whatever this disk forgot is harmless, and the member catches up like one that lags. Only if the disk
+  is blank, or etcd fails on it, does the member give up its identity and join as a new one.
 - If they have none, it waits to hear from every member. Then the longest waiting log starts, one at a time, until
   just a quorum runs. That quorum holds the longest log of all, and an election needs every vote in it. With at most
-  one bad disk, that log has every acknowledged write. The rest then join as new members.
+  one bad disk, that log has every acknowledged write. The rest then join as above.
 - A new cluster is made only when every member has seen that every disk is blank.
 """
 
