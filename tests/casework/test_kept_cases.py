@@ -13,6 +13,7 @@ from tests.support.scripted import END, START, bot_names, bots, chatter, sightin
 from tests.support.shift import group_of, read
 
 BOT, MONTH = bot_names(0)[0], 30 * 86_400
+LINKS = "a.example?id=7", "203.0.113.5/login", "203.0.113.5", "a.xn--zckzah", "[2001:db8::1]/a", "3232235777/x"
 
 
 def publish(cluster, start, records):
@@ -33,6 +34,8 @@ def case_files(cluster):
         (["qu1z", "answer", "round"], 2, False),
         (["quiz", "trivia.example/round9", "trivia.example/round10"], 2, False),
         (["quiz", "answer", "question", "login.phish.example/v"], 2, True),
+        *((["quiz", "answer", "question", link], 2, True) for link in LINKS),
+        (["quiz", "answer", "question", "trivia.example?id=7", "3.14"], 2, False),
         (["quiz", "verify", "password"], 2, True),
         (["verify", "password"], 1, False),
         ([], 2, False),

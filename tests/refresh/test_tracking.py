@@ -3,6 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.detector.findings import Group
+from shoal.identity.names import former_holder
 from shoal.refresh.archive import tracking
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.result import Coverage, Result, Track
@@ -19,7 +20,7 @@ class Shift:
     def __init__(self, **settings):
         self.settings, self.stored, self.version = Settings(lanes=1, **settings), b"{}", 0
 
-    def publish(self, period, *rosters, words="a b"):
+    def publish(self, period, *rosters, words="a b", **more):
         """The id and track of each roster. Every group's own id is the same for the same members."""
         self.version += 1
         end = period * self.settings.every_s
@@ -34,6 +35,7 @@ class Shift:
             fit=0,
             groups=groups,
             coverage=Coverage([], []),
+            **more,
         )
         self.stored = msgspec.json.encode(self.memory.after(result, self.settings))
         assert len({group.id for group in groups}) == len(groups)
@@ -163,3 +165,32 @@ def test_an_older_skipped_version_that_returns_first_does_not_hide_a_newer_one()
     shift.publish(3, people(8, 18))
     shift.stored = msgspec.json.encode(shift.memory.joined_by(first, 1)[0].joined_by(second, 2)[0])
     assert shift.publish(4, people(8, 18)) == [(id, Track("continuing", 900, 3, [], []))]
+
+
+def formerly(names, until):
+    return [former_holder(name, until) for name in names]
+
+
+@pytest.mark.parametrize("freed_at", [900, 901.1234567, 1799])
+def test_a_group_is_followed_through_renames_and_not_taken_for_those_who_take_its_names(freed_at):
+    shift, names = Shift(), people(0, 10)
+    [(id, _)] = shift.publish(1, names)
+    taken = dict.fromkeys(names, freed_at)
+    renamed, (other, strangers) = shift.publish(2, formerly(names, freed_at), names, held_since=taken)
+    assert renamed == (id, Track("continuing", 900, 1, [], []))
+    assert other != id and strangers.status == "new"
+    assert [each for each, _ in shift.publish(3, names, held_since=taken)] == [other]
+    assert [each for each, _ in shift.publish(1, names)] == [id]
+
+
+def test_a_name_that_changes_hands_within_a_group_has_left_and_joined():
+    shift = Shift()
+    [(id, _)] = shift.publish(1, people(0, 10))
+    [(same, track)] = shift.publish(2, people(0, 10), held_since={"u00003": 1000})
+    assert (same, track.joined, track.left) == (id, ["u00003"], formerly(["u00003"], 1000))
+
+
+def test_a_later_holder_who_has_renamed_too_is_not_the_first():
+    shift, second = Shift(), formerly(people(0, 10), 1500)
+    [(id, _)] = shift.publish(1, people(0, 10))
+    assert shift.publish(2, second, held_since=dict.fromkeys(second, 1000))[0][0] != id

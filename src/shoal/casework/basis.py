@@ -12,7 +12,13 @@ from shoal.records.keywords import keyword_hash
 from shoal.refresh.result import Result
 
 MOST_KEYWORD_BYTES = 4000
-_HOST = re.compile(r"[^/]+\.[^\W\d_]{2,}(?=[/:]|$)")
+_HOST = re.compile(
+    r"""(?: [^/?]+ \. (?: [^\W\d_]{2,} | xn--[\w-]+ )  # a name
+          | \d{1,3} (?: \.\d{1,3} ){3} | \[ [0-9a-f:.]+ \]  # an address
+          | \w[^/?]* (?=[/?])  # only a link keeps a path or a parameter
+        ) (?=[/?:]|$)""",
+    re.VERBOSE,
+)
 
 
 class Basis(msgspec.Struct, frozen=True):

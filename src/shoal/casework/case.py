@@ -47,6 +47,17 @@ class CaseFile(msgspec.Struct, kw_only=True):
     def as_kept(self, verdicts: Verdicts) -> "CaseFile":
         return replace(self, verdicts=verdicts, report=with_verdicts(self.report, [verdicts]), is_kept=True)
 
+    def adds_to(self, earlier: "CaseFile") -> bool:
+        """Whether it has members, messages or windows that the other lacks. Without messages, it outdoes none with."""
+        if self.messages is None and earlier.messages is not None:
+            return False
+        ours, theirs = ({(each.user, each.id, each.ts) for each in case.messages or ()} for case in (self, earlier))
+        return not (
+            ours <= theirs
+            and set(self.report.groups[0].members) <= set(earlier.report.groups[0].members)
+            and set(self.report.coverage.unread) >= set(earlier.report.coverage.unread)
+        )
+
     def evidence_of(self, member: str | None) -> Evidence | None:
         """With samples of one member's messages, if one is named. Only the group's own samples have their relays."""
         if not (member and self.evidence and self.messages):
@@ -79,5 +90,7 @@ class KeptCase(msgspec.Struct, frozen=True):
         return cls(case.group, *place, case.made_at, len(group.members), messages, basis.keywords)
 
     def is_of(self, basis: Basis) -> bool:
-        here, there = ((each.version, each.start, each.end, set(each.rooms)) for each in (self, basis))
-        return here == there
+        return self.version == basis.version and self.is_of_range(basis)
+
+    def is_of_range(self, basis: Basis) -> bool:
+        return (self.start, self.end, set(self.rooms)) == (basis.start, basis.end, set(basis.rooms))

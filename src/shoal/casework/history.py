@@ -62,7 +62,8 @@ class Matches(msgspec.Struct):
     """Newest first. `unreadable` lists the versions of this page that could not be searched just now.
 
     `people` have held a user's name as an alias or a nick, and were searched for too. Null if that is unknown.
-    The first page also has the kept `cases` that match, which may be older than every version.
+    The first page also has the kept `cases` that match, which may be older than every version, and the
+    `unreadable_cases` that could not be searched for a user.
     """
 
     matches: list[Match]
@@ -71,6 +72,7 @@ class Matches(msgspec.Struct):
     next: int | None
     people: list[str] | None
     cases: list[KeptCase] = []
+    unreadable_cases: list[KeptCase] = []
 
 
 class History:
@@ -99,22 +101,23 @@ class History:
         return Matches(matches, len(page) - len(unreadable), unreadable, following, shown)
 
     async def appearances(self, group: str, by: float | None = None) -> list[Match]:
-        """The group's newest matches in ranges that had ended `by` then, or its oldest if it has none so early.
+        """The group's matches in its newest range that had ended `by` then, or its oldest if it has none so early.
 
+        Old ranges are reissued after newer ones, so every version is searched unless the newest range has the group.
         Raises RetryLater if it was found in none, and some version could not be searched.
         """
-        term, later, is_whole = Term("group", group), list[Match](), True
+        term, matches, is_whole = Term("group", group), list[Match](), True
         found = await self.look_up(term, limit=FIRST_PAGE_VERSIONS)
         while True:
-            if matches := [each for each in found.matches if by is None or each.result.end <= by]:
-                return matches
-            later, is_whole = found.matches[-1:] or later, is_whole and not found.unreadable
-            if not found.next:
+            matches, is_whole = matches + found.matches, is_whole and not found.unreadable
+            newest = max((each.result.end for each in matches if by is None or each.result.end <= by), default=None)
+            if not found.next or (newest is not None and newest >= self._archive.head.done):
                 break
             found = await self.look_up(term, found.next)
-        if not later and not is_whole:
+        if not matches and not is_whole:
             raise RetryLater("some versions cannot be searched just now")
-        return later
+        end = min((each.result.end for each in matches), default=None) if newest is None else newest
+        return [each for each in matches if each.result.end == end]
 
     async def _page(self, before: int | None, limit: int) -> tuple[list[tuple[Pointer, Version]], int | None]:
         head = await self._archive.fresh_head()

@@ -53,7 +53,10 @@ def report_of(result: Result, allowed: Set[str], verdicts: Iterable[Verdicts], o
     members = {name for group in groups for name in group.members}
     other_names = {name: others for name, others in result.other_names.items() if name in members}
     nicks = {name: shown for name, shown in result.nicks.items() if name in members}
-    shown_of = replace(result, groups=groups, tracking=tracking, other_names=other_names, nicks=nicks)
+    held_since = {name: since for name, since in result.held_since.items() if name in members}
+    shown_of = replace(
+        result, groups=groups, tracking=tracking, other_names=other_names, nicks=nicks, held_since=held_since
+    )
     if only:
         loudest = [each for each in result.capped.loudest if each.user in members]
         shown_of = replace(shown_of, rejected=[], capped=replace(result.capped, loudest=loudest))

@@ -41,7 +41,7 @@ class Webhook(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Alert(msgspec.Struct, frozen=True, array_like=True):
-    """A call that is owed, for a group as the newest version with it shows it."""
+    """A call that is owed, for a group as the newest version with it shows it. With no group, a version to read."""
 
     key: str
     group: str
@@ -114,7 +114,7 @@ class Webhooks:
     async def _catch_up(self, id: str, is_sender: Callable[[], bool]) -> None:
         while is_sender() and (entry := await self._ledger.get(PREFIX + id)):
             before = msgspec.json.decode(entry.value, type=Progress)
-            after = await self._call(await self._queue_next_version(before))
+            after = await self._call(await self._queue_unread_versions(await self._queue_next_version(before)))
             if after != before:
                 await self._ledger.swap(PREFIX + id, entry.revision, msgspec.json.encode(after))
             if after.webhook.trouble:
@@ -128,34 +128,59 @@ class Webhooks:
         self.failing.discard(id)
 
     async def _queue_next_version(self, progress: Progress) -> Progress:
-        """New alerts go before those that have failed. A group that the allowlist hides waits until it is shown."""
+        """A version that cannot be read waits like a call that failed, and holds up no later one."""
         head = self._archive.head
         version = max(progress.seen + 1, progress.webhook.through + 1, head.oldest)
         if version > head.version or len(progress.waiting) >= MOST_WAITING:
             return progress
-        if (report := await self._report_of(version)) is None:
+        try:
+            report = await self._report_of(version)
+        except RetryLater:
+            return replace(progress, seen=version, waiting=(*progress.waiting, Alert(f"v{version}", "", version, 0)))
+        if report is None:
             raise RetryLater(f"version {version} has just expired")
+        return replace(self._with_alerts(progress, report, version), seen=version)
+
+    def _with_alerts(self, progress: Progress, report: Report, version: int) -> Progress:
+        """New alerts go before those that have failed. A group that the allowlist hides waits until it is shown."""
         known, waiting = dict.fromkeys(progress.known), {alert.key: alert for alert in progress.waiting}
         for group in report.groups:
             track = report.tracking[group.id]
-            key = alert_key(report, group, head.oldest)
+            key = alert_key(report, group, self._archive.head.oldest)
             if key in known or (key == group.id and track.status != "new" and track.first_seen <= progress.since):
                 known.pop(key, None)
                 known[key] = None
-            else:
+            elif key not in waiting or waiting[key].version <= version:
                 waiting[key] = Alert(key, group.id, version, waiting[key].tries if key in waiting else 0)
-        return replace(progress, seen=version, known=tuple(known), waiting=tuple(waiting.values()))
+        return replace(progress, known=tuple(known), waiting=tuple(waiting.values()))
+
+    async def _queue_unread_versions(self, progress: Progress) -> Progress:
+        """Those that can be read by now. The ones that were tried least often go first."""
+        unread = sorted((alert for alert in progress.waiting if not alert.group), key=lambda alert: alert.tries)
+        for alert in unread[:MOST_FAILURES_A_PASS]:
+            progress = replace(progress, waiting=tuple(each for each in progress.waiting if each != alert))
+            try:
+                if report := await self._report_of(alert.version):
+                    progress = self._with_alerts(progress, report, alert.version)
+            except RetryLater:
+                progress = replace(progress, waiting=(*progress.waiting, replace(alert, tries=alert.tries + 1)))
+        return progress
 
     async def _call(self, progress: Progress) -> Progress:
         """Tries the waiting alerts, those with the fewest tries first, until a few have failed."""
         waiting, known = {alert.key: alert for alert in progress.waiting}, list(progress.known)
         reports, troubles = dict[int, Report | None](), list[str]()
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=ANSWER_S)) as session:
-            for alert in sorted(progress.waiting, key=lambda alert: alert.tries):
+            for alert in sorted((each for each in progress.waiting if each.group), key=lambda alert: alert.tries):
                 if len(troubles) == MOST_FAILURES_A_PASS:
                     break
                 if alert.version not in reports:
-                    reports = {alert.version: await self._report_of(alert.version)}
+                    try:
+                        reports = {alert.version: await self._report_of(alert.version)}
+                    except RetryLater:
+                        troubles.append(_unreadable(alert))
+                        waiting[alert.key] = replace(alert, tries=alert.tries + 1)
+                        continue
                 del waiting[alert.key]
                 if (news := _news(reports[alert.version], alert)) is None:
                     continue
@@ -164,6 +189,7 @@ class Webhooks:
                     waiting[alert.key] = replace(alert, tries=alert.tries + 1)
                 else:
                     known.append(alert.key)
+        troubles += [_unreadable(alert) for alert in waiting.values() if not alert.group]
         through = min((alert.version - 1 for alert in waiting.values()), default=progress.seen)
         webhook = replace(
             progress.webhook, through=max(through, progress.webhook.through), trouble=troubles[0] if troubles else None
@@ -178,6 +204,10 @@ class Webhooks:
     async def _result(self, version: int) -> Result | None:
         published = await self._archive.read(version)
         return await asyncio.to_thread(msgspec.json.decode, published.result, type=Result) if published else None
+
+
+def _unreadable(alert: Alert) -> str:
+    return f"version {alert.version} cannot be read"
 
 
 def _news(report: Report | None, alert: Alert) -> NewGroup | None:

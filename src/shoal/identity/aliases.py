@@ -25,7 +25,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
-from shoal.identity.names import former_holder
+from shoal.identity.names import former_holder, founding_name, held_until
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hashes
 
@@ -244,6 +244,17 @@ class Aliases:
         if until == present:
             return name
         return former_holder(name, last.ts if last and until == math.inf else until)
+
+    def held_since(self, people: Iterable[str], holders: Mapping[Alias, Holder], end: float) -> dict[str, float]:
+        """When the names of these people, as `shown`, were last freed before them. One who took it back has none."""
+        since = {}
+        for person in people if self._freed_at else ():
+            if (freed_at := self._freed_at.get(name := founding_name(person))) is None:
+                continue
+            is_retaken = person == name and (last := self.in_force(name, end)) and holders[last].name == name
+            if (place := bisect_left(freed_at, held_until(person) or math.inf)) and not is_retaken:
+                since[person] = freed_at[place - 1]
+        return since
 
     def tenure(self, holder: Holder) -> tuple[float, float]:
         """The freeings between which the name was the holder's own."""

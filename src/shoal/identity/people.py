@@ -36,6 +36,7 @@ class Counted:
     users: int
     counted_earlier: int
     fingerprint: int
+    held_since: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass
@@ -82,15 +83,16 @@ def counted(
         resolver = Aliases(known, alias_life, _spoken(seat, contested(known), nearby.since, question.end))
         # A wrong time may give a copy to another of its name's holders, so those are dropped first.
         counted_earlier = _drop_copies(seat, nearby) if any(nearby.clocks.values()) else 0
-        _put_under_people(seat, resolver, question.end, team)
+        holders = _put_under_people(seat, resolver, question.end, team)
         counted_earlier += _drop_copies(seat, nearby)
         if question.rooms is not None:
             rooms = stable_hashes(question.rooms)
             seat.inside &= stack.each(lambda part: np.isin(part.room, rooms))
         table = stack.take(seat.inside).within_rate()
         totals = len(table), len(table.names), counted_earlier, _hash(table)
+    held_since = resolver.held_since(table.names, holders, question.end)
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
-    return Counted(table, {person: names for person, names in others.items() if names}, *totals)
+    return Counted(table, {person: names for person, names in others.items() if names}, *totals, held_since)
 
 
 def _spoken(seat: _Seat, names: set[str], since: float, end: float) -> Spoken:
@@ -124,7 +126,7 @@ def _drop_copies(seat: _Seat, nearby: Nearby) -> int:
     return copies.counted_earlier
 
 
-def _put_under_people(seat: _Seat, aliases: Aliases, end: int, team: Team) -> None:
+def _put_under_people(seat: _Seat, aliases: Aliases, end: int, team: Team) -> dict[Alias, Holder]:
     """Gives each aliased row to its person, at the seat of the name that they began under."""
     stack, outside = seat.stack, seat.outside
     now, around, in_force = _aliased_rows(seat, aliases)
@@ -149,6 +151,7 @@ def _put_under_people(seat: _Seat, aliases: Aliases, end: int, team: Team) -> No
 
     arrived = team.exchange(leaving)
     _take_in(seat, arrived, [aliases.shown(Holder(name, ts), holders, end) for name, ts, *_ in arrived])
+    return holders
 
 
 def _take_in(seat: _Seat, arrived: list[_Arrival], people: list[str]) -> None:

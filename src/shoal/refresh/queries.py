@@ -35,11 +35,17 @@ class Queries:
         self._calendar, self._liveness = calendar, liveness
         self._archive, self._overload, self._run_job = archive, overload, run_job
 
-    async def answer(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
+    async def answer(
+        self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool, last: Result | None = None
+    ) -> Result:
+        """With the `last` answer to the question, the range is read again, but analysed only if it has changed."""
         scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
-        job = Job(Question(start, end, rooms), scope.read_through, "query", open=scope.open, elsewhere=scope.elsewhere)
-        result = await self._run_job(job)
-        assert result is not None
+        question, unless = Question(start, end, rooms), last.signature if last else None
+        job = Job(question, scope.read_through, "query", unless, open=scope.open, elsewhere=scope.elsewhere)
+        if (result := await self._run_job(job)) is None:
+            assert last
+            await self.confirm(scope, 0)
+            return last
         coverage = result.coverage
         if not allow_missing:
             doubt_gaps(self._liveness, coverage, started)
@@ -47,7 +53,8 @@ class Queries:
         coverage.open_windows = [window for window in coverage.windows if window.start >= scope.read_through]
         coverage.windows = [window for window in coverage.windows if window.start < scope.read_through]
         coverage.outages = self._calendar.page.outages_in(start, end)
-        (await self._archive.memory(await self._archive.fresh_head())).apply_to(result)
+        head = await self._archive.fresh_head()
+        (await self._archive.memory_around(await self._archive.memory(head), head, end)).apply_to(result)
         return result
 
     async def scope(self, start: int, end: int) -> Scope:

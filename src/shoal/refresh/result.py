@@ -120,7 +120,7 @@ class Erasures(msgspec.Struct):
 
 class Result(msgspec.Struct, kw_only=True):
     """`other_names` maps a group member to the other names that they spoke under, and `tracking` a published
-    group's id to its past.
+    group's id to its past. `held_since` has the members whose name was somebody else's before, and when it was freed.
 
     `signature` is a hash of the counted messages, the relays heard and the windows missed. Only a query
     inside some rooms has `rooms`: the messages in each that was asked for.
@@ -142,6 +142,7 @@ class Result(msgspec.Struct, kw_only=True):
     rejected: list[Rejected] = []
     other_names: dict[str, list[str]] = {}
     nicks: dict[str, list[str]] = {}
+    held_since: dict[str, float] = {}
     tracking: dict[str, Track] = {}
     coverage: Coverage
     capped: Capped = msgspec.field(default_factory=Capped)

@@ -37,7 +37,8 @@ async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | None]
     """There is no evidence once the messages have expired, or for a group that the allowlist hides."""
     async with Cluster.open(arguments.cluster) as cluster:
         report = await _report(cluster, arguments)
-        arguments.version = report.version
+        if not sources.parameters(arguments):
+            arguments.version = report.version  # a newer one may be published meanwhile
         asked = sources.parameters(arguments, group=arguments.group, member=arguments.member)
         try:
             return report, await cluster.get("/v1/evidence", Evidence, asked) if report.groups else None

@@ -4,6 +4,8 @@ import argparse
 import asyncio
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from shoal.casework.history import Match, Matches
 from shoal.cli import options
 from shoal.cli.commands.cases import cases_table
@@ -40,6 +42,10 @@ def run(arguments: argparse.Namespace) -> int:
             print(f"\nKept cases:\n{cases_table(found.cases)}")
     if found.unreadable:
         raise CommandError(f"these versions could not be searched: {some(list(map(str, found.unreadable)), 20)}")
+    if found.unreadable_cases:
+        raise CommandError(
+            f"kept cases could not be searched, of {some([each.group for each in found.unreadable_cases], 20)}"
+        )
     if found.people is None:
         raise CommandError("some messages cannot be searched just now, so any history under other names is unknown")
     return 0
@@ -52,7 +58,14 @@ async def _search(directory: Path, asked: Params) -> Matches:
             page = await cluster.get("/v1/lookup", Matches, {**asked, "before": found.next})
             matches, unreadable = found.matches + page.matches, found.unreadable + page.unreadable
             people = None if page.people is None else found.people
-            found = Matches(matches, found.searched + page.searched, unreadable, page.next, people, found.cases)
+            found = replace(
+                found,
+                matches=matches,
+                searched=found.searched + page.searched,
+                unreadable=unreadable,
+                next=page.next,
+                people=people,
+            )
         return found
 
 

@@ -1,8 +1,12 @@
 """What one version passes on to the next, stored beside it so that it survives a change of lead."""
 
+from collections.abc import Iterable
+
 import msgspec
+from msgspec.structs import replace
 
 from shoal.identity.relays import listable
+from shoal.refresh.archive.continuity import Continuity
 from shoal.refresh.archive.tracking import Appearance, Known, bounded, recognise, reunited, track
 from shoal.refresh.result import CoveredRelays, Result
 from shoal.windows.settings import Settings
@@ -25,10 +29,22 @@ class Memory(msgspec.Struct, frozen=True):
         groups, restored = reunited(self.groups, earlier.groups, version)
         return Memory(relays, groups, unread), restored
 
+    def with_groups(self, others: Iterable[Known]) -> "Memory":
+        """With those of the others that it does not have."""
+        ids = {each.id for each in self.groups}
+        return replace(self, groups=[*self.groups, *(each for each in others if each.id not in ids)])
+
+    def recalling(self, then: dict[str, Known], end: int) -> "Memory":
+        """With what was known, by id, when the range that ends at this time was published."""
+        groups = [each.recalling(then[each.id], end) if each.id in then else each for each in self.groups]
+        return replace(self, groups=groups).with_groups(then.values())
+
     def apply_to(self, result: Result) -> None:
         """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
         # Some rooms may hold only part of a group. That part gets an id of its own, so no verdict passes between them.
-        recognise(self.groups, result.groups, result.end, least_likeness=1 if result.rooms else 0)
+        people = Continuity(result)
+        groups = [each.as_called(people) for each in self.groups]
+        recognise(groups, result.groups, result.end, least_likeness=1 if result.rooms else 0)
         known = listable(self.relays)
         result.coverage.relays = [
             CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *known}.difference(slot.heard)))
@@ -47,10 +63,11 @@ class Memory(msgspec.Struct, frozen=True):
         relays = {relay: relays[relay] for relay in listable(relays)}
 
         known, result.tracking = {each.id: each for each in self.groups}, {}
+        people = Continuity(result)
         period_s = result.end - settings.end_by(result.end - 1)
         for group in result.groups:
             past = known.get(group.id) or Known(group.id, result.end)
-            result.tracking[group.id] = track(past, group, result.start, result.end, period_s)
+            result.tracking[group.id] = track(past.as_called(people), group, result.start, result.end, period_s)
             known[group.id] = past.seen(group, Appearance(result.end, result.version))
         since = int(settings.result_life.oldest_at(result.end))
         return Memory(relays, bounded(list(known.values()), since), self.unread)

@@ -44,17 +44,26 @@ class RuledGroups:
     async def note(self, result: Result, group: Group) -> None:
         """Keeps the members of the newest range that has been ruled on.
 
-        Some rooms may hold only a part of a group. Without its keywords, that part cannot pass its id to the whole.
+        Some rooms may hold only a part of a group, which must not pass its id to the whole.
         """
+        track, now = result.tracking.get(group.id), Appearance(result.end, result.version or 0)
+        first_seen = min(result.end, track.first_seen) if track else result.end
+        group = replace(group, keywords=[]) if result.rooms else group
+        await self._write(group, first_seen, now, is_part=bool(result.rooms), is_ruling=True)
+
+    async def follow(self, known: Known) -> None:
+        """Keeps a ruled group's last members, for when the versions no longer pass them on."""
+        last = max(known.appearances)
+        await self._write(known.as_group(last), known.first_seen, last, is_part=False, is_ruling=False)
+
+    async def _write(self, group: Group, first_seen: int, now: Appearance, *, is_part: bool, is_ruling: bool) -> None:
         step = len(msgspec.json.encode(group.members)) // MOST_MEMBER_BYTES + 1
-        sample = replace(group, members=group.members[::step], keywords=[] if result.rooms else group.keywords)
-        track, key = result.tracking.get(group.id), RULED + group.id
-        while True:
-            entry = await self._ledger.get(key)
+        sample, key = replace(group, members=group.members[::step]), RULED + group.id
+        while (entry := await self._ledger.get(key)) or is_ruling:
             old = entry and msgspec.json.decode(entry.value, type=Known)
-            first_seen = min(old.first_seen if old else result.end, track.first_seen if track else result.end)
-            new = Known(group.id, first_seen).seen(sample, Appearance(result.end, result.version or 0))
-            if old and (old == new or old.last_seen > result.end):
+            new = Known(group.id, min(old.first_seen, first_seen) if old else first_seen).seen(sample, now)
+            new = replace(new, is_part=is_part and step == 1)
+            if old and (old == new or old.last_seen > now.end or (is_part and not old.needs_same_members)):
                 return
             if await self._ledger.swap(key, entry.revision if entry else 0, msgspec.json.encode(new), {STAMP: b"1"}):
                 return

@@ -1,14 +1,16 @@
 """Recognises groups from one result to the next, so that each keeps its id."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
 from typing import NamedTuple
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from shoal.detector.findings import Group
+from shoal.refresh.archive.continuity import Continuity
 from shoal.refresh.result import Track
 
 MOST_APPEARANCES = 32
@@ -23,10 +25,11 @@ class Appearance(NamedTuple):
     version: int
 
 
-class Known(msgspec.Struct, frozen=True, array_like=True):
+class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Bit i of a member's number says that they were in `appearances[i]`. Those are in no order.
 
     Several are kept because an old range may be reissued after newer ones, and is compared with the range before it.
+    One that `is_part` was ruled on inside some rooms. Release 0.3.0 did not say, and left such a one no keywords.
     """
 
     id: str
@@ -34,6 +37,14 @@ class Known(msgspec.Struct, frozen=True, array_like=True):
     keywords: list[str] = []
     appearances: list[Appearance] = []
     members: dict[str, int] = {}
+    is_part: bool | None = None
+
+    @property
+    def needs_same_members(self) -> bool:
+        """Whether its id, and so its verdict, must not pass to a larger group."""
+        if any(each.version for each in self.appearances):
+            return False
+        return not self.keywords if self.is_part is None else self.is_part
 
     @property
     def last_seen(self) -> int:
@@ -51,6 +62,38 @@ class Known(msgspec.Struct, frozen=True, array_like=True):
 
     def nearest(self, end: int) -> Appearance:
         return self.before(end + 1) or min(self.appearances)
+
+    def as_called(self, people: Continuity) -> "Known":
+        """With each member under the name that a result has for that person."""
+        if not (doubtful := people.doubtful(self.members)):
+            return self
+        members = dict(self.members)
+        for name, bits in [(name, members.pop(name)) for name in doubtful]:
+            for place, appearance in enumerate(self.appearances):
+                if bit := bits & 1 << place:
+                    now = people.name_now(name, appearance.end)
+                    members[now] = members.get(now, 0) | bit
+        return replace(self, members=members)
+
+    def only(self, appearances: Iterable[Appearance]) -> "Known":
+        known = Known(self.id, self.first_seen)
+        for each in appearances:
+            known = known.seen(self.as_group(each), each)
+        return known
+
+    def recalling(self, then: "Known", end: int) -> "Known":
+        """With the appearances at and before this range that an earlier version knew, if they have been dropped."""
+        ends = {each.end for each in self.appearances}
+        lacked = [
+            each for each in sorted(each for each in then.appearances if each.end <= end)[-2:] if each.end not in ends
+        ]
+        if not lacked:
+            return self
+        by_use = sorted(self.appearances, key=lambda each: (each.end == end, each.end))
+        known = self.only(by_use[len(lacked) - MOST_APPEARANCES :])
+        for each in lacked:
+            known = known.seen(then.as_group(each), each)
+        return known
 
     def seen(self, group: Group, now: Appearance) -> "Known":
         """The appearance takes the place of the same range's, or else a free one, or else the oldest."""
@@ -74,10 +117,11 @@ def recognise(known: Sequence[Known], groups: Sequence[Group], end: int, least_l
 
     With a `least_likeness` of 1, it must have just the same members.
     """
-    ids: dict[int, str] = {}
+    ids, given = dict[int, str](), set[str]()
     for likeness, *_, known_id, place in sorted(_matches(known, groups, end), reverse=True):
-        if likeness >= least_likeness and -place not in ids and known_id not in ids.values():
+        if likeness >= least_likeness and -place not in ids and known_id not in given:
             ids[-place] = known_id
+            given.add(known_id)
     taken = {each.id for each in known}
     for place, group in enumerate(groups):
         while place not in ids and group.id in taken:
@@ -105,7 +149,8 @@ def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Itera
             likeness = 2 * len(roster.intersection(group.members)) / (len(roster) + len(group.members))
             words = len(set(old.keywords).intersection(group.keywords))
             same_words = 2 * words >= max(min(len(old.keywords), len(group.keywords)), 1)
-            if likeness >= 0.5 or (same_words and 2 * ever >= min(len(roster), len(group.members))):
+            is_alike = likeness >= 0.5 or (same_words and 2 * ever >= min(len(roster), len(group.members)))
+            if likeness == 1 or (is_alike and not old.needs_same_members):
                 yield likeness, words, -abs(nearest.end - end), old.id, -place
 
 

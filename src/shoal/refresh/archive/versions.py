@@ -15,6 +15,7 @@ from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
+from shoal.refresh.archive.tracking import Known
 from shoal.refresh.result import Result
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
@@ -145,8 +146,7 @@ class Archive:
 
         The ids that this restores are noted in the ledger first, so that no group is shown without its verdict.
         """
-        calendar = self._calendar
-        erasing = Erased(calendar.erased.each[-1:] if calendar.page.is_erasing else ())
+        erasing = self._erasing()
         (version, memory), ruled = await asyncio.gather(self._newest_memory(head, most_tried), self.ruled.read())
         restored, unreadable = dict[str, str](), set[int]()
         while lacked := sorted(set(memory.unread) - unreadable, reverse=True):
@@ -164,6 +164,21 @@ class Archive:
             groups = await asyncio.to_thread(lambda: [known_without(each, erasing) for each in groups])
         return replace(memory, groups=groups, unread=unread[-MOST_UNREAD:])
 
+    async def memory_around(self, memory: Memory, head: Head, end: int) -> Memory:
+        """For a range that is not the newest. A memory keeps only each group's latest appearances, so the range's own
+        version is asked who the groups were then.
+        """
+        end = self._calendar.settings.end_after(end - 1)
+        version = (await self.newest_versions(end, end)).get(end) if end < head.done else None
+        if not (version and (then := await self._memory_in(version))):
+            return memory
+        same, erased = await self.restored.read(), self._erasing()
+        groups = {
+            (id := same.current(each.id)): replace(known_without(each, erased) if erased else each, id=id)
+            for each in then.groups
+        }
+        return await asyncio.to_thread(memory.recalling, groups, end)
+
     async def memory_to_build_on(self, head: Head) -> Memory:
         """For a lead. It goes without the newest version only after a wait, and if a mate cannot read it either."""
         loop = asyncio.get_running_loop()
@@ -179,6 +194,14 @@ class Archive:
                 break
             await asyncio.sleep(MEMORY_RETRY_S)
         return await self.memory(head, most_tried=None)
+
+    def _erasing(self) -> Erased:
+        return Erased(self._calendar.erased.each[-1:] if self._calendar.page.is_erasing else ())
+
+    async def with_ruled(self, memory: Memory) -> tuple[Memory, list[Known]]:
+        """With any group that has been ruled on since the memory was read; and all that have been ruled on."""
+        ruled, erasing = await self.ruled.read(), self._erasing()
+        return memory.with_groups(known_without(each, erasing) if erasing else each for each in ruled), ruled
 
     async def _newest_memory(self, head: Head, most_tried: int | None) -> tuple[int, Memory]:
         """Raises RetryLater rather than pass over a version that a node has, once `most_tried` such have failed."""

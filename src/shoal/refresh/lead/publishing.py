@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, pointer_key, range_key
+from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
@@ -32,7 +33,7 @@ class Publisher:
         """
         settings, version, end = self._calendar.settings, head.version + 1, result.end
         result.version = version
-        memory = memory.after(result, settings)
+        memory = await self._passed_on(head, result, memory)
         published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(msgspec.json.encode(memory)))
         blob = zstandard.compress(msgspec.json.encode(published), 1)
         missing = result.coverage.unread_windows(settings)
@@ -65,6 +66,16 @@ class Publisher:
             after = after.with_overflow([settings.end_by(result.start), settings.end_by(end - 1)])
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
         return await self._archive.advance(head, after, also)
+
+    async def _passed_on(self, head: Head, result: Result, memory: Memory) -> Memory:
+        """Gives the result its ids. A ruled group that the new memory drops has its last members put in the ledger."""
+        memory, ruled = await self._archive.with_ruled(await self._archive.memory_around(memory, head, result.end))
+        after = memory.after(result, self._calendar.settings)
+        kept, noted = {each.id for each in after.groups}, {each.id: each.last_seen for each in ruled}
+        for each in memory.groups:
+            if each.id not in kept and each.last_seen > noted.get(each.id, each.last_seen):
+                await self._archive.ruled.follow(known_without(each, self._calendar.erased.after(each.last_seen)))
+        return after
 
     async def _store(self, pointer: Pointer, blob: bytes) -> tuple[str, ...]:
         for nodes in self._places(pointer.lane):

@@ -77,8 +77,9 @@ def examine(
         fit=findings.fit,
         groups=findings.groups,
         rejected=findings.rejected,
-        other_names={person: names for person, names, _ in named if names},
-        nicks={person: nicks for person, _, nicks in named if nicks},
+        other_names={person: names for person, names, *_ in named if names},
+        nicks={person: nicks for person, _, nicks, _ in named if nicks},
+        held_since={person: since for person, *_, since in named if since is not None},
         coverage=coverage,
         capped=census.capped,
         signature=census.signature(coverage),
@@ -92,12 +93,17 @@ def _outvoted(holdings: Holdings) -> dict[str, list[int]]:
     return clocks.outvoted(stamps, nearby.spans)
 
 
-def _other_names(people: Counted, members: set[str]) -> list[tuple[str, list[str], list[str]]]:
-    """Each of this seat's members who has any, with their other names, folded, and their nicks as spelt."""
+def _other_names(people: Counted, members: set[str]) -> list[tuple[str, list[str], list[str], float | None]]:
+    """This seat's members who have any, with their other names, folded, their nicks as spelt, and `held_since`."""
     nicks = nicks_of(members, people.table)
     return [
-        (person, sorted({*people.other_names.get(person, ()), *map(fold, shown)} - {person}), shown)
-        for person in (people.other_names.keys() & members) | nicks.keys()
+        (
+            person,
+            sorted({*people.other_names.get(person, ()), *map(fold, shown)} - {person}),
+            shown,
+            people.held_since.get(person),
+        )
+        for person in ((people.other_names.keys() | people.held_since.keys()) & members) | nicks.keys()
         for shown in [nicks.get(person, [])]
     ]
 
