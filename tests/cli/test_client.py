@@ -212,3 +212,30 @@ async def test_what_was_read_before_a_file_failed_is_saved(serve):
         with pytest.raises(BadFile):
             await send_chunks(cluster, chunks())
     assert bodies == [b"first\n"]
+
+
+@pytest.fixture
+async def forgetful(serve):
+    """A live node, whose answer to the first save never arrives."""
+    saves_seen, ended = [], asyncio.Event()
+
+    async def node(request):
+        if request.path != "/healthz":
+            saves_seen.append(await request.read())
+            if len(saves_seen) == 1:
+                await ended.wait()
+        return web.json_response(SAVED)
+
+    async with Cluster.connect([await serve(node)], "t") as cluster:
+        yield cluster
+    ended.set()
+
+
+async def test_a_batch_on_a_dead_connection_is_sent_again(forgetful, monkeypatch):
+    monkeypatch.setattr("shoal.client.cluster.ANSWER_S", 0.5, raising=False)
+    assert (await asyncio.wait_for(forgetful.save(b"{}"), 30)).saved == 1
+
+
+async def test_a_timeout_ends_a_send_on_a_dead_connection(forgetful):
+    with pytest.raises(Unavailable):
+        await asyncio.wait_for(send_chunks(forgetful, [Chunk("file", b"{}\n", [1])], 0.5), 20)

@@ -8,11 +8,13 @@ import os
 import random
 import shutil
 import subprocess
+import time
 
 import pytest
 import zstandard
 
 from shoal.client.feeds import follow
+from shoal.client.feeds.cursors import LogFile
 from shoal.client.feeds.follow import LogFollower
 from shoal.client.feeds.spool import Spool
 from shoal.runtime.errors import CommandError
@@ -64,7 +66,7 @@ class Reader:
     def ids(self):
         while self.follower.step():
             pass
-        self.spool.remove(chunks := self.spool.oldest(1 << 30))
+        self.spool.remove(chunks := dict(self.spool.oldest_first()))
         self.lines += [line for chunk in chunks.values() for line in chunk.body.splitlines()]
         return [json.loads(line)["id"] for line in self.lines]
 
@@ -196,3 +198,92 @@ def test_the_command_loses_nothing_through_kills_rotations_and_an_outage(log, tm
         assert process.wait() == 0
         cluster.close_through(START + 900)
         assert sorted(each["id"] for each in cluster.messages(START, START + 900)) == sorted(log.written)
+
+
+@pytest.mark.parametrize("padding", [0, 5000])
+def test_a_log_that_begins_as_an_old_one_did_is_read(log, tmp_path, padding):
+    header = json.dumps({"id": "header", "ts": START, "room": "", "user": "log", "text": "x" * padding}) + "\n"
+    log.path.write_text(header)
+    log.rename()
+    log.path.write_text(header)
+    log.write(100)
+    reader = Reader(log, tmp_path / "spool")
+    reader.ids()
+    reader.stop()
+    for _ in range(2):
+        log.rename()
+        log.path.write_text(header)
+        log.write(20)
+        os.utime(log.path, (time.time() + 60,) * 2)
+    reader.restart()
+    assert sorted(set(reader.ids()) - {"header"}) == sorted(log.written)
+    reader.stop()
+
+
+def test_a_quiet_log_is_still_read_long_after_it_has_left_the_folder(log, reader, tmp_path, monkeypatch):
+    monkeypatch.setattr(follow, "SETTLED_S", -1)
+    log.write(5)
+    reader.ids()
+    moved = log.path.rename(tmp_path / "elsewhere")
+    log.path.touch()
+    for _ in range(3):
+        reader.ids()
+    log.write(5, moved)
+    assert reader.ids() == log.written
+
+
+def test_a_linked_log_may_be_rotated_while_the_feed_is_stopped(log, tmp_path):
+    link = Log(tmp_path / "links")
+    link.path = link.path.with_name("current")
+    link.path.symlink_to(log.path)
+    log.write(5)
+    reader = Reader(link, tmp_path / "spool")
+    reader.ids()
+    reader.stop()
+    for _ in range(2):
+        log.write(5)
+        log.rename()
+    log.write(5)
+    reader.restart()
+    assert sorted(reader.ids()) == sorted(log.written)
+    reader.stop()
+
+
+def test_lines_without_ids_count_once_each_through_a_short_copy_and_a_restart(log, reader):
+    def write(*texts):
+        with log.path.open("a") as file:
+            file.writelines(json.dumps({"ts": START, "user": "ann", "text": text}) + "\n" for text in texts)
+        return len(set(reader.ids()))
+
+    write("one", "two")
+    shutil.copy(log.path, copy := log.path.with_name("copying"))
+    write("three")
+    copy.rename(f"{log.path}.1")
+    os.truncate(log.path, 0)
+    assert write("buy", "buy") == 5
+    reader.restart()
+    assert write("buy", "buy") == 7
+
+
+def test_a_rotated_file_that_is_closed_for_a_while_is_read_later(log, reader, monkeypatch, capsys):
+    def closed(path):
+        if path != log.path:
+            raise PermissionError(13, "Permission denied")
+        return LogFile(path)
+
+    monkeypatch.setattr(follow, "SETTLED_S", -1)
+    log.write(5, log.path.with_name("chat.jsonl.1"))
+    log.write(5)
+    with monkeypatch.context() as patch:
+        patch.setattr(follow, "LogFile", closed)
+        assert reader.ids() == log.written[5:]
+    assert capsys.readouterr().err.count("cannot read") == 1
+    assert sorted(reader.ids()) == log.written
+
+
+def test_a_damaged_rotated_file_is_named_and_stops_nothing(log, reader, monkeypatch, capsys):
+    monkeypatch.setattr(follow, "SETTLED_S", -1)
+    log.path.with_name("chat.jsonl.1.bz2").write_bytes(b"BZh9 and then nothing of the kind")
+    log.write(5)
+    assert reader.ids() == log.written
+    assert "cannot read" in capsys.readouterr().err

@@ -24,7 +24,8 @@ def listening(irc, directory, *flags, **variables):
 def spooled(directory):
     with contextlib.closing(sqlite3.connect(directory / "spool" / "spool-1.db", 60)) as spool:
         bodies = [body for (body,) in spool.execute("SELECT body FROM waiting")]
-    return [(each["room"], each["text"]) for each in map(json.loads, b"".join(bodies).splitlines())]
+    records = map(json.loads, b"".join(bodies).splitlines())
+    return [(each["room"], each["text"]) for each in records if "same_as" not in each]
 
 
 def await_listener(user, *rooms):

@@ -36,8 +36,9 @@ def session():
 )
 def test_a_message_becomes_a_sighting(session, line, differences):
     hear(session, line)
-    usual = {"id": "m1", "ts": 1767225601.5, "room": "#a{", "user": "id@host", "nick": "Ann", "text": "hi"}
-    assert session.records == [usual | differences]
+    usual = {"id": "m1", "ts": 1767225601.5, "room": "#a{", "user": "ann!id@host", "nick": "Ann", "text": "hi"}
+    aliases = [] if "user" in differences else [{"user": "ann!id@host", "ts": 1767225601.0, "same_as": "id@host"}]
+    assert session.records == [*aliases, usual | differences]
 
 
 def test_private_messages_server_notices_and_replayed_history_are_left(session):
@@ -132,7 +133,7 @@ def test_a_server_that_refuses_tags_cannot_be_used():
 def test_a_withdrawn_capability_is_a_trouble_until_it_is_back(session):
     hear(session, ":s CAP me ACK :message-tags", ":s CAP me DEL :message-tags", ":a!i@h PRIVMSG #a :untagged")
     assert session.troubles == ["the server has withdrawn message-tags, so copies may count twice"]
-    assert [each["text"] for each in session.records] == ["untagged"]
+    assert [each["text"] for each in session.records if "same_as" not in each] == ["untagged"]
     assert hear(session, ":s CAP me NEW :message-tags other") == ["CAP REQ message-tags"]
     assert hear(session, ":s CAP me ACK :message-tags") == []
     assert session.troubles == []
@@ -144,3 +145,22 @@ def test_a_refused_operator_goes_on_listening():
     assert replies[-1] == "OPER guard word"
     hear(session, ":s 464 me :Password incorrect")
     assert session.troubles == ["the server refused it as an operator (Password incorrect)"]
+
+
+def test_a_room_that_no_list_shows_is_asked_for_after_a_kick_until_it_relents(session, monkeypatch):
+    hear(session, ":me!i@h JOIN #den", ":op!i@h KICK #den me :out")
+    assert listing(session, "#lobby 0") == ["JOIN #lobby"]
+    monkeypatch.setattr(rooms, "REJOIN_S", 0)
+    for answer in (":s 474 me #den :banned", ":me!i@h JOIN #den"):
+        assert session.rooms.next_request().format() == "JOIN #den"
+        hear(session, answer)
+    assert requests(session) == []
+
+
+@pytest.mark.parametrize("numeric", ["437", "474", "480", "926"])
+def test_any_error_about_a_named_room_is_a_trouble(numeric):
+    session = Session("irc.test:6667", Login("me"), ["#a"], {})
+    hear(session, ":s CAP * LS :message-tags", ":s 001 me :hi")
+    assert requests(session) == ["JOIN #a"]
+    hear(session, f":s {numeric} me #a :not now")
+    assert session.troubles == ["it is kept out of #a"]

@@ -36,6 +36,11 @@ NAP_S = 0.05
 SHUN_S = 10.0
 RETRY_S = 0.25
 WARN_EVERY_S = 15.0
+ANSWER_S = 30.0  # for a call that takes a node little work; then its connection is taken for dead
+LONG_ANSWER_S = 600.0  # for any other, such as a query or an erasure
+SLOWEST_BYTES_A_S = 1 << 15  # a body adds to the limit at this rate
+MOST_DOUBLINGS = 3  # of the limit, in case the node or the link is only slow
+_QUICK_PATHS = ("/v1/records", "/v1/nodes", "/v1/status", "/v1/listeners", "/v1/results", "/v1/results/latest")
 NOTHING_SAVED = 422  # the status of a receipt in which every line is rejected
 
 
@@ -52,6 +57,10 @@ class Refused(CommandError):
 
 class Unavailable(CommandError):
     """No node could answer in time."""
+
+
+class _Unanswered(TimeoutError):
+    """One connection has gone silent, as when a firewall forgets it, though its node is alive."""
 
 
 @dataclass
@@ -75,7 +84,8 @@ class Cluster:
     def __init__(
         self, session: aiohttp.ClientSession, urls: Sequence[str], token: str, revocations: Revocations | None = None
     ) -> None:
-        self._revocations, self._saves = revocations, CongestionWindow()
+        self._revocations = revocations
+        self._saves, self._backlog_saves = CongestionWindow(), CongestionWindow()
         self.urls = list(urls)
         self._session = session
         self._headers = {"Authorization": f"Bearer {token}"}
@@ -120,19 +130,36 @@ class Cluster:
                     if node.probe:
                         node.probe.cancel()
 
-    async def save(self, body: bytes, prefer: int | None = None, patience_s: float = math.inf) -> Receipt:
-        """Sends JSON Lines until each line is saved or rejected."""
+    async def save(
+        self,
+        body: bytes,
+        prefer: int | None = None,
+        patience_s: float = math.inf,
+        is_backlog: bool = False,
+        timeout_s: float = math.inf,
+    ) -> Receipt:
+        """Sends JSON Lines until each line is saved or rejected. Live records never wait here behind a backlog."""
+        window = self._backlog_saves if is_backlog else self._saves
         if body.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"["):
             body = body.replace(b"[", b"?", 1)  # it is one bad line, and must not be numbered as an array's elements
         try:
             answer = await self.request(
-                "POST", "/v1/records", body=body, prefer=prefer, patience_s=patience_s, window=self._saves
+                "POST",
+                "/v1/records",
+                body=body,
+                prefer=prefer,
+                patience_s=patience_s,
+                window=window,
+                timeout_s=timeout_s,
             )
         except Refused as refusal:
             if refusal.status != NOTHING_SAVED:
                 raise
             answer = refusal.body
-        return msgspec.json.decode(answer, type=Receipt)
+        try:
+            return msgspec.json.decode(answer, type=Receipt)
+        except (msgspec.DecodeError, UnicodeError):
+            raise Unavailable("the answer to a batch was no receipt; is a proxy in the way?") from None
 
     async def get(self, path: str, shape: type[T], params: Params | None = None) -> T:
         return msgspec.json.decode(await self.request("GET", path, params=params), type=shape)
@@ -148,17 +175,19 @@ class Cluster:
         prefer: int | None = None,
         patience_s: float = PATIENCE_S,
         window: CongestionWindow | None = None,
+        timeout_s: float = math.inf,
     ) -> bytes:
         """The body of the first success, starting at node `prefer`. Raises Refused or Unavailable.
 
-        `patience_s` bounds the retries, and not the time that a live node spends on its answer. Each try waits
-        for room in `window`.
+        `patience_s` bounds the retries, and not the time that a live node spends on its answer. `timeout_s` bounds
+        both. Each try waits for room in `window`, and has a time limit.
         """
         data = body if json is None else msgspec.json.encode(json)
         first = random.randrange(len(self._nodes)) if prefer is None else prefer
         started = time.monotonic()
         tried: set[str] = set()
-        trouble = None
+        trouble, doublings = None, 0
+        limit_s = (ANSWER_S if path in _QUICK_PATHS else LONG_ANSWER_S) + len(data or b"") / SLOWEST_BYTES_A_S
         while True:
             node = self._choose(first, tried)
             if node.url in tried:
@@ -169,7 +198,12 @@ class Cluster:
                 await self._revocations.keep_fresh(self._session)
             try:
                 async with window.turn(has_failed=trouble is not None) if window else contextlib.nullcontext():
-                    return await self._while_alive(node, self._ask(node, method, path, params, data))
+                    asking = self._ask(node, method, path, params, data, min(limit_s * 2**doublings, timeout_s))
+                    return await self._while_alive(node, asking)
+            except _Unanswered as error:
+                trouble = str(error)
+                if doublings < MOST_DOUBLINGS:
+                    patience_s, doublings = patience_s + limit_s * 2**doublings, doublings + 1
             except Refused as refusal:
                 if refusal.status not in (408, 429, 502, 503, 504):
                     raise
@@ -182,7 +216,7 @@ class Cluster:
             except (aiohttp.ClientError, OSError) as error:
                 node.shunned_until = time.monotonic() + SHUN_S
                 trouble = str(error) or "it does not answer"
-            self._note_failure(time.monotonic() - started, patience_s, f"{node.url}: {trouble}")
+            self._note_failure(time.monotonic() - started, min(patience_s, timeout_s), f"{node.url}: {trouble}")
 
     async def _addresses(self, unless: str) -> Addresses:
         answer = await self.request("GET", "/v1/nodes", params={"unless": unless}, patience_s=QUIET_S)
@@ -262,10 +296,26 @@ class Cluster:
         slowest = heapq.nlargest(2, (each.earned_patience_s for each in self._nodes if each.probe))
         return max(QUIET_S, node.earned_patience_s, *slowest[1:])
 
-    async def _ask(self, node: _Node, method: str, path: str, params: Params | None, body: bytes | None) -> bytes:
-        url, data = node.url + path, None if body is None else io.BytesIO(body)
-        async with self._session.request(method, url, headers=self._headers, params=params, data=data) as response:
-            answer = await response.read()
+    async def _ask(
+        self, node: _Node, method: str, path: str, params: Params | None, body: bytes | None, limit_s: float
+    ) -> bytes:
+        """The limit starts again with each piece of the answer."""
+        url, data, pieces = node.url + path, None if body is None else io.BytesIO(body), list[bytes]()
+        limit = asyncio.timeout(limit_s)
+        try:
+            async with (
+                limit,
+                self._session.request(method, url, headers=self._headers, params=params, data=data) as response,
+            ):
+                async for piece in response.content.iter_any():
+                    pieces.append(piece)
+                    if not limit.expired():
+                        limit.reschedule(asyncio.get_running_loop().time() + limit_s)
+        except TimeoutError:
+            if limit.expired():
+                raise _Unanswered(f"its connection was silent for {limit_s:.0f} s") from None
+            raise
+        answer = b"".join(pieces)
         node.heard_at = time.monotonic()
         if not response.ok:
             raise _refusal(response, answer)

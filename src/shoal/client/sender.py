@@ -37,7 +37,7 @@ class Sent(msgspec.Struct, omit_defaults=True):
         self.over_quota += receipt.over_quota
 
 
-async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: float = math.inf) -> Sent:
+async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], timeout_s: float = math.inf) -> Sent:
     """Returns once every line is saved, or reported as rejected.
 
     If reading fails, what was read before is still saved.
@@ -53,7 +53,7 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], patience_s: flo
                 await room.acquire()
                 if (chunk := await _next_in_thread(source)) is None:
                     return
-                save = asyncio.create_task(_save(cluster, chunk, turn, patience_s))
+                save = asyncio.create_task(_save(cluster, chunk, turn, timeout_s))
                 started.add(save)
                 saves.put_nowait((chunk, save))
         finally:
@@ -85,8 +85,8 @@ def _in_flight(nodes: int) -> int:
     return min(nodes * max(2, nodes - 1), MOST_IN_FLIGHT)
 
 
-async def _save(cluster: Cluster, chunk: Chunk, node: int, patience_s: float) -> Receipt:
-    return await cluster.save(chunk.body, node, patience_s) if chunk.body else Receipt(0, 0, [])
+async def _save(cluster: Cluster, chunk: Chunk, node: int, timeout_s: float) -> Receipt:
+    return await cluster.save(chunk.body, node, timeout_s=timeout_s) if chunk.body else Receipt(0, 0, [])
 
 
 def _report(chunk: Chunk, receipt: Receipt, rejects: Rejects) -> None:

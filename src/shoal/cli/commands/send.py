@@ -58,8 +58,8 @@ async def _send(arguments: argparse.Namespace) -> Sent:
         if path != "-" and not os.access(path, os.R_OK):
             raise CommandError(f"{path} is not a file that can be read; nothing was sent")
     async with Cluster.open(arguments.cluster) as cluster:
-        await cluster.save(b"", patience_s=min(arguments.timeout, FIRST_CONTACT_S))
-        return await send_chunks(cluster, Inputs(paths, CHUNK_BYTES, layout), patience_s=arguments.timeout)
+        await cluster.save(b"", timeout_s=min(arguments.timeout, FIRST_CONTACT_S))
+        return await send_chunks(cluster, Inputs(paths, CHUNK_BYTES, layout), arguments.timeout)
 
 
 async def _follow(arguments: argparse.Namespace) -> Sent:

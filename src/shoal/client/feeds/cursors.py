@@ -3,7 +3,9 @@
 import bz2
 import gzip
 import lzma
+import math
 import os
+import time
 import zlib
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -14,6 +16,8 @@ import xxhash
 import zstandard
 
 MARK_BYTES = 4096  # holds many ids and times, so no two logs share it
+OLD_BYTES = 1 << 20  # of a log that is not to be sent, this much is marked
+COPY_SLACK_S = 2.0  # a copy may be closed a little after its last byte was read
 UNFINISHED = (EOFError, zlib.error, lzma.LZMAError, zstandard.ZstdError, gzip.BadGzipFile)
 
 _UNPACKERS: dict[str, Callable[..., Any]] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
@@ -36,13 +40,25 @@ class FileMark(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Cursor(msgspec.Struct, eq=False):
-    """`head` marks the log's first bytes, and `tail` those before `offset`. An `old` log is not to be sent."""
+    """`head` marks the log's first bytes, and `tail` those before `offset`. An `old` log is not to be sent.
+
+    `first_lines` marks each whole line in the head, so that a copy which is shorter than the head can be known.
+    """
 
     offset: int = 0
     line: int = 1
     head: FileMark = FileMark.of(b"")
     tail: FileMark = FileMark.of(b"")
     old: bool = False
+    first_lines: bytes = b""
+    moved_at: float | None = None
+
+    def mark_head(self, head: bytes) -> None:
+        self.head, self.first_lines = FileMark.of(head), _line_marks(head)
+
+
+def _line_marks(head: bytes) -> bytes:
+    return b"".join(map(xxhash.xxh32_digest, head.split(b"\n")[:-1]))
 
 
 class LogFile:
@@ -52,6 +68,7 @@ class LogFile:
         self.path = path
         self.cursor: Cursor | None = None
         self.read_at: tuple[int, int] | None = None  # its size and time when it last had nothing more
+        self.live_at = -math.inf  # when it was last the log itself
         self._file = path.open("rb", buffering=0)
         self._unpack = _UNPACKERS.get(path.suffix)
         self._unpacked: IO[bytes] | None = None
@@ -62,6 +79,10 @@ class LogFile:
 
     def stat(self) -> os.stat_result:
         return os.fstat(self._file.fileno())
+
+    def quiet_s(self) -> float:
+        """For how long its writer may have left it. The last line of a quiet log can be older than its rotation."""
+        return time.time() - max(self.stat().st_mtime, self.live_at)
 
     def read(self, offset: int, count: int) -> bytes:
         """Raises one of UNFINISHED if the file is still being compressed."""
@@ -91,3 +112,24 @@ class LogFile:
 
     def continues(self, cursor: Cursor) -> bool:
         return cursor.tail.starts(self.read(cursor.offset - cursor.tail.length, cursor.tail.length))
+
+    def old_cursor(self) -> Cursor:
+        block = self.read(0, OLD_BYTES)
+        return Cursor(
+            len(block), 1 + block.count(b"\n"), FileMark.of(self.head()), FileMark.of(block[-MARK_BYTES:]), True
+        )
+
+    def is_old(self, cursor: Cursor) -> bool:
+        """Given an old cursor that it begins as. A short old log, such as a bare header, may begin any later one."""
+        if not cursor.offset:  # as release 0.3.0 wrote it
+            return len(self.head()) == cursor.head.length
+        return self.continues(cursor) and (cursor.offset == OLD_BYTES or not self.read(cursor.offset, 1))
+
+    def is_part_of(self, cursor: Cursor) -> bool:
+        """Whether it is a copy of less than was read. A file that was written after the reading is none."""
+        if cursor.old or not cursor.offset or self.read(cursor.offset - 1, 1):
+            return False
+        if len(head := self.head()) < MARK_BYTES:
+            return b"\n" in head and cursor.first_lines.startswith(_line_marks(head))
+        is_later = cursor.moved_at is not None and self.stat().st_mtime > cursor.moved_at + COPY_SLACK_S
+        return cursor.head.length == MARK_BYTES and cursor.head.starts(head) and not is_later

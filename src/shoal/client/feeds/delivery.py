@@ -1,17 +1,21 @@
-"""Empties a spool into a cluster, for as long as its source runs and through any outage."""
+"""Empties a spool into a cluster, for as long as its source runs and through any outage. Live records go first."""
 
 import asyncio
+import math
 import re
+import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from http import HTTPStatus
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
 import xxhash
 
 from shoal.client.cluster import WARN_EVERY_S, Cluster, Refused
-from shoal.client.feeds.spool import Spool
+from shoal.client.feeds.spool import Numbered, Spool, up_to
 from shoal.client.sender import CHUNK_BYTES, Sent
+from shoal.records.parse import parse
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import Receipt, RejectedLine
 from shoal.runtime.errors import CommandError
@@ -19,9 +23,13 @@ from shoal.runtime.signals import STOP_SIGNALS
 from shoal.runtime.tasks import first_done, together
 from shoal.runtime.terminal import note, size
 
-BATCHES_AT_ONCE = 8
+ROUND_BYTES = 8 * CHUNK_BYTES
+LIVE_FOR_S = 10.0  # older records are backlog
+RECENT_S = 900.0  # the usual horizon; the newest result needs this part of a backlog
+LOOK_AGAIN_S = 1.0
 REOPEN_S = 1.0
 LAST_DELIVERY_S = 3.0  # well within the 10 s that service managers wait before they kill
+_ALIAS_FIELD = b'"same_as"'
 _BODY_REFUSED = (HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
 
 
@@ -45,8 +53,10 @@ async def run_feed(source: Callable[[Spool], Coroutine[None, None, None]], folde
         await asyncio.wait([filling])
         await first_done(emptying, delivery.emptied(), timeout_s=LAST_DELIVERY_S)
         await asyncio.wait([emptying])
-        if spool.waiting_bytes:
-            note(f"{size(spool.waiting_bytes)} wait in {folder}; the next run sends them")
+        if on_disk := spool.waiting_bytes - spool.held_bytes:
+            note(f"{size(on_disk)} wait in {folder}; the next run sends them")
+        if spool.held_bytes:
+            note(f"warning: {size(spool.held_bytes)} found no room in {folder}, and are lost unless a log has them")
     return msgspec.structs.replace(delivery.sent, rejected=spool.rejected)
 
 
@@ -56,14 +66,14 @@ class Delivery:
     def __init__(self, spool: Spool, directory: Path) -> None:
         self._spool, self._directory = spool, directory
         self._trouble: str | None = None
+        self._under_way, self._searched = set[int](), 0
         self.sent = Sent(0, 0, 0)
 
     async def run(self) -> None:
         while True:
             try:
                 async with Cluster.open(self._directory) as cluster:
-                    while True:
-                        await self._deliver_oldest(cluster)
+                    await together([self._send_live(cluster), self._send_backlog(cluster)])
             except CommandError as error:
                 if self._trouble != (trouble := re.sub(r"[0-9]+", "", str(error))):
                     note(f"{error}; lines wait in the spool")
@@ -74,13 +84,52 @@ class Delivery:
         while self._spool.waiting_bytes:
             await asyncio.sleep(0.02)
 
-    async def _deliver_oldest(self, cluster: Cluster) -> None:
-        self._spool.filled.clear()
-        if not (chunks := self._spool.oldest(BATCHES_AT_ONCE * CHUNK_BYTES)):
-            await self._spool.filled.wait()
+    async def _send_live(self, cluster: Cluster) -> None:
+        while True:
+            await self._deliver(cluster, up_to(ROUND_BYTES, self._younger_than(LIVE_FOR_S)), is_backlog=False)
+
+    async def _send_backlog(self, cluster: Cluster) -> None:
+        """First what the newest result covers, then from the oldest on, since that is the first to grow too old.
+
+        Every round takes some of the oldest, so they never wait for good.
+        """
+        while True:
+            if self._spool.waiting_bytes > ROUND_BYTES:
+                await self._send_aliases_ahead(cluster)
+            chunks = up_to(ROUND_BYTES, filter(_is_backlog, self._younger_than(RECENT_S)))
+            oldest = (each for each in self._free(self._spool.oldest_first()) if each[0] not in chunks)
+            room = ROUND_BYTES - sum(len(each.body) for each in chunks.values())
+            chunks |= up_to(room, oldest)
+            await self._deliver(cluster, chunks, is_backlog=True)
+
+    async def _send_aliases_ahead(self, cluster: Cluster) -> None:
+        """They say whose the live messages are. Each is sent again in its turn, and is accounted for only then."""
+        last = self._spool.last_number
+        while self._searched < last and (chunks := up_to(ROUND_BYTES, self._spool.oldest_first(self._searched))):
+            if aliases := [each for each in map(_aliases_in, chunks.values()) if each.body]:
+                await together(_save(cluster, batch, is_backlog=False) for batch in _batches(aliases))
+            self._searched = max(chunks)
+            await asyncio.sleep(0)
+
+    def _younger_than(self, age_s: float) -> Iterator[Numbered]:
+        return takewhile(lambda each: _age_s(each[1]) < age_s, self._free(self._spool.newest_first()))
+
+    def _free(self, chunks: Iterable[Numbered]) -> Iterator[Numbered]:
+        return (each for each in chunks if each[0] not in self._under_way)
+
+    async def _deliver(self, cluster: Cluster, chunks: dict[int, Chunk], is_backlog: bool) -> None:
+        """With nothing to send, it waits until there may be: a chunk can also become backlog by growing old."""
+        if not chunks:
+            if self._spool.is_full:
+                self._spool.catch_up()
+            await self._spool.filled.after(self._spool.filled.count, LOOK_AGAIN_S)
             return
-        batches = list(_batches(chunks.values()))
-        receipts = await together(_save(cluster, batch) for batch in batches)
+        batches = list(_batches(chunks[number] for number in sorted(chunks)))
+        self._under_way.update(chunks)
+        try:
+            receipts = await together(_save(cluster, batch, is_backlog) for batch in batches)
+        finally:
+            self._under_way.difference_update(chunks)
         for batch, receipt in zip(batches, receipts, strict=True):
             self._account(batch, receipt)
         self._spool.remove(chunks)
@@ -99,9 +148,27 @@ class Delivery:
             self._spool.keep_rejected(batch.source, kept)
 
 
-async def _save(cluster: Cluster, batch: Chunk) -> Receipt:
+def _age_s(chunk: Chunk) -> float:
+    """By its last line, or else by any. A chunk with no record is taken for old."""
+    for lines in (chunk.body[chunk.body.rfind(b"\n", 0, -1) + 1 :], chunk.body):
+        if len(ts := parse(lines).ts):
+            return time.time() - float(ts.max())
+    return math.inf
+
+
+def _is_backlog(numbered: Numbered) -> bool:
+    return _age_s(numbered[1]) >= LIVE_FOR_S
+
+
+def _aliases_in(chunk: Chunk) -> Chunk:
+    if _ALIAS_FIELD not in chunk.body:
+        return Chunk(chunk.source, b"", [])
+    return chunk.only([at for at, line in enumerate(chunk.body.split(b"\n"), 1) if _ALIAS_FIELD in line])
+
+
+async def _save(cluster: Cluster, batch: Chunk, is_backlog: bool) -> Receipt:
     try:
-        return await cluster.save(batch.body, patience_s=WARN_EVERY_S)
+        return await cluster.save(batch.body, patience_s=WARN_EVERY_S, is_backlog=is_backlog)
     except Refused as refusal:
         if refusal.status not in _BODY_REFUSED:
             raise

@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import re
 import time
+from collections.abc import Iterator
 from operator import attrgetter
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, Cursor, FileMark, LogFile
 from shoal.client.feeds.spool import Spool
@@ -17,6 +20,7 @@ from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.readers.remarks import Remarks
+from shoal.records.readers.repeats import Repeats
 from shoal.records.readers.rows import Converter
 from shoal.records.receipt import RejectedLine
 from shoal.runtime.errors import CommandError
@@ -26,7 +30,13 @@ POLL_S = 0.02  # a log that is truncated with no copy loses what was written sin
 SCAN_S = 1.0
 SETTLED_S = 10.0  # a writer has left a rotated file that is unchanged for this long
 MOST_SPOOLED_BYTES = 1 << 30  # beyond this, lines wait in the log itself
+DELETED_S = 60.0  # a file that is deleted stays open until it is unchanged for this long
+MOVED_FILES = 16  # so many that were moved to another folder stay open, for a writer that never left them
 SPARE_CURSORS = 16  # of logs that have gone, and may come back compressed
+
+
+class _Unreadable(Exception):
+    """A log is damaged, or is still being compressed."""
 
 
 def rotated_names(path: Path) -> re.Pattern[str]:
@@ -40,24 +50,27 @@ def rotated_names(path: Path) -> re.Pattern[str]:
 async def follow(path: Path, layout: Layout, spool: Spool) -> None:
     with contextlib.closing(LogFollower(path, spool, layout)) as follower:
         while True:
-            more = spool.waiting_bytes < MOST_SPOOLED_BYTES and follower.step()
+            more = spool.waiting_bytes < MOST_SPOOLED_BYTES and not spool.held_bytes and follower.step()
             await asyncio.sleep(0 if more else POLL_S)
 
 
 class LogFollower:
     """Reads the log and its rotated files, each from the furthest cursor that its bytes match.
 
-    In doubt it reads a file from the start, since a line that is sent twice counts once.
+    In doubt it reads a file from the start, since a line with an id counts once however often it is sent.
     """
 
     def __init__(self, path: Path, spool: Spool, layout: Layout = OWN_LAYOUT) -> None:
         if path.exists() and not path.is_file():
             raise CommandError(f"{path} is not a plain file; send a pipe without --follow")
+        if path.exists() and not os.access(path, os.R_OK):
+            raise CommandError(f"cannot read {path}: Permission denied")
         if path.suffix.lower() in (".csv", ".tsv", *PACKED_SUFFIXES):
             raise CommandError(f"--follow reads plain JSON Lines; send {path} without it")
         self._path, self._spool = path, spool
-        self._json_lines = JsonLines(Converter(str(path), layout, CHUNK_BYTES, Remarks(note)))
-        self._rotated = rotated_names(path)
+        self._repeats = Repeats.going_on_from(spool.repeats)
+        self._json_lines = JsonLines(Converter(str(path), layout, CHUNK_BYTES, Remarks(note), repeats=self._repeats))
+        self._failing_since: dict[Path, float] = {}
         self._files: dict[int, LogFile] = {}  # by inode
         self._live: LogFile | None = None
         self._scanned_at = 0.0
@@ -84,39 +97,68 @@ class LogFollower:
             self._scan(any_name=replaced)
         for file in sorted(self._files.values(), key=lambda file: (file is self._live, file.stat().st_mtime_ns)):
             status = file.stat()
-            settled = time.time() - status.st_mtime > SETTLED_S
             if file is self._live or file.read_at != (status.st_size, status.st_mtime_ns):
-                with contextlib.suppress(*UNFINISHED):
-                    if self._read(file, ended=settled and file is not self._live):
+                settled = file is not self._live and file.quiet_s() > SETTLED_S
+                try:
+                    if self._read(file, ended=settled):
                         return True
-                if settled and file is not self._live:
+                except _Unreadable as error:
+                    if settled or file is self._live:
+                        self._cannot_read(file.path, error, at_once=True)
+                if settled:
                     file.read_at = status.st_size, status.st_mtime_ns
         return False
+
+    def _cannot_read(self, path: Path, cause: object, at_once: bool = False) -> None:
+        """A file is often closed to others while it is made or compressed, so only a failure that lasts is told."""
+        since = self._failing_since.setdefault(path, time.monotonic())
+        if since < math.inf and (at_once or time.monotonic() - since > SETTLED_S):
+            self._failing_since[path] = math.inf
+            note(f"warning: cannot read {path}, so any unsent lines in it wait until that is mended: {cause}")
 
     def _pass_over_old_files(self) -> None:
         self._scan(any_name=False)
         for file in self._files.values():
-            with contextlib.suppress(*UNFINISHED):
+            with contextlib.suppress(OSError, *UNFINISHED):
                 if file is not self._live:
-                    self._cursors.append(Cursor(head=FileMark.of(file.head()), old=True))
+                    self._cursors.append(file.old_cursor())
         self._spool.add([], msgspec.json.encode(self._cursors))
+
+    def _neighbours(self) -> Iterator[tuple[Path, bool]]:
+        """The log and the files beside it, or beside what it links to, and whether each is named as a rotated log."""
+        yield self._path, True
+        for log in dict.fromkeys((self._path, Path(os.path.realpath(self._path)))):
+            forms = rotated_names(self._path), rotated_names(log)
+            with contextlib.suppress(OSError):  # the folder may be made later, or made anew
+                yield from ((path, any(form.fullmatch(path.name) for form in forms)) for path in log.parent.iterdir())
 
     def _scan(self, any_name: bool) -> None:
         """With `any_name`, also takes any file in the folder that holds what was read."""
+        if self._live:
+            self._live.live_at = time.time()
         self._scanned_at, self._live, present = time.monotonic(), None, set[int]()
-        for path in [self._path, *self._path.parent.iterdir()]:
-            named = bool(self._rotated.fullmatch(path.name))
+        for path, named in self._neighbours():
             if (named or any_name) and (file := self._opened(path, named)):
                 present.add(file.stat().st_ino)
                 if path == self._path:
                     self._live = file
-        for inode, file in list(self._files.items()):
-            if inode not in present and file.read_at and _inode(file.path) != inode:
-                self._files.pop(inode).close()
+        self._close_gone([inode for inode, file in self._files.items() if inode not in present and file.read_at])
         held = [file.cursor for file in self._files.values()]
         if all(file.read_at or file is self._live for file in self._files.values()):
             spare = self._cursors[-SPARE_CURSORS:]
             self._cursors = [cursor for cursor in self._cursors if cursor in held or cursor in spare]
+
+    def _close_gone(self, absent: list[int]) -> None:
+        """Nothing but the open file leads to one that has left the folder, so it stays while a writer may be in it."""
+        moved = [inode for inode in absent if self._files[inode].stat().st_nlink]
+        for inode in absent:
+            file, status = self._files[inode], self._files[inode].stat()
+            if status.st_nlink:
+                is_kept = inode in moved[-MOVED_FILES:] or _inode(file.path) == inode
+            else:
+                is_kept = file.live_at > -math.inf and file.quiet_s() < DELETED_S
+            if not is_kept and file.read_at == (status.st_size, status.st_mtime_ns):
+                self._files.pop(inode).close()
 
     def _opened(self, path: Path, named: bool) -> LogFile | None:
         if file := self._files.get(_inode(path)):
@@ -128,8 +170,9 @@ class LogFollower:
             file = LogFile(path)
         except OSError as error:
             if named and not isinstance(error, FileNotFoundError):
-                raise CommandError(f"cannot read {path}: {error.strerror}") from None
+                self._cannot_read(path, error.strerror)
             return None
+        self._failing_since.pop(path, None)
         with contextlib.suppress(OSError, *UNFINISHED):
             if (named or self._cursor_in(file)) and file.stat().st_ino not in self._files:
                 return self._files.setdefault(file.stat().st_ino, file)
@@ -144,21 +187,27 @@ class LogFollower:
         """None for a file with nothing new: an old one, or a copy of less than was read."""
         if cursor := self._cursor_in(file):
             return cursor
-        for cursor in [] if file is self._live else file.begins_as(self._cursors):
-            if cursor.old:
-                return cursor
-            if cursor.head.length == MARK_BYTES and not file.read(cursor.offset - 1, 1):
-                return None
-        return Cursor()
+        if file is self._live:
+            return Cursor()
+        old = [cursor for cursor in file.begins_as(self._cursors) if cursor.old]
+        if cursor := next(filter(file.is_old, old), None):
+            return cursor
+        if any(map(file.is_part_of, self._cursors)):
+            return None
+        begun = [replace(cursor, old=False) for cursor in old if cursor.offset and file.continues(cursor)]
+        return max(begun, key=attrgetter("offset"), default=Cursor())
 
     def _read(self, file: LogFile, ended: bool) -> bool:
-        if not (file.cursor and file.cursor.offset):
-            file.cursor = self._find_cursor(file)
-        if (cursor := file.cursor) is None or cursor.old:
-            return False
-        # One read gives the marked bytes and the new ones, so no truncation can fall between check and use.
-        seen = cursor.tail.length
-        block = file.read(cursor.offset - seen, seen + CHUNK_BYTES)
+        try:
+            if not (file.cursor and file.cursor.offset) or file.cursor.old:
+                file.cursor = self._find_cursor(file)
+            if (cursor := file.cursor) is None or cursor.old:
+                return False
+            # One read gives the marked bytes and the new ones, so no truncation can fall between check and use.
+            seen = cursor.tail.length
+            block = file.read(cursor.offset - seen, seen + CHUNK_BYTES)
+        except (OSError, *UNFINISHED) as error:
+            raise _Unreadable(error) from None
         if not cursor.tail.starts(block):
             file.cursor = None
             if file is self._live:
@@ -184,13 +233,14 @@ class LogFollower:
         elif not body.endswith(b"\n"):
             self._fragment = body
         if cursor.head.length < MARK_BYTES and body:
-            cursor.head = FileMark.of(block.lstrip(b"\0")[:MARK_BYTES])
+            cursor.mark_head(block.lstrip(b"\0")[:MARK_BYTES])
+        cursor.moved_at = time.time()
         lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
         cursor.offset, cursor.line, cursor.tail = cursor.offset + len(read), cursor.line + body.count(b"\n"), tail
         self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
         chunks = list(self._json_lines.converted(Chunk(str(file.path), body, lines), last=True))
         self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
-        self._spool.add(chunks, msgspec.json.encode(self._cursors))
+        self._spool.add(chunks, msgspec.json.encode(self._cursors), self._repeats.changes())
 
     def _keep_unconverted(self, file: LogFile, body: bytes, lines: range, rejected: list[RejectedLine]) -> None:
         if rejected:
@@ -199,15 +249,15 @@ class LogFollower:
 
     def _mended(self, body: bytes) -> bytes:
         """Rotation can cut a line in two, if the writer flushes by size."""
-        with contextlib.suppress(msgspec.DecodeError, RecursionError):
+        with contextlib.suppress(msgspec.DecodeError, UnicodeError, RecursionError):
             msgspec.json.decode(self._fragment + body.partition(b"\n")[0], type=msgspec.Raw)
             return self._fragment + body
         return body
 
     def _warn_if_gone(self, cursor: Cursor) -> None:
         for file in self._files.values():
-            with contextlib.suppress(*UNFINISHED):
-                if file.begins_as([cursor]):
+            with contextlib.suppress(OSError, *UNFINISHED):
+                if file.begins_as([cursor]) or (file is not self._live and file.is_part_of(cursor)):
                     return
         note(
             f"warning: {self._path} was emptied or replaced, and no file beside it holds its old lines; "

@@ -1,10 +1,13 @@
 """Lines that wait on disk for the cluster's acknowledgement, and the checkpoint of the source that gave them."""
 
-import asyncio
 import contextlib
+import errno
+import math
 import os
 import sqlite3
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -13,27 +16,56 @@ from shoal.node.locks import sole_use
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import RejectedLine
 from shoal.runtime.errors import CommandError
+from shoal.runtime.tasks import Signal
 from shoal.runtime.terminal import counted, note
 
+RESERVE_BYTES = 4 << 20  # deleting a chunk needs room for a journal of its pages, and of those that move into them
+MOST_HELD_BYTES = 256 << 20  # in memory while the disk is full; lines beyond that are dropped, and counted
+MOST_REPEATS_BYTES = 8 << 20
+TRY_FULL_DISK_S = 1.0
+
 _SCHEMA = """
-    PRAGMA auto_vacuum = FULL;
     PRAGMA synchronous = EXTRA;
     PRAGMA secure_delete = ON;
     CREATE TABLE IF NOT EXISTS waiting (number INTEGER PRIMARY KEY, source TEXT, lines BLOB, body BLOB);
     CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB);
     CREATE TABLE IF NOT EXISTS remembered (name TEXT PRIMARY KEY, value BLOB);
 """
+_REPEATS = "CREATE TABLE IF NOT EXISTS repeats (until INTEGER PRIMARY KEY, counts BLOB)"
+
+Numbered = tuple[int, Chunk]
+
+
+def up_to(size_bytes: int, chunks: Iterable[Numbered]) -> dict[int, Chunk]:
+    """Chunks by their numbers, until they reach this size. There is one at least, if any is offered."""
+    taken = {}
+    for number, chunk in chunks:
+        taken[number] = chunk
+        if (size_bytes := size_bytes - len(chunk.body)) <= 0:
+            break
+    return taken
 
 
 class Spool:
-    """Lines and checkpoint are written together, so a kill at any moment neither loses a line nor skips one."""
+    """Lines and checkpoint are written together, so a kill at any moment neither loses a line nor skips one.
+
+    What a full disk will not take is held in memory, and is delivered from there. The checkpoint on disk then stays
+    behind, so a source that can read its lines again still loses none.
+    """
 
     def __init__(self, folder: Path, database: sqlite3.Connection) -> None:
-        self._database = database
-        self._rejected_file = folder / "rejected.jsonl"
-        self.rejected = 0
+        self._folder, self._database = folder, database
+        self._rejected_file, self._reserve = folder / "rejected.jsonl", folder / "reserve"
+        self.rejected = self.dropped = self.held_bytes = 0
         self.waiting_bytes: int = database.execute("SELECT coalesce(sum(length(body)), 0) FROM waiting").fetchone()[0]
-        self.filled = asyncio.Event()
+        self.last_number: int = database.execute("SELECT coalesce(max(number), 0) FROM waiting").fetchone()[0]
+        self.filled = Signal()
+        self.is_full, self._try_at = False, -math.inf
+        # What has yet to be written or deleted.
+        self._held: dict[int, Chunk] = {}
+        self._checkpoint: bytes | None = None
+        self._repeats, self._unkept = bytearray(), bytearray()
+        self._delivered: set[int] = set()
 
     @classmethod
     @contextlib.contextmanager
@@ -47,6 +79,8 @@ class Spool:
                 sole_use(folder, CommandError(f"another process is running this feed, with the spool {folder}")),
                 contextlib.closing(sqlite3.connect(folder / "spool-1.db")) as database,
             ):
+                if not database.execute("PRAGMA page_count").fetchone()[0]:  # setting it writes, which may fail
+                    database.execute("PRAGMA auto_vacuum = FULL")
                 database.executescript(_SCHEMA)
                 yield cls(folder, database)
         except sqlite3.Error as error:
@@ -57,45 +91,145 @@ class Spool:
         row = self._database.execute("SELECT state FROM checkpoint").fetchone()
         return bytes(row[0]) if row else None
 
+    @property
+    def repeats(self) -> bytes:
+        """The latest of those that `add` was given, joined."""
+        if not self._database.execute("SELECT 1 FROM sqlite_master WHERE name = 'repeats'").fetchone():
+            return b""
+        return b"".join(counts for (counts,) in self._database.execute("SELECT counts FROM repeats ORDER BY until"))
+
+    @property
+    def trouble(self) -> str | None:
+        lost = f", and it has dropped {counted(self.dropped, 'line')}" if self.dropped else ""
+        return f"the disk of its spool is full{lost}" if self.is_full else None
+
     def recall(self, name: str) -> bytes | None:
         row = self._database.execute("SELECT value FROM remembered WHERE name = ?", [name]).fetchone()
         return bytes(row[0]) if row else None
 
     def remember(self, name: str, value: bytes) -> None:
         """For what a source would like to know after a restart, and need not be in step with its lines."""
-        with self._database:
+        with _unless_full(), self._database:
             self._database.execute("REPLACE INTO remembered VALUES (?, ?)", [name, value])
 
-    def add(self, chunks: Sequence[Chunk], checkpoint: bytes | None = None) -> None:
-        rows = [(each.source, msgspec.msgpack.encode(list(each.lines)), each.body) for each in chunks if each.body]
-        with self._database:
-            self._database.executemany("INSERT INTO waiting (source, lines, body) VALUES (?, ?, ?)", rows)
-            if checkpoint is not None:
-                self._database.execute("REPLACE INTO checkpoint VALUES (0, ?)", [checkpoint])
-        self.waiting_bytes += sum(len(each.body) for each in chunks)
-        self.filled.set()
+    def add(self, chunks: Sequence[Chunk], checkpoint: bytes | None = None, repeats: bytes = b"") -> None:
+        """Chunks get rising numbers, and none is used twice in one run. `repeats` is an appendix to the checkpoint."""
+        for chunk in (each for each in chunks if each.body):
+            if self.is_full and self.held_bytes >= MOST_HELD_BYTES:
+                if not self.dropped:
+                    note(f"warning: the disk of {self._folder} is still full, so new lines are lost")
+                self.dropped += len(chunk.lines)
+                continue
+            self.last_number += 1
+            self._held[self.last_number] = chunk
+            self.held_bytes += len(chunk.body)
+            self.waiting_bytes += len(chunk.body)
+        self._checkpoint = checkpoint or self._checkpoint
+        self._repeats += repeats
+        del self._repeats[:-MOST_REPEATS_BYTES]
+        self.catch_up()
+        self.filled.fire()
 
-    def oldest(self, size_bytes: int) -> dict[int, Chunk]:
-        """Chunks by their numbers, until they reach this size."""
-        chunks = {}
-        with contextlib.closing(self._database.execute("SELECT * FROM waiting ORDER BY number")) as rows:
-            for number, source, lines, body in rows:
-                chunks[number] = Chunk(source, body, msgspec.msgpack.decode(lines))
-                if (size_bytes := size_bytes - len(body)) <= 0:
-                    break
-        return chunks
+    def oldest_first(self, after: int = 0) -> Iterator[Numbered]:
+        held = [each for each in self._held.items() if each[0] > after]
+        return chain(self._select("SELECT * FROM waiting WHERE number > ? ORDER BY number", after), held)
+
+    def newest_first(self) -> Iterator[Numbered]:
+        return chain(list(self._held.items())[::-1], self._select("SELECT * FROM waiting ORDER BY number DESC"))
 
     def remove(self, chunks: dict[int, Chunk]) -> None:
-        with self._database:
-            self._database.executemany("DELETE FROM waiting WHERE number = ?", [[number] for number in chunks])
-        self.waiting_bytes -= sum(len(each.body) for each in chunks.values())
+        for number, chunk in chunks.items():
+            self.waiting_bytes -= len(chunk.body)
+            if self._held.pop(number, None):
+                self.held_bytes -= len(chunk.body)
+            else:
+                self._delivered.add(number)
+        self._try_at = -math.inf
+        self.catch_up()
 
     def keep_rejected(self, source: str, lines: Sequence[tuple[RejectedLine, bytes]]) -> None:
-        with self._rejected_file.open("ab") as file:
-            file.writelines(line + b"\n" for _, line in lines)
-            file.flush()
-            os.fsync(file.fileno())
+        self._unkept += b"".join(line + b"\n" for _, line in lines)
+        self.catch_up()
         self.rejected += len(lines)
         for each, _ in lines:
             note(f"{source}:{each.line}: {each.reason}")
-        note(f"{counted(len(lines), 'rejected line')} kept in {self._rejected_file}")
+        later = " once its disk has room" if self._unkept else ""
+        note(f"{counted(len(lines), 'rejected line')} kept in {self._rejected_file}{later}")
+
+    def catch_up(self) -> None:
+        """Brings the disk up to date, as far as it has room."""
+        if time.monotonic() < self._try_at:
+            return
+        was_full, self.is_full = self.is_full, True
+        with _unless_full():
+            self._write_rejected()
+            self._delete(list(self._delivered))
+        with _unless_full():
+            if self._delivered or self._unkept:
+                self._reserve.unlink(missing_ok=True)
+                for number in sorted(self._delivered):
+                    self._delete([number])
+                self._write_rejected()
+            self._write_held()
+            self.is_full = False
+        if self.is_full:
+            self._try_at = time.monotonic() + TRY_FULL_DISK_S
+            if not was_full:
+                note(f"warning: the disk of {self._folder} is full; lines wait in memory, and are still sent")
+        elif was_full:
+            note(f"the disk of {self._folder} has room again")
+
+    def _select(self, query: str, *values: int) -> Iterator[Numbered]:
+        with contextlib.closing(self._database.execute(query, values)) as rows:
+            for number, source, lines, body in rows:
+                if number not in self._delivered:
+                    yield number, Chunk(source, body, msgspec.msgpack.decode(lines))
+
+    def _delete(self, numbers: list[int]) -> None:
+        if numbers:
+            with self._database:
+                self._database.executemany("DELETE FROM waiting WHERE number = ?", [[number] for number in numbers])
+            self._delivered.difference_update(numbers)
+
+    def _write_rejected(self) -> None:
+        if self._unkept:
+            with self._rejected_file.open("ab", buffering=0) as file:
+                while self._unkept:
+                    del self._unkept[: file.write(self._unkept)]
+                os.fsync(file.fileno())
+
+    def _write_held(self) -> None:
+        """The reserve comes first, so that lines never take the room that is needed to delete them."""
+        with self._reserve.open("ab", buffering=0) as file:
+            while (lacking := RESERVE_BYTES - file.tell()) > 0:
+                file.write(os.urandom(lacking))  # zeros may take no room
+        rows = (
+            (number, each.source.encode(errors="replace").decode(), msgspec.msgpack.encode(list(each.lines)), each.body)
+            for number, each in self._held.items()
+        )
+        with self._database:
+            if self._held:
+                self._database.executemany("INSERT INTO waiting VALUES (?, ?, ?, ?)", rows)
+            if self._checkpoint:
+                self._database.execute("REPLACE INTO checkpoint VALUES (0, ?)", [self._checkpoint])
+            if self._repeats:
+                self._database.execute(_REPEATS)
+                until = len(self._repeats) + (
+                    self._database.execute("SELECT max(until) FROM repeats").fetchone()[0] or 0
+                )
+                self._database.execute("INSERT INTO repeats VALUES (?, ?)", [until, self._repeats])
+                self._database.execute("DELETE FROM repeats WHERE until < ?", [until - MOST_REPEATS_BYTES])
+        self._held, self.held_bytes, self._checkpoint, self._repeats = {}, 0, None, bytearray()
+
+
+@contextlib.contextmanager
+def _unless_full() -> Iterator[None]:
+    """Ends the block quietly if the disk, or a quota, has no room. SQLite calls some of those a failure to write."""
+    try:
+        yield
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode & 0xFF not in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN):
+            raise
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            raise

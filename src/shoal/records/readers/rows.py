@@ -2,7 +2,6 @@
 
 import pickle
 import tempfile
-from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from decimal import Decimal
 from typing import IO, Any
@@ -17,13 +16,13 @@ from shoal.records.readers.layout import DayOrder, Layout, Places, plain
 from shoal.records.readers.overlaps import FileOverlaps, made_id
 from shoal.records.readers.paths import room_in
 from shoal.records.readers.remarks import Remarks
+from shoal.records.readers.repeats import Repeats
 from shoal.records.receipt import RejectedLine
 from shoal.records.times import epoch_seconds
 
 Fields = dict[str, Any]
 Row = tuple[int, Fields | RejectedLine | bytes]  # its number in the file; bytes are a line that needs no change
 
-REPEATS_WITHIN = 500_000  # rows; equal rows have equal times, so in an export they lie close together
 PADDING = " \t\n\v\f\r\u00a0"  # around a name, an id or a room, in any format; the parser looks for the same
 _NAMES = ("id", "user", "same_as", "room", "relay", "nick")
 
@@ -35,7 +34,13 @@ class Converter:
     """
 
     def __init__(
-        self, source: str, layout: Layout, size_bytes: int, remarks: Remarks, overlaps: FileOverlaps | None = None
+        self,
+        source: str,
+        layout: Layout,
+        size_bytes: int,
+        remarks: Remarks,
+        overlaps: FileOverlaps | None = None,
+        repeats: Repeats | None = None,
     ) -> None:
         self.source, self.layout, self.remarks, self._overlaps = source, layout, remarks, overlaps
         self.has_ids = self.has_rooms = False
@@ -43,7 +48,7 @@ class Converter:
         self.size_bytes = size_bytes
         self._orders: set[DayOrder] = set()
         self._undecided: IO[bytes] | None = None
-        self._seen, self._seen_before = Counter[int](), Counter[int]()
+        self._repeats = repeats or Repeats()
         self._told = False
 
     def tell(self, places: Places) -> None:
@@ -125,11 +130,7 @@ class Converter:
         """It is the same in any export that holds the row, and from any relay. A repeat of the row gets its own."""
         ts = epoch_seconds(str(fields.get("ts")))
         digest = xxhash.xxh3_64_intdigest(_encode([ts, *(str(fields.get(name)) for name in ("room", "user", "text"))]))
-        key = hash((digest, str(fields.get("relay"))))
-        if len(self._seen) >= REPEATS_WITHIN:
-            self._seen_before, self._seen = self._seen, Counter()
-        self._seen[key] = count = (self._seen[key] or self._seen_before[key]) + 1
-        fields["id"] = made_id(digest, count)
+        fields["id"] = made_id(digest, self._repeats.count(digest, str(fields.get("relay"))))
         line = _encode(fields) + b"\n"
         if self._overlaps and not fields.get("room") and not fields.get("relay"):
             self._overlaps.note(self.source, number, digest, ts, str(fields["text"]), line)

@@ -38,7 +38,7 @@ class IrcServer:
 
 
 class Listener:
-    """Its checkpoint holds the addresses that have had clones. `trouble` says why it cannot hear, if it cannot.
+    """Its checkpoint holds the addresses that clones have spoken from. `trouble` says why it cannot hear, if it cannot.
 
     It also keeps its rooms in the spool, because a server may refuse to list them to a client that has just connected.
     """
@@ -81,7 +81,7 @@ class Listener:
             await asyncio.sleep(LOOK_EVERY_S)
             if not session.welcomed:
                 continue
-            troubles = session.troubles
+            troubles = [*session.troubles, *filter(None, [self._spool.trouble])]
             if earlier or not troubles:
                 self._tell(readable(", and ".join(troubles)) or None)
             earlier = troubles

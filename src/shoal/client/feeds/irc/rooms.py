@@ -33,6 +33,7 @@ class JoinedRooms:
     ) -> None:
         self._named, self._fold, self._other_listeners = named, fold, other_listeners
         self._waiting = list(named or remembered)
+        self._owed = set(self._waiting)  # it has been in these, and asks until it is back, since no list may show them
         self._asked_at: dict[str, float] = {}
         self._refusals: dict[str, str] = {}
         self._leave_at: dict[str, float] = {}  # each deserted room
@@ -60,7 +61,7 @@ class JoinedRooms:
 
     def worth_remembering(self) -> list[str]:
         """With those that it has yet to ask for, so that a short connection forgets none."""
-        return sorted({*self.joined.values(), *self._waiting})
+        return sorted({*self.joined.values(), *self._waiting, *self._owed})
 
     def found(self, room: str) -> None:
         if not self._named:
@@ -97,7 +98,8 @@ class JoinedRooms:
             return
         self._shut_out &= self._listing
         self._permanent &= self._listing
-        self._refusals = {room: reason for room, reason in self._refusals.items() if room in self._listing}
+        wanted = self._listing | set(map(self._fold, self._owed))
+        self._refusals = {room: reason for room, reason in self._refusals.items() if room in wanted}
         self._end_list(None)
 
     def list_refused(self, reason: str) -> None:
@@ -110,6 +112,7 @@ class JoinedRooms:
     def entered(self, room: str) -> None:
         self.joined[folded := self._fold(room)] = room
         self._refusals.pop(folded, None)
+        self._owed.discard(room)
         self._shut_out.discard(folded)
 
     def in_use(self, room: str) -> None:
@@ -121,8 +124,15 @@ class JoinedRooms:
             self._leave_at[folded] = 0.0
 
     def removed(self, room: str) -> None:
-        if self._fold(room) in self.joined:  # or else it has left by itself
+        if (folded := self._fold(room)) in self.joined:  # or else it has left by itself
+            self._owed.add(self.joined[folded])
+            self._asked_at[folded] = time.monotonic()
             self.refused(room, "the listener was removed from it")
+
+    def error_about(self, name: str, reason: str) -> None:
+        """Servers have many numerics for a refusal. Any error about a room that has been asked for is one."""
+        if (folded := self._fold(name)) in self._asked_at and folded not in self.joined:
+            self.refused(name, reason)
 
     def refused(self, room: str, reason: str) -> None:
         self.joined.pop(folded := self._fold(room), None)
@@ -136,11 +146,15 @@ class JoinedRooms:
         """Deserted rooms make way at once, and this one is asked for again when it is next listed."""
         self._full_at = time.monotonic()
         self._shut_out.add(self._fold(room))
+        self._owed.discard(room)
 
     def next_request(self) -> Line | None:
         now = time.monotonic()
         self._asked_at = {room: at for room, at in self._asked_at.items() if now - at < REJOIN_S}
         self._left = {room: left for room, left in self._left.items() if now - left[0] < REJOIN_S}
+        if not self._waiting:
+            self._owed = {room for room in self._owed if self._fold(room) not in self.joined}
+            self._waiting += self._owed
         if request := self._part(now) or self._join(now):
             return request
         self._waiting += self._named

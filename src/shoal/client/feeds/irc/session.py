@@ -31,7 +31,7 @@ _CASEMAPS = {
 _NETSPLIT = re.compile(r"\S+\.\S+ \S+\.\S+")
 _RANKS = "~&@%+!"
 _NICK_REFUSED = ("432", "433", "436", "437")
-_JOIN_REFUSED = ("403", "470", "471", "473", "474", "475", "476", "477", "479", "489", "520", "926")
+_ERROR = re.compile(r"[459][0-9][0-9]")
 _COMMAND_REFUSED = ("263", "416", "421")  # each names the command
 _SASL_REFUSED = ("902", "904", "905")
 _SASL_PIECE = 400
@@ -100,7 +100,6 @@ class Session:
             "903": lambda *_: self.replies.append(build("CAP", ["END"])),
             **dict.fromkeys(_SASL_REFUSED, self._refused_login),
             **dict.fromkeys(_NICK_REFUSED, self._another_nick),
-            **dict.fromkeys(_JOIN_REFUSED, lambda line, _: self.rooms.refused(line.params[1], line.params[-1])),
         }
 
     @property
@@ -112,7 +111,8 @@ class Session:
     def hear(self, line: Line) -> None:
         """Raises CommandError for a server that cannot be used, and ConnectionError when it hangs up."""
         tags = line.tags or {}
-        if (handler := self._handlers.get(line.command)) and tags.get("batch") not in self._replayed:
+        handler = self._handlers.get(line.command) or (self._error if _ERROR.fullmatch(line.command) else None)
+        if handler and tags.get("batch") not in self._replayed:
             handler(line, epoch_seconds(tags["time"]) if "time" in tags else round(time.time(), 3))
 
     def _fold(self, name: str) -> str:
@@ -143,7 +143,8 @@ class Session:
         # A linked server or a service may give no id, though this server does.
         said = f"{int(ts)} {line.source} {room} {text}".encode(errors="surrogateescape")
         id_ = tags.get("msgid") or xxhash.xxh3_64_hexdigest(said)
-        account = tags.get("account")
+        is_untold = "account-tag" not in self._capabilities.enabled
+        account = self.speakers.account(self._fold(line.hostmask.nickname), tags.get("account"), is_untold)
         user = f"account:{account}" if account else self.speakers.key(*self._who(line.hostmask), ts, id_)
         self.rooms.in_use(room)
         self.records.append(
@@ -185,7 +186,7 @@ class Session:
 
     def _quit(self, line: Line, ts: float) -> None:
         split = bool(line.params and _NETSPLIT.fullmatch(line.params[0]))
-        self.speakers.quit(self._fold(line.hostmask.nickname), ts, for_good=not split)
+        self.speakers.quit(self._fold(line.hostmask.nickname), ts, "split" if split else "quit")
 
     def _rename(self, line: Line, ts: float) -> None:
         if self._is_me(line.hostmask.nickname):
@@ -219,8 +220,14 @@ class Session:
         for start in range(0, len(secret) + 1, _SASL_PIECE):
             self.replies.append(build("AUTHENTICATE", [secret[start : start + _SASL_PIECE] or "+"]))
 
-    def _another_nick(self, *_: object) -> None:
-        if not self.welcomed:
+    def _error(self, line: Line, _: float) -> None:
+        if line.params[1:]:
+            self.rooms.error_about(line.params[1], line.params[-1])
+
+    def _another_nick(self, line: Line, ts: float) -> None:
+        if self.welcomed:  # 437 is also for a room that is closed for a while
+            self._error(line, ts)
+        else:
             self._nick = f"{self._login.nick[: SAFE_NICK_LENGTH - 4]}{random.randrange(10_000):04}"
             self.replies.append(build("NICK", [self._nick]))
 

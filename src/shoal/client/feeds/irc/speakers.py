@@ -1,21 +1,26 @@
-"""A key for each speaker who has no account, which outlasts renames and means the same person to every listener.
+"""Who is behind each message from somebody who has no account.
 
-IRC shows clients no id for a connection. So the key is the address, `ident@host`, which any listener can read off the
-message itself. Only clones, connections that share an address, need more. A clone's key is the mask,
-`nick!ident@host`, that it first spoke under. A listener that came later knows it by a later mask, so each mask that it
-wears is sent as an alias of its key.
+Listeners have seen different things, and must still agree. So a message goes under its mask, `nick!ident@host`, which
+any listener reads off the message itself. All its copies then have one name, and count once whatever else is believed.
+
+What a listener has seen goes into aliases, which give the mask to a person. IRC shows clients no id for a connection,
+so the person is the address, `ident@host`. Only a clone, a connection that shares its address, needs more. Its person
+is the mask that it first spoke under.
 """
 
-from collections import Counter
+import math
+from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import Literal
 
-SLACK_S = 2.0  # an alias starts this early, since each server stamps a line by its own clock
-RENEW_S = 3600.0  # well within --retain, after which an alias lapses
-SPLIT_S = 3600.0  # a clone that left in a netsplit may speak on the other side for this long
+SLACK_S = 0.5  # an alias starts this early, since each server stamps a line by its own clock; more would make it late
+RENEW_S = 900.0  # well within --retain, after which an alias lapses
+SPLIT_S = 3600.0  # a clone that went out of sight may speak elsewhere for this long
 REMEMBER_S = 86_400.0
 LISTENER_IDENT = "shoal"
 
 Record = dict[str, str | float]
+Leaving = Literal["quit", "part", "split"]
 
 
 def is_listener(address: str) -> bool:
@@ -24,16 +29,24 @@ def is_listener(address: str) -> bool:
 
 
 @dataclass(eq=False)
+class Person:
+    """`key` is what their aliases point to, and `mask` the last that they wore."""
+
+    key: str
+    mask: str = ""
+    seen_at: float = 0.0
+    announced: dict[str, float] = field(default_factory=dict)
+
+
+@dataclass(eq=False)
 class Speaker:
-    """One connection. `since` is when it was first seen under this nick."""
+    """One connection. It has a `person` from its first message on."""
 
     nick: str
     address: str
-    since: float
     rooms: set[str] = field(default_factory=set)
-    key: str | None = None
-    spoke_at: float = 0.0
-    announced: dict[str, float] = field(default_factory=dict)
+    person: Person | None = None
+    account: str | None = None
 
     @property
     def mask(self) -> str:
@@ -43,15 +56,15 @@ class Speaker:
 class Speakers:
     """Nicks, addresses and rooms are given folded. Aliases are appended to `records`.
 
-    `shared` has the last time at which each address had clones, and outlasts a connection to the server.
+    `shared` has the last time at which a clone spoke from each address, and outlasts a connection to the server.
     """
 
     def __init__(self, shared: dict[str, float], records: list[Record]) -> None:
         self._shared, self._records = shared, records
         self._by_nick: dict[str, Speaker] = {}
-        self._at_address = Counter[str]()
-        self._holders: dict[str, Speaker] = {}  # who each key, or alias of a key, stands for
-        self._split_at: dict[str, float] = {}
+        self._at_address = defaultdict[str, set[Speaker]](set)
+        self._holders: dict[str, Person] = {}  # who each key, or alias of a key, stands for
+        self._left_at: dict[tuple[str, Leaving], float] = {}  # for each address that others stayed at, or may have
         self._listeners: set[Speaker] = set()
 
     def listeners_in(self, room: str) -> int:
@@ -60,96 +73,114 @@ class Speakers:
     def join(self, nick: str, address: str, room: str, ts: float) -> None:
         speaker = self._by_nick.get(nick)
         if speaker is None or speaker.address != address:
-            self.quit(nick, ts, for_good=False)
-            speaker = self._by_nick[nick] = Speaker(nick, address, ts)
+            self.quit(nick, ts, "part")
+            speaker = self._by_nick[nick] = Speaker(nick, address)
             if is_listener(address):
                 self._listeners.add(speaker)
-            self._at_address[address] += 1
-            if self._at_address[address] > 1:
-                self._shared[address] = ts
+            self._at_address[address].add(speaker)
         speaker.rooms.add(room)
 
     def part(self, nick: str, room: str, ts: float) -> None:
         if speaker := self._by_nick.get(nick):
             speaker.rooms.discard(room)
             if not speaker.rooms:
-                self.quit(nick, ts, for_good=False)
+                self.quit(nick, ts, "part")
 
     def lose_room(self, room: str, ts: float) -> None:
         for nick in list(self._by_nick):
             self.part(nick, room, ts)
 
-    def quit(self, nick: str, ts: float, for_good: bool) -> None:
-        """Unless it is `for_good`, the connection is only out of sight, and its mask still stands for it."""
-        if (speaker := self._by_nick.get(nick)) is None:
+    def quit(self, nick: str, ts: float, how: Leaving) -> None:
+        """Unless it has quit, the connection is only out of sight."""
+        if (speaker := self._by_nick.pop(nick, None)) is None:
             return
-        if speaker.address in self._shared:
-            if speaker.key:
-                self._announce(speaker, speaker.mask, ts)
-            if not for_good:
-                self._split_at[speaker.address] = ts
-                if self._holders.get(speaker.mask) is speaker:
-                    del self._holders[speaker.mask]
-        del self._by_nick[nick]
         self._listeners.discard(speaker)
-        self._at_address[speaker.address] -= 1
-        if not self._at_address[speaker.address]:
+        (others := self._at_address[speaker.address]).discard(speaker)
+        if others or speaker.address in self._shared:
+            self._left_at[speaker.address, how] = ts
+        if not others:
             del self._at_address[speaker.address]
 
     def rename(self, old: str, new: str, ts: float) -> None:
         if old == new or old not in self._by_nick:
             return
-        self.quit(new, ts, for_good=False)
+        self.quit(new, ts, "part")
         speaker = self._by_nick[new] = self._by_nick.pop(old)
-        speaker.nick, speaker.since = new, ts
-        if speaker.key and speaker.address in self._shared:
-            self._announce(speaker, speaker.mask, ts)
+        speaker.nick = new
+        if speaker.person:
+            self._wear(speaker.person, speaker.mask, ts)
 
     def readdress(self, nick: str, address: str, ts: float) -> None:
         for room in list(self._by_nick[nick].rooms) if nick in self._by_nick else []:
             self.join(nick, address, room, ts)
 
+    def account(self, nick: str, tagged: str | None, is_untold: bool) -> str | None:
+        """While the server tells no accounts, a connection keeps the one that it last spoke under."""
+        if (speaker := self._by_nick.get(nick)) is None:
+            return tagged
+        speaker.account = tagged or (speaker.account if is_untold else None)
+        return speaker.account
+
     def key(self, nick: str, address: str, ts: float, message_id: str) -> str:
+        """The message's `user`."""
         speaker = self._by_nick.get(nick)
         if speaker is None or speaker.address != address:  # it speaks from outside the room
-            return f"{nick}!{address}" if address in self._shared else address
-        if address not in self._shared:
-            speaker.key = speaker.key or address
-        else:
-            if speaker.key is None:
-                speaker.key = f"{speaker.mask}/{message_id}" if speaker.mask in self._holders else speaker.mask
-                self._holders[speaker.key] = speaker
-            alone = self._at_address[address] == 1 and ts - self._split_at.get(address, 0.0) > SPLIT_S
-            for name in [speaker.mask, *speaker.announced, *[address] * alone]:
-                self._announce(speaker, name, ts)
-        speaker.spoke_at = ts
-        return speaker.key
+            speaker = Speaker(nick, address)
+        present = self._at_address.get(address, set())
+        has_company = len(present) > (speaker in present)
+        person = speaker.person = speaker.person or self._person_of(speaker, has_company, ts, message_id)
+        self._wear(person, speaker.mask, ts)
+        if person.key != address:
+            self._shared[address] = ts
+            if not has_company and ts - self._last_left(address, "split") > SPLIT_S:
+                # A listener that has seen no other connection here gives the mask to the address. This comes before.
+                alone_since = max(self._last_left(address, "quit", "part"), ts - RENEW_S)
+                self._announce(person, address, ts, alone_since - 3 * SLACK_S)
+        return speaker.mask
 
     def forget_stale(self, now: float) -> None:
-        self._shared.update((address, now) for address in self._at_address if address in self._shared)
-        for times in (self._shared, self._split_at):
-            for address in [address for address, ts in times.items() if ts < now - REMEMBER_S]:
-                del times[address]
+        for address in [address for address, ts in self._shared.items() if ts < now - REMEMBER_S]:
+            del self._shared[address]
+        self._left_at = {left: ts for left, ts in self._left_at.items() if ts > now - SPLIT_S}
+        present = {each.person for each in self._by_nick.values()}
         self._holders = {
-            name: speaker
-            for name, speaker in self._holders.items()
-            if speaker.spoke_at > now - REMEMBER_S or self._by_nick.get(speaker.nick) is speaker
+            name: person
+            for name, person in self._holders.items()
+            if person.seen_at > now - REMEMBER_S or person in present
         }
 
-    def _announce(self, speaker: Speaker, name: str, ts: float) -> None:
-        """Makes `name`, which another listener may use as this speaker's key, stand for the same person."""
-        assert speaker.key
+    def _last_left(self, address: str, *ways: Leaving) -> float:
+        return max(self._left_at.get((address, how), -math.inf) for how in ways)
+
+    def _person_of(self, speaker: Speaker, has_company: bool, ts: float, message_id: str) -> Person:
+        """One who comes back under their last mask is who they were. One who is alone is whoever has the address."""
+        address, mask = speaker.address, speaker.mask
+        known = self._holders.get(mask)
+        if known and known.mask == mask and all(each.person is not known for each in self._at_address.get(address, ())):
+            return known
+        if not has_company:
+            if address not in self._shared:
+                return self._holders.setdefault(address, Person(address))
+            if address in self._holders and ts - self._last_left(address, "part", "split") > SPLIT_S:
+                return self._holders[address]
+        key = f"{mask}/{message_id}" if known else mask
+        return self._holders.setdefault(key, Person(key))
+
+    def _wear(self, person: Person, mask: str, ts: float) -> None:
+        self._announce(person, mask, ts, ts - SLACK_S if mask not in person.announced else ts)
+        person.mask, person.seen_at = mask, ts
+
+    def _announce(self, person: Person, name: str, ts: float, start: float) -> None:
+        """Makes `name` stand for the person. Times are rounded, so that listeners send equal aliases, which merge."""
         earlier = self._holders.get(name)
-        if name == speaker.key or (earlier is speaker and ts - speaker.announced.get(name, 0.0) < RENEW_S):
+        if name == person.key or (earlier is person and ts // RENEW_S == person.announced.get(name, 0.0) // RENEW_S):
             return
-        start = ts - SLACK_S
-        if earlier is None and name == speaker.mask:
-            start = max(speaker.since, ts - RENEW_S) - SLACK_S
-        elif earlier and earlier is not speaker:
-            start = max(start, (earlier.spoke_at + ts) / 2)
+        start = start // SLACK_S * SLACK_S
+        if earlier and earlier is not person:
+            start = max(start, earlier.seen_at + min(ts - earlier.seen_at, SLACK_S) / 2)
             earlier.announced.pop(name, None)
-            if earlier.key == name and self._by_nick.get(earlier.nick) is earlier:
+            if earlier.key == name:
                 earlier.key = f"{name}/{start:.3f}"
-                self._records.append({"user": earlier.key, "ts": start - SLACK_S, "same_as": name})
-        self._holders[name], speaker.announced[name] = speaker, ts
-        self._records.append({"user": name, "ts": start, "same_as": speaker.key})
+                self._records.append({"user": earlier.key, "ts": (earlier.seen_at + start) / 2, "same_as": name})
+        self._holders[name], person.announced[name] = person, ts
+        self._records.append({"user": name, "ts": start, "same_as": person.key})

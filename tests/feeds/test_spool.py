@@ -1,0 +1,65 @@
+"""A spool on a disk that fills. Each test has a small disk of its own, in a mount namespace."""
+
+import contextlib
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from shoal.client.feeds.spool import Spool, up_to
+from shoal.records.readers.chunk import Chunk
+from shoal.records.receipt import RejectedLine
+
+CHUNKS = [Chunk("log", bytes([65 + number]) * (1 << 20), [number]) for number in range(14)]
+
+
+def drained(spool):
+    bodies = []
+    while chunks := up_to(8 << 20, spool.oldest_first()):
+        bodies += [each.body for each in chunks.values()]
+        spool.remove(chunks)
+    return bodies
+
+
+def fill(disk):
+    with contextlib.suppress(OSError), (disk / "other").open("wb", buffering=0) as other:
+        while other.write(bytes(4096)):
+            pass
+
+
+def filled_by_its_own_lines(disk):
+    with Spool.open(disk / "spool") as spool:
+        for number, chunk in enumerate(CHUNKS):
+            spool.add([chunk], b"%d" % number)
+        assert spool.trouble and int(spool.checkpoint) < len(CHUNKS) - 1
+        assert drained(spool) == [each.body for each in CHUNKS]
+        assert not spool.trouble and int(spool.checkpoint) == len(CHUNKS) - 1
+
+
+def filled_by_others_and_restarted(disk):
+    with Spool.open(disk / "spool") as spool:
+        spool.add(CHUNKS[:3], b"3")
+    (disk / "spool" / "reserve").unlink(missing_ok=True)
+    fill(disk)
+    with Spool.open(disk / "spool") as spool:
+        spool.add(CHUNKS[3:4], b"4")
+        spool.keep_rejected("log", [(RejectedLine(1, "bad"), b"oops")])
+        assert drained(spool) == [each.body for each in CHUNKS[:4]]
+        (disk / "other").unlink()
+        spool.remove({})
+    with Spool.open(disk / "spool") as spool:
+        assert (drained(spool), spool.checkpoint) == ([], b"4")
+    assert (disk / "spool" / "rejected.jsonl").read_bytes() == b"oops\n"
+
+
+@pytest.mark.parametrize("scene", [filled_by_its_own_lines, filled_by_others_and_restarted])
+def test_a_full_spool_drains(tmp_path, scene):
+    apart = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=12m tmpfs "$0" && exec "$@"', tmp_path]
+    if sys.platform != "linux" or subprocess.run([*apart, "true"], check=False).returncode:
+        pytest.skip("it needs the right to mount a tmpfs")
+    subprocess.run([*apart, sys.executable, __file__, scene.__name__, tmp_path], check=True)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](Path(sys.argv[2]))
