@@ -13,16 +13,18 @@ PAGE_BATCHES = 6
 class Platter:
     """What survives a power cut. A damaged batch is None."""
 
-    def __init__(self, batches=(), objects=()):
+    def __init__(self, batches=(), objects=(), life=0):
+        self.life = life
         self.batches = {window: list(some) for window, some in dict(batches).items()}
         self.objects = dict(objects)  # digest: (copy, blob)
 
     def snapshot(self):
-        return Platter(self.batches, self.objects)
+        return Platter(self.batches, self.objects, self.life)
 
     def rot(self, random):
         if random.random() < 0.3:
             self.batches.clear()  # the file is too damaged to open, and is set aside
+            self.life = 0
         for some in self.batches.values():
             some[:] = [None if random.random() < 0.5 else batch for batch in some]
         for digest, (copy, blob) in self.objects.items():
@@ -76,6 +78,21 @@ class Disk:
 
     def windows(self):
         return sorted(self._platter.batches)
+
+    def damaged(self):
+        return set()
+
+    async def life(self):
+        return await self._request(lambda: self._platter.life)
+
+    async def set_life(self, number):
+        await self._request(lambda: setattr(self._platter, "life", number))
+
+    async def look_again(self):
+        pass
+
+    def unreadable(self):
+        return set()
 
     async def put(self, copy, blob):
         def write():

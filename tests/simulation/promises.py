@@ -130,6 +130,8 @@ class Promises:
             "head": (Head, self._head_written),
         }
         kind, *numbers = key.split("/")
+        if kind == "life":
+            return
         if value is None:
             page = self.history.page
             oldest_roster = min([page.roster, *(span.roster for span in page.opened)])

@@ -220,13 +220,46 @@ async def test_a_put_that_crosses_a_removal_leaves_the_listing_true(tmp_path, re
     assert not store.copies() and not list((tmp_path / "objects").iterdir())
 
 
-async def test_an_object_whose_file_is_gone_is_unknown_and_then_not_held(tmp_path, restart):
+async def test_an_object_whose_file_is_gone_is_unknown_until_it_is_written_again(tmp_path, restart):
     store = restart()
     await store.put(COPY, b"sealed")
     next((tmp_path / "objects").iterdir()).unlink()
     with pytest.raises(RetryLater):
         await store.get(COPY.digest)
-    assert not store.copies()
+    assert store.unreadable() == {COPY.digest}
+    await store.put(COPY, b"sealed")
+    assert not store.unreadable()
+
+
+async def test_a_folder_that_is_away_for_a_while_loses_no_object_and_keeps_no_removed_one(tmp_path, restart):
+    store, other = restart(), COPY._replace(digest="0def")
+    await asyncio.gather(store.put(COPY, b"kept"), store.put(other, b"erased"))
+    (tmp_path / "objects").rename(tmp_path / "away")
+    for failing in (store.get(COPY.digest), store.remove(other.digest)):
+        with pytest.raises(RetryLater):
+            await failing
+    (tmp_path / "away").rename(tmp_path / "objects")
+    assert await store.get(COPY.digest) == b"kept"
+    await store.remove(other.digest)
+    assert (store.copies(), store.unreadable()) == ({COPY.digest: COPY}, set())
+    assert len(list((tmp_path / "objects").iterdir())) == 1
+
+
+async def test_a_folder_that_is_mounted_after_the_start_is_found(tmp_path, restart):
+    await restart().put(COPY, b"kept")
+    (tmp_path / "objects").rename(tmp_path / "away")
+    store = restart()
+    (tmp_path / "away").replace(tmp_path / "objects")
+    await store.look_again()
+    assert await store.get(COPY.digest) == b"kept"
+
+
+async def test_the_count_of_lives_goes_with_the_batches(tmp_path, restart):
+    await restart().set_life(7)
+    assert await restart().life() == 7
+    restart().close()
+    (tmp_path / "appends-1.db").write_bytes(b"rubbish" * 9999)
+    assert await restart().life() == 0
 
 
 async def test_an_object_is_named_only_by_its_kind_place_and_digest(restart):

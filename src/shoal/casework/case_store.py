@@ -137,14 +137,23 @@ class CaseCatalog:
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger, self._known = ledger, dict[int, CasePointer]()
-        self._lanes, self._read_at = set[int](), -math.inf
+        self._lanes, self._read_at, self._read_through = set[int](), -math.inf, 0
+
+    async def last_number(self) -> int:
+        return int(last.value) if (last := await self._ledger.get(COUNTER)) else 0
+
+    def expect(self, last_number: int) -> None:
+        """The next entries will have every case that is kept by now, if none has a higher number."""
+        if last_number > self._read_through or any(each.case and not each.holders for each in self._known.values()):
+            self._read_at = -math.inf
 
     async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
         now = asyncio.get_running_loop().time()
         if afresh or now - self._read_at > REREAD_S or not self._lanes.issuperset(lanes):
-            found = await together(map(self._of_lane, lanes)) if await self._ledger.get(COUNTER) else []
+            last_number = await self.last_number()
+            found = await together(map(self._of_lane, lanes)) if last_number else []
             self._known = {each.number: each for some in found for each in some}
-            self._lanes, self._read_at = set(lanes), now
+            self._lanes, self._read_at, self._read_through = set(lanes), now, last_number
         return [each for _, each in sorted(self._known.items(), reverse=True) if each.holders and each.lane in lanes]
 
     async def scan(self, lane: int) -> Sequence[Stored]:

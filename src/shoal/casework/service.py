@@ -45,7 +45,8 @@ class Casework:
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
         self.keeping = Keeping(self.decisions, self.history, refresher.archive, store, self._case_of, self.query)
-        keeper.repair.catalogs.append(CaseCatalog(keeper.ledger))
+        self.catalog = CaseCatalog(keeper.ledger)
+        keeper.repair.catalogs.append(self.catalog)
         self._name, self._calendar = keeper.name, keeper.calendar
         self.handlers: Handlers = (
             excerpts.handlers | self._search.handlers | self.sightings.handlers | self.nicks.handlers

@@ -108,6 +108,9 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("windows_missing", f"{_count(missing, 'window', 'windows')} missing from published results")
     if short := sum(node.copies_short for node in nodes):
         yield Trouble("copies_short", f"{_count(short, 'copy', 'copies')} waiting for repair")
+    for doing in dict.fromkeys(node.catching_up for node in nodes if node.catching_up):
+        names = [node.name for node in nodes if node.catching_up == doing]
+        yield Trouble("copies_short", f"{_some(names)} {_is(len(names))} {doing}")
     if failing := sorted({id for node in nodes for id in node.failing_webhooks}):
         yield Trouble("webhooks_failing", f"{_count(len(failing), 'webhook', 'webhooks')} failing ({_some(failing)})")
 

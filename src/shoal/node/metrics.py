@@ -10,7 +10,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from shoal.node.listeners import deaf
 from shoal.node.parts import Parts
-from shoal.node.survey import missing_windows, own_status
+from shoal.node.status import NodeStatus
+from shoal.node.survey import Marks, missing_windows, own_lack, own_status
 from shoal.runtime.tasks import PASSING
 
 LEDGER_PATIENCE_S = 1.0
@@ -32,17 +33,19 @@ async def scrape(parts: Parts) -> bytes:
     with contextlib.suppress(TimeoutError, *PASSING):
         async with asyncio.timeout(LEDGER_PATIENCE_S):
             missing = await missing_windows(parts)
-    return generate_latest(_Figures(parts, missing, await parts.keeper.ledger.members()))
+    node = own_status(parts, await own_lack(parts, Marks()))
+    return generate_latest(_Figures(parts, node, missing, await parts.keeper.ledger.members()))
 
 
 @dataclass(frozen=True)
 class _Figures:
     parts: Parts
+    node: NodeStatus
     missing: int | None
     ledger_members: Mapping[str, bool]
 
     def collect(self) -> Iterator[Metric]:
-        keeper, node, head = self.parts.keeper, own_status(self.parts), self.parts.refresher.archive.head
+        keeper, node, head = self.parts.keeper, self.node, self.parts.refresher.archive.head
         age_s = keeper.liveness.now() - head.done if head.done else None
         for name, meaning, value in (
             ("refresh_lag_seconds", "From the newest range's end until it was readable here", self.parts.gauges.lag_s),
@@ -59,6 +62,7 @@ class _Figures:
             ("shedding", "1 while this node makes backlog wait, or sheds queries for want of CPU", int(node.shedding)),
             ("slow", "1 while this node is set aside as slow", int(bool(node.slow))),
             ("copies_short", "Objects that this node should hold and does not", node.copies_short),
+            ("catching_up", "1 until this node's disk counts as a copy again", int(bool(node.catching_up))),
             ("listeners_deaf", "Listeners that have told this node that they cannot hear", len(deaf([node.listeners]))),
             ("webhooks_failing", "Webhooks whose last call from this node failed", len(node.failing_webhooks)),
             ("ranges_failed", "Retained ranges whose newest version is a failure", len(head.failed)),

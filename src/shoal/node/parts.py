@@ -16,7 +16,8 @@ from shoal.node.self_check import SelfCheck
 from shoal.node.turns import Turns
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import RetryLater
-from shoal.windows.keeper import Keeper
+from shoal.runtime.tasks import Once
+from shoal.windows.keeper import Keeper, Lack
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,7 @@ class Parts:
     eraser: Eraser
     parsing: Turns = field(default_factory=Turns)
     listeners: Listeners = field(default_factory=Listeners)
+    comparisons: Once[object, Lack] = field(default_factory=Once)
 
 
 @dataclass

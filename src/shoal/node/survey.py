@@ -1,6 +1,7 @@
 """Gathers the cluster's status over the grid, from every node."""
 
 import asyncio
+import contextlib
 
 import msgspec
 
@@ -14,11 +15,21 @@ from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.lead import schedule
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 from shoal.runtime.network import Call, Handlers
-from shoal.runtime.tasks import together
+from shoal.runtime.tasks import PASSING, together
+from shoal.windows.keeper import Lack
 from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.settings import Window
 
 MOST_SLOTS = 24
+COMPARING_PATIENCE_S = 2.0
+
+
+class Marks(msgspec.Struct, frozen=True):
+    """How far the ledger had come when status was asked for. A node that was paused or cut off may know less."""
+
+    calendar: int = 0  # its revision
+    version: int = 0
+    case: int = 0
 
 
 class _Answer(msgspec.Struct, array_like=True):
@@ -33,9 +44,27 @@ class AskStatus(Call[list[_Answer]]):
     route: Route
     first_slot: int
     stop_slot: int
+    marks: Marks = Marks()
 
 
-def own_status(parts: Parts) -> NodeStatus:
+async def own_lack(parts: Parts, marks: Marks) -> Lack:
+    """A comparison that takes too long goes on, so that the next one has less to do."""
+
+    async def compare() -> Lack:
+        keeper, archive = parts.keeper, parts.refresher.archive
+        await keeper.calendar.require(lambda _: keeper.calendar.revision >= marks.calendar, "the ledger is behind")
+        if archive.head.version < marks.version:
+            await archive.fresh_head()
+        parts.casework.catalog.expect(marks.case)
+        return await keeper.lack()
+
+    with contextlib.suppress(TimeoutError, *PASSING):
+        async with asyncio.timeout(COMPARING_PATIENCE_S):
+            return await parts.comparisons.run(marks, compare)
+    return Lack(parts.keeper.repair.copies_short, "comparing stored objects with the ledger")
+
+
+def own_status(parts: Parts, lack: Lack) -> NodeStatus:
     keeper, gauges = parts.keeper, parts.gauges
     return NodeStatus(
         name=keeper.name,
@@ -47,7 +76,8 @@ def own_status(parts: Parts) -> NodeStatus:
         disk_full=keeper.disk.is_full(),
         shedding=keeper.is_shedding or keeper.backlog_queue.is_slowing,
         slow=parts.self_check.reason if parts.self_check.is_set_aside else None,
-        copies_short=keeper.repair.copies_short,
+        copies_short=lack.copies,
+        catching_up=lack.doing,
         backlog=keeper.backlog,
         saved=gauges.saved,
         late=gauges.late,
@@ -67,10 +97,12 @@ def handlers(parts: Parts) -> Handlers:
     async def answer(call: AskStatus) -> list[_Answer]:
         keeper, slots = parts.keeper, (call.first_slot, call.stop_slot)
         away = keeper.calendar.page.away
-        others = await ask_the_rest(keeper.network, call.route, lambda route: AskStatus(route, *slots), away)
+        rest = ask_the_rest(keeper.network, call.route, lambda route: AskStatus(route, *slots, call.marks), away)
+        lack, others = await asyncio.gather(own_lack(parts, call.marks), rest)
         sealed = [window for window in keeper.calendar.crewed_by(keeper.name, *slots) if window in keeper.seals.known]
         relays = last_heard([parts.relays.heard, *(each.relays for each in others)])
-        return [_Answer(own_status(parts), sealed, relays), *(_Answer(each.node, each.sealed, {}) for each in others)]
+        own = _Answer(own_status(parts, lack), sealed, relays)
+        return [own, *(_Answer(each.node, each.sealed, {}) for each in others)]
 
     return {AskStatus: answer}
 
@@ -95,9 +127,10 @@ async def _is_full(ledger: Ledger) -> bool:
 
 async def cluster_status(parts: Parts) -> Status:
     keeper = parts.keeper
-    page, head, ledger_full, ledger_members = await asyncio.gather(
+    page, head, last_case, ledger_full, ledger_members = await asyncio.gather(
         keeper.calendar.refresh(),
         parts.refresher.archive.fresh_head(),
+        parts.casework.catalog.last_number(),
         _is_full(keeper.ledger),
         keeper.ledger.members(),
     )
@@ -106,7 +139,8 @@ async def cluster_status(parts: Parts) -> Status:
     stop = max(settings.slot(now), page.closed + 1) + 1
     slots = range(max(settings.slot(head.done), page.first, stop - MOST_SLOTS), stop)
     route = Route.from_node(keeper.name, keeper.calendar)
-    answers = await keeper.network.call(keeper.name, AskStatus(route, slots.start, slots.stop))
+    marks = Marks(keeper.calendar.revision, head.version, last_case)
+    answers = await keeper.network.call(keeper.name, AskStatus(route, slots.start, slots.stop, marks))
     heard, sealed = {each.node.name: each.node for each in answers}, {w for each in answers for w in each.sealed}
     members = keeper.calendar.placement().roster.members
     nodes = [heard.get(member.name) or NodeStatus(name=member.name, url=member.url, state="down") for member in members]

@@ -271,6 +271,10 @@ class Calendar:
         return self.page.settings
 
     @property
+    def revision(self) -> int:
+        return self._revision
+
+    @property
     def roster(self) -> Roster:
         return self._rosters[self.page.roster]
 
@@ -312,9 +316,9 @@ class Calendar:
     async def require(self, holds: Callable[[Page], object], otherwise: str) -> None:
         """Catches up with a caller who has seen a newer page. The watch is usually only moments behind."""
         if not holds(self.page):
-            await first_done(self._until(holds), timeout_s=WATCH_LAG_S)
+            await first_done(self.until(holds), timeout_s=WATCH_LAG_S)
         if not holds(self.page):
-            await first_done(self._until(holds), self.refresh())
+            await first_done(self.until(holds), self.refresh())
         if not holds(self.page):
             raise RetryLater(otherwise)
 
@@ -325,11 +329,11 @@ class Calendar:
             return page.closed + 1 >= page.settings.slot(end)
 
         while not is_closed(self.page):
-            await first_done(self._until(is_closed), timeout_s=CLOSE_POLL_S)
+            await first_done(self.until(is_closed), timeout_s=CLOSE_POLL_S)
             if not is_closed(self.page):
-                await first_done(self._until(is_closed), self.refresh())
+                await first_done(self.until(is_closed), self.refresh())
 
-    async def _until(self, holds: Callable[[Page], object]) -> None:
+    async def until(self, holds: Callable[[Page], object]) -> None:
         while not holds(self.page):
             await self.changed.after(self.changed.count)
 
@@ -341,7 +345,7 @@ class Calendar:
 
     async def _open(self, slots: Sequence[int]) -> None:
         """Every node that takes records wants the same slot at once, and the watch soon tells who won."""
-        opened = self._until(lambda page: not page.unopened(slots))
+        opened = self.until(lambda page: not page.unopened(slots))
         await first_done(opened, self.update(lambda page: page.opening(slots)))
 
     async def update(self, change: Callable[[Page], Page], *, is_first: bool = False) -> Page:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Coroutine
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Handlers, Messenger, RetryLater
@@ -25,6 +25,7 @@ from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.second_opinion import SecondOpinion
 from shoal.windows.settings import Member
 from shoal.windows.store.interface import Disk
+from shoal.windows.store.inventory import Inventory
 from shoal.windows.store.objects import Objects
 from shoal.windows.store.repair import Repair
 
@@ -33,6 +34,13 @@ LONGEST_GAP_S = 0.25
 SHEDDING_GAP_S = 0.75
 
 log = logging.getLogger(__name__)
+
+
+class Lack(NamedTuple):
+    """Sealed objects that a node should have and has not, and what else it must do before its disk counts."""
+
+    copies: int
+    doing: str | None
 
 
 class Keeper:
@@ -44,11 +52,11 @@ class Keeper:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
         self._arrivals = calendar.roster.arrivals.count(me.name)
-        self.member = CrewMember(me.name, calendar, network, disk, life=wall())
+        self.seals = Seals(ledger, calendar)
+        self.member = CrewMember(me.name, calendar, ledger, network, disk, self.seals, life=wall())
         self.caught_up = asyncio.Event()
         self.is_refreshing = False  # while this node works on a period's first result, which other work gives way to
         self.is_shedding = False  # while that result is late, and this node is short of CPU
-        self.seals = Seals(ledger, calendar)
         self.objects = Objects(me.name, calendar, network, disk)
         self.liveness = Liveness(me.name, calendar, network, wall)
         self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.checked_now)
@@ -71,7 +79,8 @@ class Keeper:
             calendar, network, self.liveness, self.sealer, self.objects, self.open_windows
         )
         self.repair = Repair(me.name, calendar, ledger, network, disk, self.objects, self.seals, self._is_busy)
-        self._leaving = Leaving(me.name, calendar, disk, self.seals, self.repair.catalogs)
+        self._inventory = Inventory(me.name, calendar, disk, self.seals, self.repair.catalogs)
+        self._leaving = Leaving(me.name, calendar, ledger, disk, self.seals, self.repair.catalogs)
         roles = (
             self.member,
             self.objects,
@@ -122,6 +131,7 @@ class Keeper:
         liveness = self.liveness
         return [
             self._catch_up(),
+            self.member.make_up_for_absences(),
             self.calendar.follow(),
             liveness.watch_mates(),
             liveness.mark_absences(),
@@ -131,6 +141,7 @@ class Keeper:
             self.router.look_ahead(),
             self.sealer.run(),
             self.sealer.work_ahead(liveness.now),
+            self.repair.read_all(),
             self.repair.run(),
             self._leaving.see_off_the_dead(),
         ]
@@ -138,6 +149,17 @@ class Keeper:
     async def _catch_up(self) -> None:
         await self.member.catch_up()
         self.caught_up.set()
+        await self.member.note_recovery()
+
+    async def lack(self) -> Lack:
+        """By this node's page and catalogs, which the caller has brought up to date."""
+        windows = self.member.windows_behind()  # first, so that a window which seals meanwhile is in one count
+        copies = await self._inventory.lacking()
+        if self.name in self.calendar.page.away:
+            return Lack(copies, "returning")
+        if windows != 0:
+            return Lack(copies, "catching up on unsealed windows")
+        return Lack(copies, None if self.repair.has_read_all.is_set() else "checking stored objects")
 
     async def until_retired(self) -> None:
         """Ends when this node has been replaced, or has been drained and holds nothing that the cluster needs."""

@@ -1,13 +1,16 @@
 """Taking a draining node off the roster. It does that itself; if it is dead, the next node in the ring does."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
 from functools import partial
 from itertools import compress
 
-from shoal.runtime.tasks import keep_trying, together
+from shoal.ledger.interface import Ledger
+from shoal.runtime.tasks import PASSING, keep_trying, together
 from shoal.windows.calendar import Calendar, Page
+from shoal.windows.save.lineage import forget_lives
 from shoal.windows.seal.seals import Seals
 from shoal.windows.store.catalog import Catalog
 from shoal.windows.store.interface import Disk
@@ -21,8 +24,10 @@ log = logging.getLogger(__name__)
 class Leaving:
     """While `has_begun`, this node must confirm no copy, since the copy would leave with it."""
 
-    def __init__(self, name: str, calendar: Calendar, disk: Disk, seals: Seals, catalogs: Sequence[Catalog]) -> None:
-        self.has_begun = False
+    def __init__(
+        self, name: str, calendar: Calendar, ledger: Ledger, disk: Disk, seals: Seals, catalogs: Sequence[Catalog]
+    ) -> None:
+        self.has_begun, self._ledger = False, ledger
         self._name, self._calendar, self._disk, self._seals, self._catalogs = name, calendar, disk, seals, catalogs
 
     async def go_if_drained(self) -> None:
@@ -83,3 +88,6 @@ class Leaving:
             calendar.update_roster, lambda now: now.left_by(name) if calendar.page.roster == since.roster else now
         )
         await keep_trying(leave, f"take {name} off the roster")
+        if name not in calendar.urls:
+            with contextlib.suppress(*PASSING):
+                await forget_lives(self._ledger, name)

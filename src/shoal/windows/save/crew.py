@@ -7,16 +7,26 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
-from shoal.runtime.tasks import keep_trying, together
+from shoal.runtime.tasks import first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
+from shoal.windows.placement import quorum
+from shoal.windows.save.lineage import Lineage
 from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.seals import Seals
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import START, Bookmark, Disk
 
+START_PATIENCE_S = 2.0
+SEALS_POLL_S = 1.0
+
 
 class Append(Call[int | None]):
-    """The member's epoch, once the batch is synced. None if the slot is closed, even for records that it holds."""
+    """The member's epoch, once the batch is synced. None if the slot is closed, even for records that it holds.
+
+    A window that can never be sealed counts as closed, so that its records move on to the next.
+    """
 
     traffic = "ingest"
     window: Window
@@ -27,13 +37,15 @@ class Append(Call[int | None]):
 class Testimony(msgspec.Struct, array_like=True):
     """A page of what a member has. `more` says where to ask on from, and is None on the last page.
 
-    A member that vouches there has given every record whose acknowledgement counted on it.
+    A member that vouches there has given every record whose acknowledgement counted on it. One that `is_blank`
+    there knows that it has lost batches.
     """
 
     batches: list[bytes]
     vouches: bool
     more: Bookmark | None = None
     at: Bookmark = START  # where the page ends
+    is_blank: bool = False
 
 
 class Fence(Call[Testimony]):
@@ -66,24 +78,36 @@ class CrewMember:
     read: its disk may be old or empty, so it vouches for a slot that had been opened by then only after catching up.
     """
 
-    def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk, life: float) -> None:
+    def __init__(
+        self, name: str, calendar: Calendar, ledger: Ledger, network: Messenger, disk: Disk, seals: Seals, life: float
+    ) -> None:
         """`life` tells this process from the node's earlier ones."""
         self._life = life
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self._page_at_start = calendar.page
-        self._caught_up: set[Window] = set()
+        self._seals, self._lineage = seals, Lineage(name, ledger, disk)
+        self._knows_its_past, self._may_confirm, self._has_begun = asyncio.Event(), asyncio.Event(), False
+        self._caught_up, self._lost = set[Window](), set[Window]()
+        self._doubted, self._missed = set[Window](), set[Window]()  # from before its start, and while it was away
         self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall}
 
     async def append(self, call: Append) -> int | None:
         slot = call.window.slot
+        await self._require(self._may_confirm)
         await self._calendar.require(
             lambda page: slot <= page.closed or (page.span(slot) and page.epoch >= call.epoch), "the slot is not open"
         )
         page = self._calendar.page
-        if slot <= page.closed:
+        if slot <= page.closed or call.window in self._lost:
             return None
         await self._append(call.window, call.batch)  # queued with no wait since the check: before any later read
         return page.epoch
+
+    async def _require(self, event: asyncio.Event) -> None:
+        if not event.is_set():
+            await first_done(event.wait(), timeout_s=START_PATIENCE_S)
+        if not event.is_set():
+            raise RetryLater(f"{self._name} has not yet compared its disk with the ledger")
 
     def _append(self, window: Window, batch: bytes) -> Awaitable[None]:
         """Its sender may not have heard of an erasure yet."""
@@ -100,15 +124,17 @@ class CrewMember:
         self, window: Window, after: Bookmark, wanted: Callable[[list[bytes]], list[bytes]] | None
     ) -> Testimony:
         """Reads on until a page has something `wanted`, which runs in a thread."""
+        await self._require(self._knows_its_past)
         after = after if after.life == self._life else START
         while True:
             was_there = window in self._caught_up or self.was_present_for(window.slot)
+            was_emptied = not was_there and self._lineage.is_blank(window.slot)
             batches, is_whole, more, at = await self._disk.read(window, after)
             if wanted and batches:
                 batches = await asyncio.to_thread(wanted, batches)
             if batches or more is None:
                 at = at._replace(life=self._life)
-                return Testimony(batches, is_whole and was_there, more and at, at)
+                return Testimony(batches, is_whole and was_there, more and at, at, was_emptied or not is_whole)
             after = more
 
     async def recall(self, call: Recall) -> Testimony:
@@ -118,6 +144,17 @@ class CrewMember:
     def was_present_for(self, slot: int) -> bool:
         return self._page_at_start.span(slot) is None
 
+    def windows_behind(self) -> int | None:
+        """How many unsealed windows this disk may lack batches of. None until the node knows."""
+        if not self._has_begun:
+            return None
+        self._doubted = set(filter(self._is_unsealed, self._doubted - self._caught_up))
+        behind = len(self._doubted.union(filter(self._is_unsealed, self._missed | self._disk.damaged())))
+        return behind or (None if self._lineage.has_blanks else 0)
+
+    def _is_unsealed(self, window: Window) -> bool:
+        return window not in self._seals.known and window.slot >= self._calendar.page.alias_floor
+
     async def catch_up(self) -> None:
         """Copies each open window from both mates, so that one of them may fail next and the window still seal.
 
@@ -125,38 +162,87 @@ class CrewMember:
         the copy, and be acknowledged. So a new epoch begins first, and confirmations count together only within one.
         """
         start = self._page_at_start
-        windows = [
-            window for window in self._calendar.crewed_by(self._name, start.closed + 1) if start.span(window.slot)
-        ]
-        if not windows:
-            return
-        epoch, room = start.epoch + 1, asyncio.Semaphore(4)
-        begin = partial(self._calendar.update, lambda page: replace(page, epoch=max(page.epoch, epoch)))
-        await keep_trying(begin, "begin a new epoch")
+        crewed = self._calendar.crewed_by(self._name, start.alias_floor)
+        self._doubted = {window for window in crewed if start.span(window.slot)}
+        windows = sorted(window for window in self._doubted if window.slot > start.closed)
+        await keep_trying(partial(self._lineage.read, start), "compare the disk with the ledger")
+        self._knows_its_past.set()
+        if not self._lineage.is_first:  # or else the loss of this disk would go unnoticed
+            self._may_confirm.set()
+        await together([self._begin_life(), self._catch_up_on(windows, start.epoch + 1)])
+
+    async def _begin_life(self) -> None:
+        await keep_trying(self._lineage.begin, "note this start")
+        self._may_confirm.set()
+        self._has_begun = True
+
+    async def _catch_up_on(self, windows: list[Window], epoch: int) -> None:
+        async def copy(window: Window) -> None:
+            (self._caught_up if await self._copy_from_mates(window, epoch) else self._lost).add(window)
+
+        if windows:
+            begin = partial(self._calendar.update, lambda page: replace(page, epoch=max(page.epoch, epoch)))
+            await keep_trying(begin, "begin a new epoch")
+            await self._for_each_open(windows, copy)
+
+    async def note_recovery(self) -> None:
+        """After the catch-up, tells the ledger which slots this disk is still no witness for."""
+        while True:
+            self.windows_behind()
+            await keep_trying(partial(self._lineage.keep_blank, {each.slot for each in self._doubted}), "note a copy")
+            if not self._lineage.has_blanks:
+                return
+            await asyncio.sleep(SEALS_POLL_S)
+
+    async def make_up_for_absences(self) -> None:
+        """What was acknowledged while this node was paused or cut off is on only two disks."""
 
         async def copy(window: Window) -> None:
+            await self._copy_from_mates(window, 0)
+            self._missed.discard(window)
+
+        calendar = self._calendar
+        await calendar.until(lambda page: self._name not in page.away)
+        while True:
+            await calendar.until(lambda page: self._name in page.away)
+            while self._name in calendar.page.away:
+                self._missed = set(calendar.crewed_by(self._name, calendar.page.closed + 1))
+                await calendar.changed.after(calendar.changed.count)
+            await first_done(
+                self._for_each_open(sorted(self._missed), copy), calendar.until(lambda page: self._name in page.away)
+            )
+
+    async def _for_each_open(self, windows: list[Window], copy: Callable[[Window], Awaitable[None]]) -> None:
+        room = asyncio.Semaphore(4)
+
+        async def step(window: Window) -> None:
             async with room:
                 if window.slot > self._calendar.page.closed:
-                    await self._copy_from_mates(window, epoch)
+                    await copy(window)
 
-        await together(keep_trying(partial(copy, window), f"catch up on lane {window.lane}") for window in windows)
+        await together(keep_trying(partial(step, window), f"catch up on lane {window.lane}") for window in windows)
 
-    async def _copy_from_mates(self, window: Window, epoch: int) -> None:
-        """A mate may drop its batches once the window is sealed, but then no testimony matters any more."""
+    async def _copy_from_mates(self, window: Window, epoch: int) -> bool:
+        """Whether the crew still had every acknowledged record between them.
+
+        A mate may drop its batches once the window is sealed, but then no testimony matters any more.
+        """
         crew = self._calendar.placement(window.slot).crews[window.lane]
         known = set[str]()
 
-        async def copy_from(name: str) -> None:
-            after: Bookmark | None = START
-            while after is not None:
+        async def copy_from(name: str) -> bool:
+            """Whether that member is blank."""
+            after = START
+            while True:
                 call = Recall(window, epoch, frozenset(() if name == self._name else known), after)
                 testimony = await self._network.call(name, call)
                 lacking = {key: batch for batch in testimony.batches if (key := digest_of(batch)) not in known}
                 known.update(lacking)
                 if name != self._name:
                     await together(self._append(window, batch) for batch in lacking.values())
+                if testimony.more is None:
+                    return testimony.is_blank
                 after = testimony.more
 
-        await copy_from(self._name)
-        await together(copy_from(name) for name in crew if name != self._name)
-        self._caught_up.add(window)
+        is_blank = await copy_from(self._name)
+        return is_blank + sum(await together(copy_from(name) for name in crew if name != self._name)) < quorum(crew)

@@ -20,10 +20,11 @@ async def hear_crew(
 ) -> None:
     """Ends once two members that vouch have given their last page, or else all three. `take` gets one page at a time.
 
-    The others are asked only when `first` has finished, or is slow.
+    It fails if two of the three are blank, since a record that only those two confirmed is gone. The others are
+    asked only when `first` has finished, or is slow.
     """
     asking: dict[asyncio.Task[Testimony | None], str] = {}
-    waiting, vouching = [name for name in crew if name != first], list[bool]()
+    waiting, vouching, blank = [name for name in crew if name != first], list[bool](), 0
 
     def start(name: str, after: Bookmark = START) -> None:
         asking[spawn(or_none(ask(name, after)))] = name
@@ -41,10 +42,13 @@ async def hear_crew(
         if testimony := task.result():
             if testimony.more is None:
                 vouching.append(testimony.vouches)
+                blank += testimony.is_blank
             else:
                 start(name, testimony.more)
             if testimony.batches:
                 await take(testimony.batches)
-        if len(vouching) == len(crew) or sum(vouching) >= quorum(crew):
+        if (len(vouching) == len(crew) and blank < quorum(crew)) or sum(vouching) >= quorum(crew):
             return
+    if blank >= quorum(crew):
+        raise RetryLater(f"{blank} of {', '.join(crew)} have lost their batches, so records may be gone")
     raise RetryLater(f"{len(vouching)} of {', '.join(crew)} answered, and {sum(vouching)} can vouch")

@@ -66,10 +66,12 @@ class Appends:
         self._queued_bytes = self._refused_bytes = 0
         self._shrink_at = 0.0
         self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
+        self.damaged = frozenset[Window]()  # replaced whole, since the thread writes it and the loop reads it
+        self._written = Counter[Window]()  # touched only by the thread
         self._uncommitted: list[Window] = []
         self._db: sqlite3.Connection | None = None
         found = self._list()
-        self._written = Counter({window: batches for window, batches, _ in found})  # touched only by the thread
+        self._written.update({window: batches for window, batches, _ in found})
         self.sizes = Counter({window: size for window, _, size in found})
         self._thread = threading.Thread(target=self._serve, name="appends", daemon=True)
         self._thread.start()
@@ -115,14 +117,23 @@ class Appends:
             if size >= READ_BYTES:
                 return Batches(sound, False, at, at)
             expected = self._written[window] + self._uncommitted.count(window)
+            if is_damaged:
+                self.damaged |= {window}
             return Batches(sound, not is_damaged and at.batches >= expected, None, at)
 
         return self._request(select)
+
+    def life(self) -> asyncio.Future[int]:
+        return self._request(lambda: self._connection().execute("PRAGMA user_version").fetchall()[0][0])
+
+    def set_life(self, number: int) -> asyncio.Future[object]:
+        return self._request(lambda: self._connection().execute(f"PRAGMA user_version = {number:d}").fetchall())
 
     async def discard(self, window: Window) -> None:
         def delete() -> None:
             self._connection().execute("DELETE FROM batches WHERE lane = ? AND slot = ?", window)
             self._written.pop(window, None)
+            self.damaged -= {window}
 
         await self._request(delete)
         self.sizes.pop(window, None)
@@ -232,7 +243,7 @@ class Appends:
                 PRAGMA journal_mode = WAL;
                 PRAGMA synchronous = FULL;
                 PRAGMA fullfsync = ON;
-                PRAGMA secure_delete = FAST;
+                PRAGMA secure_delete = ON;
                 PRAGMA wal_autocheckpoint = {log_pages};
                 PRAGMA journal_size_limit = 33554432;
                 CREATE TABLE IF NOT EXISTS batches (lane INTEGER, slot INTEGER, checksum BLOB, batch BLOB);
@@ -248,6 +259,7 @@ class Appends:
             self._db = None
         if _is_damage(error):
             log.error("%s is damaged (%s), so it is set aside and a new one started.", self._path, error)
+            self.damaged = self.damaged.union(self._written)
             with contextlib.suppress(OSError):
                 self._path.replace(self._path.with_suffix(".damaged"))
                 Path(f"{self._path}-wal").unlink()

@@ -39,8 +39,7 @@ class Store:
         self._appends = Appends(folder)
         sync_folder(folder)
         sync_folder(folder.parent)
-        names = filter(None, map(_OBJECT_NAME.fullmatch, os.listdir(self._objects)))
-        self._copies = {name[4]: Copy(name[1], int(name[2]), int(name[3]), name[4]) for name in names}
+        self._listed_at, self._copies, self._unreadable = self._changed_at(), self._list(), set[str]()
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
 
     def append(self, window: Window, batch: bytes) -> Awaitable[None]:
@@ -64,13 +63,35 @@ class Store:
     def windows(self) -> list[Window]:
         return sorted(self._appends.sizes)
 
+    def damaged(self) -> set[Window]:
+        return set(self._appends.damaged)
+
+    async def life(self) -> int:
+        return await self._appends.life()
+
+    async def set_life(self, number: int) -> None:
+        await self._appends.set_life(number)
+
     def copies(self) -> dict[str, Copy]:
         return self._copies
+
+    def unreadable(self) -> set[str]:
+        return self._unreadable
+
+    async def look_again(self) -> None:
+        if (changed_at := await self._in_thread(self._changed_at)) == self._listed_at:
+            return
+        before = {*self._copies, *self._turns}
+        found = await self._in_thread(self._list)
+        self._unreadable |= before.intersection(self._copies).difference(found)
+        self._copies |= {digest: found[digest] for digest in found.keys() - before if digest not in self._turns}
+        self._listed_at = changed_at
 
     async def put(self, copy: Copy, blob: bytes) -> None:
         async def write() -> None:
             await self._in_thread(lambda: self._write(self._path(copy), blob))
             self._copies[copy.digest] = copy
+            self._unreadable.discard(copy.digest)
 
         await self._change(copy, write)
 
@@ -78,10 +99,12 @@ class Store:
         if (copy := self._copies.get(digest)) is None:
             return None
         try:
-            return await self._in_thread(self._path(copy).read_bytes)
+            blob = await self._in_thread(self._path(copy).read_bytes)
         except RetryLater:
-            self._copies.pop(digest, None)  # repair will write it again
+            self._unreadable |= self._copies.keys() & {digest}  # repair will read it again, or else write it again
             raise
+        self._unreadable.discard(digest)
+        return blob
 
     async def remove(self, digest: str) -> None:
         if (copy := self._copies.pop(digest, None)) is None:
@@ -89,7 +112,13 @@ class Store:
 
         async def unlink() -> None:
             self._copies.pop(digest, None)  # a write that went first has listed it again
-            await self._in_thread(lambda: self._path(copy).unlink(missing_ok=True))
+            try:
+                await self._in_thread(lambda: self._unlink(self._path(copy)))
+            except RetryLater:
+                self._copies[digest] = copy  # or it would stay for good, with whatever was erased from it
+                self._unreadable.add(digest)
+                raise
+            self._unreadable.discard(digest)
 
         await self._change(copy, unlink)
 
@@ -113,6 +142,20 @@ class Store:
         if not _OBJECT_NAME.fullmatch(name):
             raise RetryLater(f"{name!r} is not an object's name")
         return self._objects / name
+
+    def _changed_at(self) -> tuple[int, int]:
+        folder = self._objects.stat()
+        return folder.st_ino, folder.st_mtime_ns
+
+    def _list(self) -> dict[str, Copy]:
+        names = filter(None, map(_OBJECT_NAME.fullmatch, os.listdir(self._objects)))
+        return {name[4]: Copy(name[1], int(name[2]), int(name[3]), name[4]) for name in names}
+
+    def _unlink(self, path: Path) -> None:
+        try:
+            path.unlink()
+        except FileNotFoundError:
+            self._objects.stat()  # if the whole folder is away, the file may come back with it
 
     def _write(self, path: Path, blob: bytes) -> None:
         descriptor, temporary = tempfile.mkstemp(dir=self._unfinished)

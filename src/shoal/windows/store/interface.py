@@ -64,6 +64,14 @@ class Disk(Protocol):
     def windows(self) -> list[Window]:
         """The windows that have batches."""
 
+    def damaged(self) -> set[Window]:
+        """The windows that are known to have lost batches since the node started."""
+
+    async def life(self) -> int:
+        """The number that was last set, or 0. It is lost whenever the batches are."""
+
+    async def set_life(self, number: int) -> None: ...
+
     async def put(self, copy: Copy, blob: bytes) -> None:
         """Ends when the object is synced."""
 
@@ -72,7 +80,13 @@ class Disk(Protocol):
     async def remove(self, digest: str) -> None: ...
 
     def copies(self) -> dict[str, Copy]:
-        """By digest."""
+        """By digest. An object that cannot be read stays listed, since it may well be there."""
+
+    def unreadable(self) -> set[str]:
+        """The listed objects that were not found or could not be read, and have not been read or written since."""
+
+    async def look_again(self) -> None:
+        """Notices objects that have gone from the disk, or come back to it, while the node ran."""
 
     def is_full(self) -> bool:
         """Whether batches are being refused for want of room."""

@@ -38,7 +38,7 @@ class Get(Call[bytes]):
 
 
 class Holds(Call[list[str]]):
-    """Which of these digests the node has."""
+    """Which of these digests the node has. It fails if the node cannot tell."""
 
     digests: list[str]
 
@@ -58,11 +58,15 @@ class Objects:
             raise RetryLater("the parts were made before an erasure")
         for first in range(0, len(call.objects), PUTS_AT_ONCE):
             await together(self._disk.put(*each) for each in call.objects[first : first + PUTS_AT_ONCE])
-        return all(digest in self._disk.copies() for digest in call.having)
+        return all(map(self.has, call.having))
 
     async def _holds(self, call: Holds) -> list[str]:
-        copies = self._disk.copies()
-        return [digest for digest in call.digests if digest in copies]
+        if not self._disk.unreadable().isdisjoint(call.digests):
+            raise RetryLater(f"{self._name} cannot read its copy")
+        return list(filter(self.has, call.digests))
+
+    def has(self, digest: str) -> bool:
+        return digest in self._disk.copies() and digest not in self._disk.unreadable()
 
     async def read(self, digest: str) -> bytes:
         """This node's copy. A damaged one is removed, so that repair fetches another."""

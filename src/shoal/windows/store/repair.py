@@ -15,6 +15,7 @@ from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.seals import Seals, Stored, change_holders
 from shoal.windows.store.catalog import Catalog, SealCatalog
 from shoal.windows.store.interface import Copy, Disk
+from shoal.windows.store.inventory import lanes_kept
 from shoal.windows.store.objects import Holds, Objects
 
 EVERY_S = 2.0
@@ -44,12 +45,19 @@ class Repair:
     ) -> None:
         self.catalogs: list[Catalog] = [SealCatalog(calendar, seals)]
         self.copies_short = 0
+        self.has_read_all = asyncio.Event()
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._disk, self._objects, self._seals, self._is_busy = disk, objects, seals, is_busy
         self._unchecked: list[str] = []
         self._audited_at = -math.inf
         self._is_out_of_room = False
         self._reading, self._erasure_step = asyncio.Lock(), calendar.page.erasure_step
+
+    async def read_all(self) -> None:
+        """Anything may have happened to the disk while the node was stopped, so the first reading is not paced."""
+        for digest in list(self._disk.copies()):
+            await or_none(self._objects.read(digest))
+        self.has_read_all.set()
 
     async def run(self) -> None:
         """Passes repeat while there is work, and otherwise follow the calendar. The pauses let sealing go first."""
@@ -85,7 +93,9 @@ class Repair:
         rest_s = BUSY_AUDIT_EVERY_S if self._is_busy() else AUDIT_EVERY_S
         audit, short, surplus = not self._unchecked and now >= self._audited_at + rest_s, 0, 0
         if audit:
-            self._unchecked, self._audited_at = list(self._disk.copies()), now
+            await or_none(self._disk.look_again())
+            self._unchecked = list(self._disk.copies()) if self.has_read_all.is_set() else []
+            self._audited_at = now
         self._is_out_of_room = False
         await self._scrub()
         step = self._calendar.page.erasure_step
@@ -105,12 +115,15 @@ class Repair:
 
     async def _scrub(self) -> None:
         """Reading a damaged object removes it."""
+        for digest in sorted(self._disk.unreadable()):
+            await or_none(self._objects.read(digest))
         budget = SCRUB_BYTES_A_PASS
         while self._unchecked and budget > 0:
             budget -= max(len(await or_none(self._objects.read(self._unchecked.pop())) or b""), LEAST_SCRUB_BYTES)
 
     async def drop_replaced(self) -> None:
         """After an erasure, drops what the next pass would, and the parts that were stored ahead for open windows."""
+        await self._disk.look_again()
         for copy in list(self._disk.copies().values()):
             if copy.kind == "late" and copy.serial > self._calendar.page.closed:
                 await self._disk.remove(copy.digest)
@@ -124,9 +137,8 @@ class Repair:
         way, or by entries that may be from before the last: the caller has read them afresh since `step` began.
         """
         async with self._reading:
-            mine = self._calendar.placement().lanes_of(self._name)
             held = [copy for copy in self._disk.copies().values() if copy.kind in catalog.kinds]
-            entries = await catalog.entries(sorted({*mine, *(copy.lane for copy in held)}), afresh)
+            entries = await catalog.entries(lanes_kept(self._name, self._calendar, self._disk, catalog), afresh)
             page = self._calendar.page
             winners = {(item.lane, item.serial): {copy.digest for copy in item.retained(page)} for item in entries}
             for copy in held:
@@ -146,7 +158,7 @@ class Repair:
         return sum(await together(hold_some() for _ in range(at_once)))
 
     async def _hold(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
-        lacking = [copy for copy in copies if copy.digest not in self._disk.copies()]
+        lacking = [copy for copy in copies if not self._objects.has(copy.digest)]
         crew = self._calendar.placement().crews[item.lane]
         if lacking and self._is_out_of_room:
             return False

@@ -1,0 +1,72 @@
+"""Tells a disk that has been emptied from one that has only been restarted.
+
+The ledger and the disk both count a node's lives. A disk that is behind the ledger is not the one that the last life
+wrote to, so it says nothing about what that life confirmed. A node with no entry has never confirmed anything.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from shoal.ledger.interface import Ledger
+from shoal.windows.calendar import Page
+from shoal.windows.seal.seals import as_runs
+from shoal.windows.store.interface import Disk
+
+LIVES = "life/"
+
+
+class Life(msgspec.Struct, frozen=True):
+    """`blank` has the slots whose batches went with an earlier disk: each alone, or the first and last of a run."""
+
+    number: int = 0
+    blank: tuple[int | tuple[int, int], ...] = ()
+
+
+async def forget_lives(ledger: Ledger, name: str) -> None:
+    """For a node that has left, so that a newcomer of its name is not taken to have lost a disk."""
+    await ledger.delete(LIVES + name, LIVES + name + "\0")
+
+
+class Lineage:
+    def __init__(self, name: str, ledger: Ledger, disk: Disk) -> None:
+        self._key, self._ledger, self._disk = LIVES + name, ledger, disk
+        self._life, self._is_emptied, self.is_first = Life(), False, False
+
+    @property
+    def has_blanks(self) -> bool:
+        return bool(self._life.blank)
+
+    def is_blank(self, slot: int) -> bool:
+        return any(run == slot if isinstance(run, int) else run[0] <= slot <= run[1] for run in self._life.blank)
+
+    async def read(self, start: Page) -> None:
+        """`start` is a page from this life, so it has every slot that an earlier one may have confirmed batches for."""
+        entry, on_disk = await self._ledger.get(self._key), await self._disk.life()
+        last = msgspec.json.decode(entry.value, type=Life) if entry else Life()
+        self._is_emptied, self.is_first = on_disk < last.number, entry is None
+        blank = as_runs(list(start.opened_in(start.alias_floor, 1 << 62))) if self._is_emptied else last.blank
+        self._life = Life(max(last.number, on_disk) + 1, blank)
+
+    async def begin(self) -> None:
+        """In such an order that a stop between the two writes changes nothing that the next life will find."""
+        if self._is_emptied:
+            await self._write(self._life)
+        await self._disk.set_life(self._life.number)
+        await self._write(self._life)
+
+    async def keep_blank(self, slots: Iterable[int]) -> None:
+        """The others have been copied from mates that had them whole, or sealed."""
+        life = Life(self._life.number, as_runs(sorted(filter(self.is_blank, set(slots)))))
+        if life != self._life:
+            await self._write(life)
+            self._life = life
+
+    async def _write(self, life: Life) -> None:
+        """Never over a later life's entry."""
+        while True:
+            entry, value = await self._ledger.get(self._key), msgspec.json.encode(life)
+            if entry and (entry.value == value or msgspec.json.decode(entry.value, type=Life).number > life.number):
+                return
+            if await self._ledger.swap(self._key, entry.revision if entry else 0, value):
+                return

@@ -1,0 +1,91 @@
+"""What a crew says when its members come back with their disks, or without them."""
+
+import asyncio
+
+import pytest
+
+from shoal.windows.save.crew import Recall
+from shoal.windows.settings import Settings
+from tests.simulation.disk import Platter
+from tests.simulation.stage import WINDOW, WINDOW_S, Stage, perform
+from tests.simulation.world import EPOCH, World
+
+
+def perform_with_loss(script):
+    """A cluster that has lost records never becomes whole, so it is not asked to."""
+
+    async def play(world):
+        stage = Stage(world)
+        await asyncio.sleep(35)
+        await stage.on(stage.a, lambda node: node.calendar.open([WINDOW.slot]))
+        await script(stage)
+
+    spans = {"window_s": WINDOW_S, "every_s": WINDOW_S, "horizon_s": WINDOW_S}
+    World(0, Settings(lanes=1, grace_s=0, clock=float(EPOCH), **spans), 4).run(play)
+
+
+async def empty_together(stage, *machines):
+    stage.blame(*machines, spoiled=True)
+    for machine in machines:
+        stage.world.stop(machine)
+        machine.platter = Platter()
+    for machine in machines:
+        stage.world.start(machine)
+    await asyncio.sleep(5)
+
+
+@pytest.mark.parametrize("restarts_again", [False, True])
+def test_a_window_is_missing_if_two_of_its_disks_were_emptied(restarts_again):
+    async def script(stage):
+        await stage.save_without(stage.c, stage.record())
+        await empty_together(stage, stage.a, stage.b)
+        for machine in (stage.a, stage.b) * restarts_again:
+            await stage.restart(machine)
+        await stage.close()
+        await asyncio.sleep(30)
+        assert [window.state for window in stage.history.results[1].coverage.windows] == ["missing"]
+        assert (await stage.on(stage.a, lambda node: node.keeper.lack())).doing
+
+    perform_with_loss(script)
+
+
+def test_new_records_pass_by_a_window_that_can_never_be_sealed():
+    async def script(stage):
+        await empty_together(stage, stage.a, stage.b)
+        assert await stage.clients.send(stage.c.node, [stage.clients.line(EPOCH + 1.0)])
+        assert [window.slot for window, saved in stage.history.acknowledged.items() if saved] == [WINDOW.slot + 1]
+
+    perform_with_loss(script)
+
+
+def test_disks_that_were_emptied_in_turn_are_witnesses_again_after_a_power_cut():
+    async def script(stage):
+        crew = stage.a, stage.b, stage.c
+        assert await stage.save(stage.record())
+        for machine in crew:
+            await empty_together(stage, machine)
+            assert await stage.on(machine, lambda node: node.keeper.lack()) == (0, None)
+        with stage.lost(None, "Recall"):
+            await asyncio.gather(*map(stage.restart, crew))
+            assert (await stage.on(stage.a, lambda node: node.keeper.lack())).doing
+            await stage.close()
+            assert (await stage.seal(stage.a)).records == 1
+
+    perform(script)
+
+
+def test_a_node_that_returns_from_a_pause_copies_what_it_missed():
+    async def script(stage):
+        with stage.lost(stage.c, "Append", "Probe"):
+            stage.blame(stage.c)
+            stage.c.node.paused = True
+            assert await stage.save(record := stage.record())
+            await asyncio.sleep(15)
+        stage.c.node.resume()
+        await asyncio.sleep(10)
+        assert await stage.on(stage.c, lambda node: node.keeper.lack()) == (0, None)
+        held = await stage.on(stage.c, lambda node: node.answer(Recall(WINDOW, 0)))
+        assert any(record in batch for batch in held.batches)
+        await stage.close()
+
+    perform(script)
