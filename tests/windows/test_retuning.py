@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from shoal.records.lifetime import Lifetime
 from shoal.refresh.lead.schedule import due
 from shoal.windows.calendar import Page, decode_page, encode_page
-from shoal.windows.retuning import MOST_EARLIER, NewTiming, UpgradeUnfinished, retuned
+from shoal.windows.retuning import MOST_EARLIER, NewTiming, ShownSettings, UpgradeUnfinished, retuned
 from shoal.windows.settings import Settings, Timing
 
 
@@ -108,3 +108,33 @@ def test_a_life_is_cut_short_or_extended_at_a_change_but_never_renewed():
     for life in (longer, shorter, Lifetime(50, ((1000, 100), (1020, 5), (1040, 200)))):
         for ts in range(850, 1100, 5):
             assert all((now < life.end_of(ts)) == (ts > life.oldest_at(now)) for now in range(850, 1300))
+
+
+@pytest.mark.parametrize("clock", [None, 0.0])
+@pytest.mark.parametrize("mistake", [{"retain_s": 30}, {"retain_s": 600}, {"every_s": 10}, {"horizon_s": 60}])
+def test_a_change_is_called_off_until_its_time_although_a_later_slot_is_open(mistake, clock):
+    before = page_at(1000, clock)
+    pending = retuned(before, NewTiming(**mistake)).closing_at(1019).opening([101, 102])
+    assert changes(pending) == [1020]
+    after = retuned(pending, NewTiming(**{name: getattr(before.settings, name) for name in mistake}))
+    assert after.settings == before.settings
+
+
+def test_a_call_off_that_comes_too_late_says_so():
+    pending = retuned(page_at(1000), NewTiming(retain_s=30))
+    assert not ShownSettings.of(retuned(pending.closing_at(1019), NewTiming(retain_s=60))).too_late
+    assert ShownSettings.of(retuned(pending.closing_at(1020), NewTiming(retain_s=60))).too_late
+    assert not ShownSettings.of(retuned(pending.closing_at(1020), NewTiming(every_s=10))).too_late
+    assert not ShownSettings.of(retuned(pending.closing_at(1050), NewTiming(retain_s=60))).too_late
+
+
+def test_a_longer_retention_stays_while_an_open_slot_may_hold_a_record_that_needs_it():
+    pending = retuned(page_at(1000), NewTiming(retain_s=600)).opening(range(100, 106))
+    after = retuned(pending, NewTiming(retain_s=60))
+    assert (changes(after), ShownSettings.of(after).too_late) == ([1020, 1080], True)
+
+
+@pytest.mark.parametrize(("name", "mistake"), [("every_s", 60), ("horizon_s", 10)])
+def test_a_setting_that_followed_the_other_is_called_off_with_it(name, mistake):
+    pending = retuned(before := page_at(1000), NewTiming(**{name: mistake}))
+    assert retuned(pending, NewTiming(**{name: 30})) == before

@@ -25,8 +25,11 @@ class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     horizon_s: int | None = None
     retain_s: int | None = None
 
-    def applied_to(self, settings: Settings) -> Timing:
-        """Raises ValueError with the reason if the cluster could not run so."""
+    def applied_to(self, settings: Settings, in_force: Timing) -> Timing:
+        """Raises ValueError with the reason if the cluster could not run so.
+
+        A setting that has followed the other, in a change that is still to come, follows anew from what is in force.
+        """
         every_s, horizon_s, retain_s = given = self.every_s, self.horizon_s, self.retain_s
         if given == (None, None, None):
             raise ValueError("name at least one of every_s, horizon_s and retain_s")
@@ -39,45 +42,83 @@ class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
             raise ValueError(
                 f"horizon ({horizon_s} s) must be at least every ({every_s} s), or some chat would be in no result"
             )
-        return Timing(
-            every_s or min(settings.every_s, horizon_s or settings.every_s),
-            horizon_s or max(settings.horizon_s, every_s or 0),
-            retain_s or settings.retain_s,
-        )
+        coming, retain_s = settings.newest, retain_s or settings.retain_s
+        is_level = coming.every_s == coming.horizon_s
+        if every_s and not horizon_s:
+            has_followed = is_level and coming.horizon_s > in_force.horizon_s
+            horizon_s = max((in_force if has_followed else coming).horizon_s, every_s)
+        elif horizon_s and not every_s:
+            has_followed = is_level and coming.every_s < in_force.every_s
+            every_s = min((in_force if has_followed else coming).every_s, horizon_s)
+        return Timing(every_s or coming.every_s, horizon_s or coming.horizon_s, retain_s)
 
 
 class ShownSettings(Settings, frozen=True, kw_only=True):
-    """The newest settings are for ranges that end after `applies_after`. A query may start at `kept_from` or later."""
+    """The newest settings are for ranges that end after `applies_after`. A query may start at `kept_from` or later.
+
+    `too_late` says that they take back a change which could no longer be called off, and whose first range is to come.
+    """
 
     applies_after: int | None
     kept_from: int
+    too_late: bool = False
 
     @classmethod
     def of(cls, page: Page) -> "ShownSettings":
         settings, kept_from = page.settings, max(page.readable_from, 0) * page.settings.window_s
         applies_after = settings.earlier_timings[-1].until if settings.earlier_timings else None
-        return cls(**asdict(settings), applies_after=applies_after, kept_from=kept_from)
+        return cls(**asdict(settings), applies_after=applies_after, kept_from=kept_from, too_late=_is_too_late(page))
+
+
+def _is_too_late(page: Page) -> bool:
+    settings = page.settings
+    if len(settings.earlier_timings) < 2:
+        return False
+    before, missed = settings.earlier_timings[-2:]
+    is_to_come = settings.end_after(before.until) > (page.closed + 1) * settings.window_s
+    return is_to_come and _takes_back(before, missed, settings.newest)
+
+
+def _takes_back(before: Timing, changed: Timing, wanted: Timing) -> bool:
+    """Whether some setting that was changed is to change again."""
+    each = ((timing.every_s, timing.horizon_s, timing.retain_s) for timing in (before, changed, wanted))
+    return any(first != second != third for first, second, third in zip(*each, strict=True))
 
 
 def retuned(page: Page, asked: NewTiming) -> Page:
-    """A change that no node can have acted on yet is replaced. Asking for the same again changes nothing."""
+    """A change that no node can have acted on yet is replaced. Asking for the same again changes nothing.
+
+    A slot beyond a change may be open already. That stands in the way only if it could hold a late record which is too
+    old under the settings that would replace the change.
+    """
     if page.level < RETUNING_LEVEL:
         raise UpgradeUnfinished("the settings cannot change until `shoal upgrade --finish` has been run")
-    wanted = asked.applied_to(page.settings)
-    _with(page.settings, wanted, ())  # the settings' own checks
-    if wanted == page.settings.newest:
+    old, open_slots = page.settings, page.open_to_late_records()
+    final_through = (page.closed + 2) * old.window_s
+    wanted = asked.applied_to(old, in_force := old.at(final_through))
+    _with(old, wanted, ())  # the settings' own checks
+    if wanted == old.newest:
         return page
-    soonest = (max((page.closed + 1, *page.open_to_late_records())) + 1) * page.settings.window_s
-    in_force, earlier = page.settings.at(soonest), _still_needed(page, soonest)
+    soonest = (max((page.closed + 1, *open_slots)) + 1) * old.window_s
+    if _takes_back(in_force, old.newest, wanted):
+        settings = _changed(page, wanted, final_through, soonest)
+        if all(settings.oldest_in(slot) <= old.oldest_in(slot) for slot in open_slots):
+            return replace(page, settings=settings)
+    return replace(page, settings=_changed(page, wanted, soonest, soonest))
+
+
+def _changed(page: Page, wanted: Timing, kept_through: int, soonest: int) -> Settings:
+    """Without the changes from `kept_through` on, and with one to the `wanted` timing from `soonest` or later."""
+    in_force, earlier = page.settings.at(kept_through), _still_needed(page, kept_through)
     settings = _with(page.settings, in_force, earlier)
-    if wanted != in_force:
-        if len(earlier) >= MOST_EARLIER:
-            raise ValueError(f"the settings have changed {MOST_EARLIER} times within the retained data; try later")
-        floor = max(page.floor, settings.floor_at((page.closed + 1) * settings.window_s))
-        until = settings.end_after(max(soonest, _first_with_look_back(wanted, floor * settings.window_s)) - 1)
-        before = EarlierTiming(in_force.every_s, in_force.horizon_s, in_force.retain_s, until)
-        settings = _with(settings, wanted, (*earlier, before))
-    return replace(page, settings=settings)
+    if wanted == in_force:
+        return settings
+    if len(earlier) >= MOST_EARLIER:
+        raise ValueError(f"the settings have changed {MOST_EARLIER} times within the retained data; try later")
+    floor = max(page.floor, settings.floor_at((page.closed + 1) * settings.window_s))
+    until = settings.end_after(max(soonest, _first_with_look_back(wanted, floor * settings.window_s)) - 1)
+    before = EarlierTiming(in_force.every_s, in_force.horizon_s, in_force.retain_s, until)
+    return _with(settings, wanted, (*earlier, before))
 
 
 def _with(settings: Settings, timing: Timing, earlier: tuple[EarlierTiming, ...]) -> Settings:
@@ -85,12 +126,12 @@ def _with(settings: Settings, timing: Timing, earlier: tuple[EarlierTiming, ...]
     return replace(settings, every_s=every_s, horizon_s=horizon_s, retain_s=retain_s, earlier_timings=earlier)
 
 
-def _still_needed(page: Page, soonest: int) -> tuple[EarlierTiming, ...]:
+def _still_needed(page: Page, kept_through: int) -> tuple[EarlierTiming, ...]:
     """Those that have ended or are about to, but for any so old that they bear on nothing that is retained."""
     settings = page.settings
     longest_s = max(each.retain_s for each in (settings.newest, *settings.earlier_timings))
     forgotten = page.alias_floor * settings.window_s - longest_s
-    return tuple(each for each in settings.earlier_timings if forgotten <= each.until < soonest)
+    return tuple(each for each in settings.earlier_timings if forgotten <= each.until < kept_through)
 
 
 def _first_with_look_back(timing: Timing, kept_from: int) -> int:

@@ -7,6 +7,7 @@ import msgspec
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.cli.sources import ask
+from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import moment, table
 from shoal.windows.retuning import NewTiming, ShownSettings
 
@@ -26,10 +27,17 @@ def run(arguments: argparse.Namespace) -> int:
         encoded = ask(arguments.cluster, "GET", "/v1/settings")
     else:
         encoded = ask(arguments.cluster, "PATCH", "/v1/settings", json=msgspec.to_builtins(asked))
+    shown = msgspec.json.decode(encoded, type=ShownSettings)
     if arguments.json:
         print_json(msgspec.Raw(encoded))
     else:
-        print(describe(msgspec.json.decode(encoded, type=ShownSettings)))
+        print(describe(shown))
+    if shown.too_late and asked != NewTiming():
+        begins, ends = (moment(each.until) for each in shown.earlier_timings[-2:])
+        raise CommandError(
+            f"it is too late to call off the last change, which holds for the ranges that end from after {begins} "
+            f"to {ends}; the settings that you gave hold after that"
+        )
     return 0
 
 
