@@ -1,5 +1,6 @@
 """Turns a backup's entries into the ledger of a new cluster, whose nodes may differ in number and address. No I/O."""
 
+import sys
 from collections.abc import Sequence
 
 import msgspec
@@ -10,25 +11,32 @@ from shoal.access.table import TABLE, AccessTable
 from shoal.backup.folder import Backup
 from shoal.refresh.archive.entries import HEAD, Head
 from shoal.windows.calendar import KEY, Outage, Page, Span, encode_page, roster_key
+from shoal.windows.erasures import number_at
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member
+from shoal.windows.store.lost import LOST
 
 
 def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
-    return Placement(Roster.founded(nodes, backup.page.settings.lanes), ())
+    return Placement(Roster.founded(nodes, backup.page.settings.lanes).with_a_lane_each(), ())
 
 
 def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
-    old = backup.snapshot.entries
+    old, page = backup.snapshot.entries, _page(backup).with_lanes(len(placement.crews))
     entries = {key: value for key, value in old.items() if not key.startswith(("roster/", leavers.PREFIX))}
+    lacking = set(backup.lacking)
     for holding in backup.snapshot.holdings:
-        holders = {"holders": placement.crews[holding.lane]}
-        entries[holding.key] = msgspec.json.encode(msgspec.json.decode(old[holding.key]) | holders)
-    head = msgspec.json.decode(old[HEAD], type=Head) if HEAD in old else Head()
+        value = old[holding.key]
+        for digest in lacking.intersection(copy.digest for copy in holding.copies):
+            value = value.replace(digest.encode(), LOST.encode())
+        fields = msgspec.json.decode(value) | {"holders": placement.crews[holding.lane]}
+        if "erasure" in fields:  # release 0.3.0 could copy a seal from after an erasure that its calendar lacks
+            fields["erasure"] = min(fields["erasure"], number_at(page.erasure_step))
+        entries[holding.key] = msgspec.json.encode(fields)
     return entries | {
-        KEY: encode_page(_page(backup, head)),
+        KEY: encode_page(page),
         roster_key(0): msgspec.json.encode(placement.roster),
-        HEAD: msgspec.json.encode(_head(head, backup.has_messages)),
+        HEAD: msgspec.json.encode(_head(backup.head, backup.has_messages)),
         TABLE: msgspec.json.encode(access_table(backup)),
     }
 
@@ -50,23 +58,20 @@ def _head(head: Head, has_messages: bool) -> Head:
     return Head(version=head.version, oldest=head.oldest, latest=head.latest, done=done, reviewed=done, rechecked=done)
 
 
-def _page(backup: Backup, head: Head) -> Page:
+def _page(backup: Backup) -> Page:
     """Windows that the backup lacks must never read as sealed and empty.
 
     So those before the next range expire, and the rest are shown as an outage. No query may start in either.
     """
     page = backup.page.forgetting_below(backup.snapshot.floor)
-    settings, kept_through = page.settings, page.closed
+    settings, kept_through, head = page.settings, page.closed, backup.head
     if not backup.has_messages:
         if head.done:
             page = page.forgetting_below(settings.floor_for(settings.end_after(head.done)))
         page, kept_through = replace(page, lost_before=page.closed + 1), page.alias_floor - 1
-    outages, lost = (
-        page.outages,
-        list(page.opened_in(max(kept_through + 1, page.floor), settings.slot(backup.snapshot.now) + 1)),
-    )
+    outages, lost = page.outages, list(page.opened_in(max(kept_through + 1, page.floor), sys.maxsize))
     if lost:
-        start, end = lost[0] * settings.window_s, int(backup.snapshot.now) + 1
+        start, end = lost[0] * settings.window_s, max(int(backup.snapshot.now) + 1, (lost[-1] + 1) * settings.window_s)
         start = min([start, *(each.start for each in outages if each.end >= start)])
         outages = (*(each for each in outages if each.end < start), Outage(start, end))
     kept = (span for span in page.opened if span.first <= kept_through) if backup.has_messages else ()

@@ -1,6 +1,8 @@
 """A backup's folder: one file that describes it, written last, and a file for each stored object."""
 
+import contextlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -8,12 +10,15 @@ import msgspec
 import zstandard
 
 from shoal.access.table import Role
+from shoal.node.locks import sole_use
 from shoal.node.seed import OBJECTS, file_name
 from shoal.node.snapshot import Snapshot
+from shoal.refresh.archive.entries import HEAD, Head
 from shoal.runtime.errors import CommandError
 from shoal.windows.calendar import KEY, Page, decode_page, roster_key
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
+from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.disk import sync_folder
 from shoal.windows.store.interface import Copy
 
@@ -44,19 +49,52 @@ class Backup(msgspec.Struct, kw_only=True):
     def roster(self) -> Roster:
         return msgspec.json.decode(self.snapshot.entries[roster_key(self.page.roster)], type=Roster)
 
+    @property
+    def head(self) -> Head:
+        return msgspec.json.decode(self.snapshot.entries.get(HEAD, b"{}"), type=Head)
+
+    @property
+    def copies(self) -> set[Copy]:
+        return {copy for each in self.snapshot.holdings for copy in each.copies}
+
+    @property
+    def lacked(self) -> set[Copy]:
+        lacking = set(self.lacking)
+        return {copy for copy in self.copies if copy.digest in lacking}
+
+
+class DamagedBackup(CommandError):
+    pass
+
 
 class BackupFolder:
     def __init__(self, path: Path) -> None:
         self.path, self.file, self._objects = path, path / FILE_NAME, path / OBJECTS
 
-    def prepare(self, may_update: bool) -> None:
-        """A backup that was cut short goes on where it was."""
+    def in_sole_use(self) -> contextlib.AbstractContextManager[None]:
+        return sole_use(self.path, CommandError(f"another backup or restore is at work in {self.path}"))
+
+    @contextlib.contextmanager
+    def writing(self, may_update: bool) -> Iterator[Backup | None]:
+        """Yields the backup that it holds, if that can be read. One that was cut short goes on where it was."""
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if self.file.exists() and not may_update:
-            raise CommandError(f"{self.path} already holds a backup; choose a new folder, or give --update")
-        if {each.name for each in self.path.iterdir()} - {FILE_NAME, OBJECTS, DRAFT}:
-            raise CommandError(f"{self.path} holds other files; choose a new folder")
-        self._objects.mkdir(mode=0o700, exist_ok=True)
+        with self.in_sole_use():
+            if self.file.exists() and not may_update:
+                raise CommandError(f"{self.path} already holds a backup; choose a new folder, or give --update")
+            if {each.name for each in self.path.iterdir()} - {FILE_NAME, OBJECTS, DRAFT}:
+                raise CommandError(f"{self.path} holds other files; choose a new folder")
+            self._objects.mkdir(mode=0o700, exist_ok=True)
+            earlier = None
+            with contextlib.suppress(DamagedBackup):
+                earlier = self.read() if self.file.exists() else None
+            yield earlier
+
+    def has(self, copy: Copy) -> bool:
+        """It reads the file, since a backup's disk can damage one like any other."""
+        try:
+            return digest_of(self.path_of(copy).read_bytes()) == copy.digest
+        except OSError:
+            return False
 
     def path_of(self, copy: Copy) -> Path:
         if not (copy.kind.isalpha() and copy.digest.isalnum()):
@@ -72,8 +110,7 @@ class BackupFolder:
         packed = zstandard.ZstdCompressor(write_checksum=True).compress(msgspec.json.encode(backup))
         _write(self.file, self.path / DRAFT, packed)
         sync_folder(self.path)
-        wanted = {self.path_of(copy) for each in backup.snapshot.holdings for copy in each.copies}
-        for path in set(self._objects.glob("*-*-*-*")) - wanted:
+        for path in set(self._objects.glob("*-*-*-*")) - set(map(self.path_of, backup.copies)):
             path.unlink()
         return len(packed) + sum(path.stat().st_size for path in self._objects.iterdir())
 
@@ -84,7 +121,7 @@ class BackupFolder:
         except (FileNotFoundError, NotADirectoryError):
             raise CommandError(f"{self.path} holds no finished backup: it has no {FILE_NAME}") from None
         except (zstandard.ZstdError, msgspec.DecodeError) as error:
-            raise CommandError(f"{self.file} is damaged, or from a later release: {error}") from None
+            raise DamagedBackup(f"{self.file} is damaged, or from a later release: {error}") from None
         except ReleaseTooOld as error:
             raise CommandError(f"this backup is from a later release: {error}") from None
         return backup

@@ -22,14 +22,14 @@ from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.local.ports import Ports
 from shoal.deploy.revoking import host_of
 from shoal.node import seed
-from shoal.node.config import NodeConfig
+from shoal.node.config import SEED_SUFFIX, NodeConfig
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import progress
-from shoal.windows.seal.contents import digest_of
 from shoal.windows.settings import Member
 
 SEED = "restore"
+SEED_LEVEL = 3  # a cluster below it may go back to release 0.2.0, which refuses a configuration that has a seed
 
 
 def old_hosts(backup: Backup) -> list[Host]:
@@ -85,17 +85,18 @@ def _write_seeds(
     """`seeds` has each node's configuration file, and the path from there to the folder that it is to start from."""
     placement, folders = placement_of(backup, nodes), dict[str, Path]()
     for name, (file, relative) in seeds.items():
-        write_private(file, replace(read_config(file, NodeConfig, "a node's configuration"), seed=relative))
+        if backup.page.level < SEED_LEVEL:
+            file.with_suffix(SEED_SUFFIX).write_text(relative)
+        else:
+            write_private(file, replace(read_config(file, NodeConfig, "a node's configuration"), seed=relative))
         folders[name] = (file.parent / relative).resolve()
         (folders[name] / seed.OBJECTS).mkdir(mode=0o700, parents=True)
     seed.write_entries(folders[nodes[0].name], restored_entries(backup, placement))
-    lacking = set(backup.lacking)
-    copies = dict.fromkeys(
-        copy for each in backup.snapshot.holdings for copy in each.copies if copy.digest not in lacking
-    )
+    copies = sorted(backup.copies - backup.lacked)
     with progress("checking", len(copies), " objects") as bar:
         for copy in copies:
-            if not (path := folder.path_of(copy)).exists() or digest_of(path.read_bytes()) != copy.digest:
+            path = folder.path_of(copy)
+            if not folder.has(copy):
                 raise CommandError(f"the backup is damaged: {path} is missing or has changed")
             for name in placement.crews[copy.lane]:
                 _link(path, folders[name] / seed.OBJECTS / path.name)

@@ -15,54 +15,97 @@ from shoal.deploy.certificates import AUTHORITY_KEY, FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE
 from shoal.node.snapshot import Holding, Snapshot
 from shoal.node.status import Status
+from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import together
-from shoal.runtime.terminal import moment, note, progress
-from shoal.windows.calendar import KEY, decode_page
+from shoal.runtime.terminal import counted, moment, note, progress
+from shoal.windows.calendar import KEY, Page, decode_page
+from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.interface import Copy
+from shoal.windows.store.lost import LOST
 
 T = TypeVar("T")
 
 CALLS_AT_ONCE = 8
 MOST_SNAPSHOTS = 3
+MOST_STEPS = 30  # ten erasures in a row
 OBJECT_PATIENCE_S = 3.0
 POLL_S = 2.0
 OPERATOR_FILES = (FILES.ca, AUTHORITY_KEY, DEPLOYMENT_FILE)
 
 
-async def take(directory: Path, folder: BackupFolder, with_messages: bool) -> Backup:
-    """Objects may expire while they are being copied. A newer snapshot then needs only the few that are new."""
+async def take(directory: Path, folder: BackupFolder, with_messages: bool, earlier: Backup | None) -> Backup:
+    """Objects may expire while they are being copied. A newer snapshot then needs only the few that are new.
+
+    Raises CommandError rather than return one that is worse than the `earlier`, whose place it is to take.
+    """
     async with Cluster.open(directory) as cluster:
-        status = await cluster.get("/v1/status", Status)
+        status, copied = await cluster.get("/v1/status", Status), set[Copy]()
+        _, page = await _ledger(cluster)
         if with_messages and status.settings.clock is None:
-            await _wait_for_close(cluster, status)
+            await _wait_for_close(cluster, status.now, page)
         for _ in range(MOST_SNAPSHOTS):
-            snapshot = await _snapshot(cluster, with_messages)
-            if not (lacking := await _copy_objects(cluster, snapshot, folder)):
+            snapshot = await _between_steps(cluster, with_messages)
+            if not (lacking := await _copy_objects(cluster, snapshot, folder, copied)):
                 break
-    return Backup(
+    backup = Backup(
         release=__version__,
         has_messages=with_messages,
         is_on_etcd=bool(status.ledger_members),
         secrets=_secrets(directory),
-        files={name: path.read_bytes() for name in OPERATOR_FILES if (path := directory / name).exists()},
+        files=_files(directory, earlier),
         snapshot=snapshot,
         lacking=lacking,
     )
+    if earlier and (why := _why_worse(backup, earlier)):
+        raise CommandError(f"{folder.path} still holds the backup as of {moment(earlier.snapshot.now)}: {why}")
+    return backup
 
 
-async def _wait_for_close(cluster: Cluster, status: Status) -> None:
-    """Only sealed windows are copied."""
-    end = (status.settings.slot(status.now) + 1) * status.settings.window_s
-    note(f"Waiting for the windows that are open now, which close at {moment(end + status.settings.grace_s)}.")
-    await asyncio.sleep(end + status.settings.grace_s - status.now)
+def _why_worse(backup: Backup, earlier: Backup) -> str | None:
+    if backup.page.first != earlier.page.first or backup.head.version < earlier.head.version:
+        return "that one is of another cluster, or has later results than this one; choose a new folder"
+    if lacked := backup.lacked - earlier.lacked:
+        advice = "see `shoal status` and try again, or save the rest in a new folder"
+        return f"no node could give {counted(len(lacked), 'object')}; {advice}"
+    return None
+
+
+async def _wait_for_close(cluster: Cluster, now: float, page: Page) -> None:
+    """Only sealed windows are copied. An acknowledged record may be in any slot that is open, also a later one."""
+    settings = page.settings
+    end = (max([settings.slot(now), *(span.last for span in page.opened)]) + 1) * settings.window_s
+    note(f"Waiting for the windows that are open now, which close at {moment(end + settings.grace_s)}.")
+    await asyncio.sleep(end + settings.grace_s - now)
     while (await cluster.get("/v1/status", Status)).closed_through < end:
         await asyncio.sleep(POLL_S)
 
 
+async def _ledger(cluster: Cluster) -> tuple[Snapshot, Page]:
+    snapshot = await cluster.get("/v1/backup", Snapshot)
+    try:
+        return snapshot, decode_page(snapshot.entries[KEY])
+    except ReleaseTooOld as error:
+        raise CommandError(str(error)) from None
+
+
+async def _between_steps(cluster: Cluster, with_messages: bool) -> Snapshot:
+    """A snapshot during which no erasure took a step. Only that changes an entry's objects.
+
+    Within a step, whatever is left to do is done by the restored cluster.
+    """
+    _, before = await _ledger(cluster)
+    for _ in range(MOST_STEPS):
+        snapshot = await _snapshot(cluster, with_messages)
+        _, after = await _ledger(cluster)
+        if after.erasure_step == before.erasure_step:
+            return snapshot
+        before = after
+    raise CommandError("erasures kept changing the cluster while it was being read; try again when they have ended")
+
+
 async def _snapshot(cluster: Cluster, with_messages: bool) -> Snapshot:
-    whole = await cluster.get("/v1/backup", Snapshot)
-    page = decode_page(whole.entries[KEY])
+    whole, page = await _ledger(cluster)
 
     async def add(lane: int) -> None:
         part = await cluster.get("/v1/backup/seals", Snapshot, {"lane": lane, "closed": page.closed})
@@ -74,22 +117,29 @@ async def _snapshot(cluster: Cluster, with_messages: bool) -> Snapshot:
     return whole
 
 
-async def _copy_objects(cluster: Cluster, snapshot: Snapshot, folder: BackupFolder) -> list[str]:
-    """The oldest go first, since they expire first. Returns the digests of those that could not be had."""
-    wanted = [(copy, each) for each in snapshot.holdings for copy in each.copies if not folder.path_of(copy).exists()]
+async def _copy_objects(cluster: Cluster, snapshot: Snapshot, folder: BackupFolder, copied: set[Copy]) -> list[str]:
+    """The oldest go first, since they expire first. Returns the digests of those that could not be had.
+
+    `copied` gains those that are known to be whole in the folder.
+    """
+    wanted = [(copy, each) for each in snapshot.holdings for copy in each.copies if copy not in copied]
 
     async def fetch(job: tuple[Copy, Holding]) -> None:
         copy, holders = job[0], {"holders": ",".join(job[1].holders)}
-        with contextlib.suppress(Unavailable):
-            path = f"/v1/objects/{copy.digest}"
-            blob = await cluster.request("GET", path, params=holders, patience_s=OBJECT_PATIENCE_S)
-            if digest_of(blob) == copy.digest:
-                await asyncio.to_thread(folder.put, copy, blob)
+        if await asyncio.to_thread(folder.has, copy):
+            copied.add(copy)
+        elif copy.digest != LOST:
+            with contextlib.suppress(Unavailable):
+                path = f"/v1/objects/{copy.digest}"
+                blob = await cluster.request("GET", path, params=holders, patience_s=OBJECT_PATIENCE_S)
+                if digest_of(blob) == copy.digest:
+                    await asyncio.to_thread(folder.put, copy, blob)
+                    copied.add(copy)
         bar.update()
 
     with progress("copying", len(wanted), " objects") as bar:
         await _a_few_at_once(fetch, sorted(wanted, key=lambda job: job[0].serial))
-    return [copy.digest for copy, _ in wanted if not folder.path_of(copy).exists()]
+    return [copy.digest for copy, _ in wanted if copy not in copied]
 
 
 async def _a_few_at_once(work: Callable[[T], Awaitable[None]], jobs: Sequence[T]) -> None:
@@ -99,6 +149,12 @@ async def _a_few_at_once(work: Callable[[T], Awaitable[None]], jobs: Sequence[T]
 
     waiting = iter(jobs)
     await together(keep_working() for _ in range(CALLS_AT_ONCE))
+
+
+def _files(directory: Path, earlier: Backup | None) -> dict[str, bytes]:
+    """An update from a client's folder keeps the authority's key that the backup had."""
+    files = {name: path.read_bytes() for name in OPERATOR_FILES if (path := directory / name).exists()}
+    return earlier.files | files if earlier and earlier.files.get(FILES.ca) == files.get(FILES.ca) else files
 
 
 def _secrets(directory: Path) -> dict[Role, str]:

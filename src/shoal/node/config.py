@@ -10,6 +10,8 @@ from shoal.access.table import Role, Token
 from shoal.runtime.configs import read_config
 from shoal.windows.settings import Member, Settings
 
+SEED_SUFFIX = ".seed"
+
 
 class Tls(msgspec.Struct, frozen=True):
     """Paths to PEM files. A relative path starts at the configuration file's folder."""
@@ -26,7 +28,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     `settings`, `founders` and `first_tokens` make the cluster when the first node starts; then the ledger rules.
     A node that is not a founder needs its own `url`, and joins through `POST /v1/nodes`.
 
-    With a `seed`, the folder that `shoal restore` wrote for this node, the cluster is made from that instead.
+    With a `seed`, the folder that `shoal restore` wrote for this node, the cluster is made from that instead. Its
+    path may also be in a file beside this one, with the suffix `.seed`.
 
     `peer_token` serves only without `tls`. Release 0.1.0 wrote `tokens`, in the clear, in place of `first_tokens`.
     """
@@ -56,6 +59,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 def read_node_config(path: Path) -> NodeConfig:
     """With its relative paths taken from the file's folder."""
     config = read_config(path, NodeConfig, "a node's configuration")
+    if (beside := path.with_suffix(SEED_SUFFIX)).is_file():
+        config = replace(config, seed=beside.read_text())
 
     def located(relative: str) -> str:
         return str(path.absolute().parent / relative)

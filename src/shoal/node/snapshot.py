@@ -1,16 +1,24 @@
 """What a backup is told by a node: the ledger's entries, and the stored objects that those point at."""
 
+import asyncio
+import contextlib
+
 import msgspec
 
+from shoal.access.audit_parts import PARTS, Part
+from shoal.casework.case_store import CASES, CasePointer
 from shoal.ledger.interface import Ledger
+from shoal.refresh.archive.entries import HEAD, Head, Pointer, pointer_key
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
-from shoal.windows.calendar import Calendar, Page
+from shoal.windows.calendar import KEY, Calendar, Page, decode_page
 from shoal.windows.seal.sealer import Sealer
-from shoal.windows.seal.seals import SEALS, Seals, Stored
+from shoal.windows.seal.seals import SEALS, Seal, Seals, Stored
 from shoal.windows.settings import Window
-from shoal.windows.store.catalog import Catalog, SealCatalog
 from shoal.windows.store.interface import Copy
+from shoal.windows.store.lost import LOST
 
+SEAL_PATIENCE_S = 20.0
 _AFTER_SEALS, _LAST_KEY = SEALS.removesuffix("/") + "0", "\U0010ffff"
 
 
@@ -32,33 +40,43 @@ class Snapshot(msgspec.Struct):
     now: float
 
 
-async def of_ledger(ledger: Ledger, calendar: Calendar, catalogs: list[Catalog], now: float) -> Snapshot:
-    """All but the seals. The calendar, the results and the tokens are of one moment.
+async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
+    """All but the seals. The calendar, the tokens, and the pointers to results, cases and events are of one moment.
 
     Verdicts and webhooks are read before that moment, so they speak of no version that the backup lacks.
     """
     found = await ledger.scan(_AFTER_SEALS, _LAST_KEY) | await ledger.scan("", SEALS)
-    page = await calendar.refresh()
-    snapshot = Snapshot({key: entry.value for key, entry in found.items()}, [], page.floor, now)
-    for catalog in (each for each in catalogs if not isinstance(each, SealCatalog)):
-        for items in await together(map(catalog.scan, range(page.settings.founding_lanes))):
-            _add(snapshot, catalog, page, [item for item in items if item.key in found and item.holders])
-    return snapshot
+    entries = {key: entry.value for key, entry in found.items()}
+    page, head = decode_page(entries[KEY]), msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
+    items = list[Stored]()
+    for key, value in entries.items():
+        if key.startswith(PARTS):
+            items.append(msgspec.json.decode(value, type=Part))
+        elif key.startswith(CASES) and (pointer := msgspec.json.decode(value, type=CasePointer)).case:
+            items += [pointer] if pointer.holders else []
+        elif pointer_key(head.oldest) <= key <= pointer_key(head.version):
+            items.append(msgspec.json.decode(value, type=Pointer))
+    return Snapshot(entries, [_holding(item, page) for item in items], page.floor, now)
 
 
 async def of_lane(calendar: Calendar, seals: Seals, sealer: Sealer, lane: int, closed: int, now: float) -> Snapshot:
-    """The seal of every retained window up to that slot. A restored cluster would take one without for empty."""
+    """The seal of every retained window up to that slot. A restored cluster would take one without for empty.
+
+    So a window that cannot be sealed just now gets a seal whose object is lost.
+    """
+
+    async def seal_of(slot: int) -> Seal:
+        with contextlib.suppress(RetryLater, TimeoutError):
+            return sealed.get(slot) or await asyncio.wait_for(sealer.settled(Window(lane, slot)), SEAL_PATIENCE_S)
+        return Seal(lane=lane, slot=slot, owner="", holders=(), records=1, digest=LOST)
+
     await calendar.require(lambda page: page.closed >= closed, "the slot is not closed")
     sealed = {seal.slot: seal for seal in await seals.scan(lane, range(calendar.page.alias_floor, closed + 1))}
     page = await calendar.refresh()
-    slots = page.settings.slots_with(lane, page.opened_in(page.alias_floor, closed + 1))
-    items: list[Stored] = [sealed.get(slot) or await sealer.settled(Window(lane, slot)) for slot in slots]
-    _add(snapshot := Snapshot({}, [], page.floor, now), SealCatalog(calendar, seals), page, items)
-    return snapshot
+    found = await together(map(seal_of, page.settings.slots_with(lane, page.opened_in(page.alias_floor, closed + 1))))
+    entries = {seal.key: msgspec.json.encode(seal) for seal in found}
+    return Snapshot(entries, [_holding(seal, page) for seal in found], page.floor, now)
 
 
-def _add(snapshot: Snapshot, catalog: Catalog, page: Page, items: list[Stored]) -> None:
-    for item in items:
-        snapshot.entries[item.key] = msgspec.json.encode(item)
-        copies = [copy for copy in item.retained(page) if not catalog.has_expired(copy)]
-        snapshot.holdings.append(Holding(item.key, item.lane, item.holders, copies))
+def _holding(item: Stored, page: Page) -> Holding:
+    return Holding(item.key, item.lane, item.holders, item.retained(page))

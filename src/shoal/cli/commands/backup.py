@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import sys
 from pathlib import Path
 
 from shoal.backup.folder import BackupFolder
@@ -18,13 +19,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    (folder := BackupFolder(arguments.out)).prepare(arguments.update)
-    backup = asyncio.run(take(arguments.cluster, folder, arguments.messages))
-    written, held = folder.finish(backup), "with" if backup.has_messages else "without"
+    with (folder := BackupFolder(arguments.out)).writing(arguments.update) as earlier:
+        with_messages = arguments.messages or bool(earlier and earlier.has_messages)
+        backup = asyncio.run(take(arguments.cluster, folder, with_messages, earlier))
+        written, held = folder.finish(backup), "with" if backup.has_messages else "without"
     note(
         f"Backed up the cluster as of {moment(backup.snapshot.now)}, {held} messages: {size(written)} in {folder.path}."
     )
     note("The folder holds tokens and users' text. Keep it as secret as the cluster's own.")
+    if with_messages and (page := backup.page).clock is not None and any(page.opened_in(page.closed + 1, sys.maxsize)):
+        note("It lacks the messages in open windows. To have those too, move the replay clock on and run --update.")
     if backup.lacking:
         note(f"No node could give {counted(len(backup.lacking), 'object')}. See `shoal status`, then run --update.")
     return int(bool(backup.lacking))

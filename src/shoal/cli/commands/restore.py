@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from shoal.backup.folder import BackupFolder
+from shoal.backup.folder import Backup, BackupFolder
 from shoal.backup.restoring import old_hosts, restore_here, restore_on_hosts
 from shoal.cli import options
 from shoal.cli.commands.init import require_hosts, say_next_steps
@@ -24,7 +24,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    backup = (folder := BackupFolder(arguments.folder)).read()
+    (folder := BackupFolder(arguments.folder)).read()  # there may be no folder to lock
+    with folder.in_sole_use():
+        return _restore(folder.read(), folder, arguments)
+
+
+def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace) -> int:
     hosts = [*map(parse_host, arguments.host), *(read_hosts(arguments.hosts) if arguments.hosts else [])]
     if not arguments.nodes:
         hosts = hosts or old_hosts(backup)

@@ -25,7 +25,7 @@ async def read_backup(request: web.Request) -> web.Response:
     parts = parts_of(request)
     await parts.access.audit.flush()
     keeper = parts.keeper
-    return json(await snapshot.of_ledger(keeper.ledger, keeper.calendar, keeper.repair.catalogs, keeper.liveness.now()))
+    return json(await snapshot.of_ledger(keeper.ledger, keeper.liveness.now()))
 
 
 @routes.get("/v1/backup/seals")

@@ -1,0 +1,12 @@
+# An update replaced a whole backup with one that lacked objects
+
+**Found by** the tester of the operator's tools, a model.
+
+**Cause.** The new backup was always written, and the old one's objects deleted.
+
+**Fix.** The old one stays if the new one lacks anything more, or is of another cluster or an earlier version. Three
+more ways to get worse are closed: an update without `--messages` deleted the messages, one from a client's folder
+dropped the authority's key, and two at once deleted each other's objects.
+
+**Test.** `test_an_update_mends_a_damaged_object_keeps_the_messages_and_never_makes_the_folder_worse` in
+`tests/cluster/test_backup_faults.py`.

@@ -1,0 +1,96 @@
+"""Backups that are taken or updated while something is wrong, and what their restores show."""
+
+import asyncio
+import fcntl
+import os
+import time
+
+from shoal.backup import taking
+from shoal.backup.folder import BackupFolder
+from tests.cluster.test_backup import publish, restored
+from tests.support.cluster import rig, shoal, shoal_json, wait_for
+from tests.support.scripted import END, START, chatter, sighting
+
+
+def test_an_update_mends_a_damaged_object_keeps_the_messages_and_never_makes_the_folder_worse(tmp_path):
+    folder = BackupFolder(tmp_path / "backup")
+    with rig(3, clock=START) as old:
+        where = "--cluster", old.directory, "--out", folder.path
+        publish(old, START)
+        shoal("backup", *where, "--messages")
+        for path in (folder.path / "objects").iterdir():
+            path.write_bytes(path.read_bytes()[:-1])
+        shoal("backup", *where, "--update")
+        whole = folder.read()
+        assert whole.has_messages and all(map(folder.has, whole.copies))
+
+        lock = os.open(folder.path, os.O_RDONLY)
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        assert "is at work" in shoal("backup", *where, "--update", status=1).stderr
+        os.close(lock)
+
+        publish(old, END)
+        wait_for(lambda: len(list(old.directory.glob("n*/objects/result-2-2-*"))) == 3, "three copies")
+        for path in old.directory.glob("n*/objects/result-2-2-*"):
+            path.unlink()
+        assert "no node could give 1 object" in shoal("backup", *where, "--update", status=1).stderr
+    with rig(1, clock=END) as other:
+        updating = "backup", "--cluster", other.directory, "--out", folder.path, "--update"
+        assert "another cluster" in shoal(*updating, status=1).stderr
+    assert folder.read() == whole and all(map(folder.has, whole.copies))
+
+
+def test_it_waits_for_a_later_window_that_has_acknowledged_records(tmp_path):
+    with rig(3, window_s=6, every_s=6, horizon_s=6, grace_s=0.5) as old:
+        wait_for(lambda: time.time() % 6 < 1, "the start of a window")
+        ahead = time.time() + 5.99
+        wait_for(lambda: old.call("POST", "/v1/records", [sighting("ahead", ahead)]).status == 200, "the record")
+        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
+    with restored(tmp_path / "backup", tmp_path / "new") as new:
+        assert [each["id"] for each in new.messages(ahead - 1, ahead + 0.001)] == ["ahead"]
+
+
+def test_one_that_an_erasure_falls_into_is_of_one_moment(tmp_path, monkeypatch):
+    read_lanes, erased = taking._a_few_at_once, []
+
+    async def after_an_erasure(work, jobs):
+        if not erased:
+            erased.append(await asyncio.to_thread(shoal_json, "erase", "bot0x3", "--cluster", old.directory))
+        await read_lanes(work, jobs)
+
+    monkeypatch.setattr(taking, "_a_few_at_once", after_an_erasure)
+    with rig(3, clock=START) as old, (folder := BackupFolder(tmp_path / "backup")).writing(False):
+        publish(old, START)
+        for path in old.directory.glob("n0/objects/result-*"):  # as an earlier try would have left it
+            (folder.path / "objects" / path.name).write_bytes(path.read_bytes())
+        folder.finish(asyncio.run(taking.take(old.directory, folder, True, None)))
+    with restored(folder.path, tmp_path / "new") as new:
+        assert b"bot0x3" not in new.request("GET", "/v1/results/1")
+        assert shoal_json("verify", "--version", 1, "--cluster", new.directory)["ok"]
+
+
+def test_with_most_of_a_crew_down_it_saves_the_rest_and_the_restore_shows_what_is_missing(tmp_path):
+    with rig(5, clock=START) as old:
+        old.save(records := chatter(200))
+        old.kill("n1")
+        old.kill("n2")
+        old.close_through(END)
+        said = shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory, status=1)
+        assert "No node could give" in said.stderr
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 3) as new:
+        result = new.latest()
+        assert {window["state"] for window in result["coverage"]["windows"]} == {"sealed", "missing"}
+        assert 0 < result["messages"] < len(records)
+
+
+def test_open_windows_of_a_replay_come_back_as_down_and_more_nodes_get_lanes(tmp_path):
+    with rig(3, clock=START, lanes=3) as old:
+        old.save(chatter(200))
+        said = shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
+        assert "lacks the messages in open windows" in said.stderr
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 6) as new:
+        new.close_through(END)
+        assert {window["state"] for window in new.latest()["coverage"]["windows"]} == {"down"}
+        result, records = publish(new, END)
+        assert result["messages"] == len(records)
+        assert {name for window in result["coverage"]["windows"] for name in window["holders"]} == set(new.names)
