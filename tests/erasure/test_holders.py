@@ -60,7 +60,7 @@ def test_a_seat_that_reads_their_messages_without_their_aliases_counts_them_for_
     holders = NameHolders(aliases, [Utterance(each.user, each.ts, "", each.id) for each in messages], Lifetime(9000), 0)
     erased = Erased([holders.erasure_of(holders.at("guest", 150), set(), 1, 500)])
     left = list(map(decode, blobs.split(erased.from_blob(b"".join(map(encode, aliases))))))
-    assert people_of(left + messages, 9000)["bob"] == {"m1", "m20", "m200"}, "so the seat has to leave them out"
+    assert people_of(left + messages, 9000)["(erased 1)"] == {"m200"}, "so the seat has to leave them out"
     later = Message("ann", "m600", 600.0, "", "")
     table = erased.from_table(Table.of(list(map(encode, [*messages, later]))))
     read = list(map(table.message, range(len(table))))
@@ -87,6 +87,41 @@ def test_their_stamps_go_and_later_records_stay():
 )
 def test_a_name_is_masked_only_as_a_whole_word(before, after):
     assert erased_as("ann", "zoë b.").from_text(before) == after
+
+
+@pytest.mark.parametrize(
+    ("name", "before", "after"),
+    [
+        ("анна", "Жанна, Анна и Сюзанна", "Жанна, [erased] и Сюзанна"),
+        ("rené", "Renée met René", "Renée met [erased]"),
+        ("राम", "रामायण राम", "रामायण [erased]"),
+        ("安娜", "我看安娜是bot", "我看[erased]是bot"),
+        ("ann", "我看ann是bot", "我看[erased]是bot"),
+    ],
+)
+def test_words_have_edges_in_every_script(name, before, after):
+    assert erased_as(name).from_text(before) == after
+
+
+@pytest.mark.parametrize("earlier", [Alias("desk", 10.0, "carl"), Message("desk", "own", 10.0, "", "")])
+def test_what_they_say_later_under_a_shared_name_is_not_its_earlier_holders(earlier):
+    records = [earlier, Message("desk", "his", 20.0, "", ""), Alias("desk", 100.0, "ann")]
+    aliases = [each for each in records if isinstance(each, Alias)]
+    holders = NameHolders(aliases, [Utterance("desk", 20.0, "", "his")], Lifetime(9000), 0)
+    erased = Erased([holders.erasure_of(holders.at("desk", 150), set(), 1, 200)])
+    left = erased.from_blob(b"".join(map(encode, records)))
+    assert b"ann" not in left and erased.from_blob(left) is left
+    people = people_of([*map(decode, blobs.split(left)), Message("desk", "hers", 300.0, "", "")], 9000)
+    assert people.pop("(erased 1)") == {"hers"}
+    assert people == people_of(records, 9000)
+
+
+def test_a_late_record_of_whoever_took_a_name_that_they_had_freed_is_kept():
+    holders = NameHolders([Alias("zed", 10.0, "ann"), Alias("ann", 10.0, "ann")], [], Lifetime(9000), 0)
+    erased = Erased([holders.erasure_of(holders.at("zed", 20), set(), 1, 500)])
+    theirs = [Message("ann", "1", 9.0, "", ""), Alias("ann", 10.5, "ann"), Message("zed", "2", 400.0, "", "")]
+    kept = [Message("ann", "3", 100.0, "", ""), Alias("bob", 110.0, "ann")]
+    assert erased.from_blob(b"".join(map(encode, theirs + kept))) == b"".join(map(encode, kept))
 
 
 def test_an_audit_event_loses_the_name_however_it_was_escaped_and_keeps_its_shape():

@@ -17,7 +17,7 @@ from shoal.records.parse import LONGEST_NAME
 from shoal.refresh.archive.restored import RestoredIds, SameGroups
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
-from shoal.windows.erasures import FAR, Erased
+from shoal.windows.erasures import Erased
 
 ALLOWLIST = "allowlist"
 VERDICTS, BASES = "verdict/", "basis/"
@@ -200,7 +200,7 @@ def _without(entries: Iterable[Allowance], names: set[str]) -> list[Allowance]:
 
 
 def allowances_without(entries: list[Allowance], erased: Erased) -> list[Allowance]:
-    names = {user for entry in entries for user in entry.users if erased.is_member(user, FAR)}
+    names = {user for entry in entries for user in entry.users if erased.unlists(user)}
     return [replace(each, reason=erased.from_text(each.reason)) for each in _without(entries, names)]
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from shoal.casework.case import CaseFile
 from shoal.casework.decisions import Ruling, allowances_without
-from shoal.casework.evidence import Evidence
+from shoal.casework.evidence import Evidence, Said
 from shoal.refresh.archive.erasing import ResealedWindows, result_without
 from shoal.windows.erasures import Erased
 
@@ -29,16 +29,22 @@ def case_without(case: CaseFile, erased: Erased, resealed: ResealedWindows | Non
         for each in report.hidden or ()
         if (members := [name for name in each.members if not erased.is_member(name, end)])
     ]
+    user = case.origin.filter.user
     return replace(
         case,
+        origin=replace(case.origin, filter=replace(case.origin.filter, user=user and erased.from_text(user))),
         verdicts=replace(case.verdicts, rulings=[each.without(erased) for each in case.verdicts.rulings]),
         allowlisted=allowances_without(case.allowlisted, erased),
         report=replace(
             report, hidden=hidden or UNSET, verdicts=masked(report.verdicts), outdated=masked(report.outdated)
         ),
         evidence=case.evidence and _evidence_without(case.evidence, erased),
-        messages=case.messages and [each for each in case.messages if not erased.is_member(each.user, end)],
+        messages=case.messages and [each for each in case.messages if not _is_theirs(each, end, erased)],
     )
+
+
+def _is_theirs(said: Said, end: int, erased: Erased) -> bool:
+    return erased.is_member(said.user, end) or erased.said(said.name, said.ts)
 
 
 def _evidence_without(evidence: Evidence, erased: Erased) -> Evidence:
@@ -50,6 +56,6 @@ def _evidence_without(evidence: Evidence, erased: Erased) -> Evidence:
         with_keywords=evidence.with_keywords - sum(each.with_keywords for each in gone.values()),
         keywords=[replace(each, members=each.members - users[each.keyword]) for each in evidence.keywords],
         members=[each for each in evidence.members if each.name not in gone],
-        samples=[each for each in evidence.samples if each.user not in gone],
+        samples=[each for each in evidence.samples if not _is_theirs(each, evidence.end, erased)],
         renamed=evidence.renamed - sum(each.is_renamed for each in gone.values()),
     )

@@ -31,6 +31,7 @@ from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.sources import Source, sources_of
 from shoal.windows.settings import Window
+from shoal.windows.store.lost import without_lost
 from shoal.windows.store.objects import Objects
 
 HOLDER_PATIENCE_S = 0.5
@@ -58,6 +59,10 @@ class ReadNames(Call[Excerpt]):
     both_ways: bool = False  # also the aliases that give other names to these
 
 
+class ReadEveryAlias(ReadNames):
+    """The same, with all of the lane's aliases."""
+
+
 class Excerpts:
     def __init__(
         self,
@@ -72,7 +77,7 @@ class Excerpts:
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._sealer = objects, seals, sealer
-        self.handlers: Handlers = {ReadNames: self._read_names}
+        self.handlers: Handlers = {ReadNames: self._read_names, ReadEveryAlias: self._read_names}
         self._reader, self._tables = reader, tables
         self._room = asyncio.Semaphore(WINDOWS_AT_ONCE)
 
@@ -154,7 +159,7 @@ class Excerpts:
                 alias
                 for some in aliases
                 for alias in some
-                if alias.user in names or (call.both_ways and alias.same_as in names)
+                if alias.user in names or (call.both_ways and alias.same_as in names) or type(call) is ReadEveryAlias
             ],
         )
 
@@ -167,7 +172,7 @@ class Excerpts:
         )
         slots = sorted(set(opened).difference(call.unread))
         await self._seals.catch_up(call.lane, slots)
-        return [await self._sealer.settled(Window(call.lane, slot)) for slot in slots]
+        return [without_lost(await self._sealer.settled(Window(call.lane, slot))) for slot in slots]
 
     async def _messages(self, source: Source, names: Set[str], rooms: tuple[str, ...] | None) -> list[bytes]:
         """A table that a refresh has left in memory is ten times as quick to search as the sealed object."""

@@ -28,6 +28,7 @@ from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.sources import Source, sources_in
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import START
+from shoal.windows.store.lost import without_lost
 from shoal.windows.store.objects import Objects
 
 PATIENCE_S = 5.0
@@ -157,7 +158,7 @@ class Nicks:
         return names
 
     def _retained(self, seal: Seal) -> list[Source]:
-        return sources_in(seal, range(self._calendar.page.floor, seal.slot + 1), self._calendar.settings)
+        return sources_in(without_lost(seal), range(self._calendar.page.floor, seal.slot + 1), self._calendar.settings)
 
     async def _index(self, seal: Seal) -> NDArray[np.uint64]:
         known = self._indexes.get(seal.window)

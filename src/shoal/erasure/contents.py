@@ -28,7 +28,8 @@ class Thinned(NamedTuple):
 def of_window(blob: bytes, window: Window, erased: Erased) -> Thinned | None:
     if (kept := erased.from_blob(records := records_in(blob))) is records:
         return None
-    return Thinned(stored(window, blobs.ordered(kept)), _counted(records) - _counted(kept), not kept)
+    kept = blobs.ordered(kept)
+    return Thinned(stored(window, kept), _counted(records) - _counted(kept), not kept)
 
 
 def _counted(records: bytes) -> int:

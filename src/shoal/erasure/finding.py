@@ -2,129 +2,152 @@
 
 import asyncio
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from shoal.casework.excerpts import Excerpts, ReadNames
-from shoal.casework.history import History
-from shoal.casework.names import all_retained
-from shoal.casework.nicks import Nicks
-from shoal.casework.search import Term
-from shoal.casework.sightings import Sightings
-from shoal.erasure.holders import Identity, NameHolders, Utterance
+from shoal.casework.service import Casework
+from shoal.erasure.holders import Identity
+from shoal.erasure.mentions import Mentions, read_mentions
+from shoal.erasure.people import People
+from shoal.erasure.survey import Survey, retained_since
 from shoal.identity.names import as_shown, founding_name, held_until
-from shoal.records.record import Alias, decode_message, fold, stable_hash, stable_hashes
-from shoal.runtime.tasks import together
+from shoal.records.record import Alias, stable_hash, stable_hashes
+from shoal.refresh.archive.versions import Archive
 from shoal.runtime.terminal import some
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import FAR, Erasure
 
-CREW_PATIENCE_S = 30.0  # each node that is asked reads the whole lane
 MOST_SIGHTED = 50_000  # of their newest records; 530 kB of the ledger's entry
 MOST_NAMED = 5
 
 
-class SeveralPeople(Exception):
+class InDoubt(Exception):
     """An erasure cannot be undone, so it never guesses."""
 
 
-class _Survey:
-    """The aliases and messages of more and more names."""
+class Request(NamedTuple):
+    """Whoever held the folded name `at` that time, or else its only holder."""
 
-    def __init__(self, calendar: Calendar, excerpts: Excerpts) -> None:
-        self._calendar, self._excerpts, self._scope = calendar, excerpts, all_retained(calendar.page)
-        self._aliases, self._said, self._asked = set[Alias](), set[Utterance](), set[str]()
+    name: str
+    at: float | None
 
-    async def including(self, names: set[str]) -> NameHolders:
-        """And every name that their aliases lead to."""
-        while further := names - self._asked:
-            await self._read(further)
-            self._asked |= further
-            names = {alias.same_as for alias in self._aliases if alias.user in self._asked}
-        life = self._calendar.settings.alias_life
-        return await asyncio.to_thread(NameHolders, list(self._aliases), list(self._said), life, self._scope.since)
+    @classmethod
+    def of(cls, typed: str, at: float | None) -> "Request":
+        shown = as_shown(typed)
+        return cls(founding_name(shown), held_until(shown) if at is None else at)
 
-    async def all_of(self, who: Identity) -> NameHolders:
-        holders = await self.including({who.name})
-        while not (names := holders.names_of(who)) <= self._asked:
-            holders = await self.including(names)
-        return holders
-
-    async def _read(self, names: set[str]) -> None:
-        """An alias to one of the names may be in any lane. Messages are read only in their own."""
-        settings = self._calendar.settings
-        own = settings.names_by_lane(names, self._calendar.page.alias_floor)
-        calls = (ReadNames(lane, self._scope, [], [*names], lane in own, None, True) for lane in range(settings.lanes))
-        for excerpt in await together(self._excerpts.ask_crew(call, CREW_PATIENCE_S) for call in calls):
-            self._aliases.update(excerpt.aliases)
-            self._said.update(await asyncio.to_thread(_utterances, excerpt.messages))
+    @property
+    def hashed(self) -> int:
+        return stable_hash(f"{self.at} {self.name}")
 
 
-def _utterances(records: list[bytes]) -> list[Utterance]:
-    return [Utterance(each.user, each.ts, fold(each.nick), each.id) for each in map(decode_message, records)]
+class Found(NamedTuple):
+    """`names` are those to look for again afterwards. `spared` people show the name as a nick."""
+
+    erasure: Erasure
+    names: set[str]
+    spared: int = 0
+
+
+class _Search:
+    """One request's knowledge, which grows as it asks about more words."""
+
+    def __init__(self, survey: Survey, mentions: Mentions) -> None:
+        self.survey, self._mentions = survey, mentions
+
+    async def about(self, words: set[str]) -> People:
+        """With the members who share one of the words, and whoever those were in other results."""
+        founders = {each.member.founder for each in self._mentions.under(words)}
+        members = {each.member for each in self._mentions.under(words | founders)}
+        holders = await self.survey.including(words.union(*(member.words for member in members)))
+        return People(holders, self._mentions, self.survey.since, self.survey.aliases_since)
+
+    async def all_of(self, who: Identity) -> People:
+        holders = await self.survey.all_of(who)
+        words, known = holders.names_of(who) | {each.nick for each in holders.said_by(who) if each.nick}, set[str]()
+        while words != known:
+            people, known = await self.about(words), words
+            theirs = await asyncio.to_thread(people.mentions_of, who)
+            words = words.union(*(each.member.words for each in theirs))
+        return people
 
 
 class Finder:
-    def __init__(
-        self, calendar: Calendar, excerpts: Excerpts, nicks: Nicks, history: History, sightings: Sightings
-    ) -> None:
-        self._calendar, self._excerpts, self._nicks = calendar, excerpts, nicks
-        self._history, self._sightings = history, sightings
+    def __init__(self, calendar: Calendar, casework: Casework, archive: Archive) -> None:
+        self._calendar, self._casework, self._archive = calendar, casework, archive
 
-    async def erasure_of(self, typed: str, at: float | None, number: int, now: float) -> Erasure:
-        """Of whoever held the name `at` that time, or else of its only holder. Raises SeveralPeople."""
-        name, survey = founding_name(shown := as_shown(typed)), _Survey(self._calendar, self._excerpts)
-        holders = await survey.including({name})
-        if (at := held_until(shown) if at is None else at) is not None:
-            who = holders.at(name, at)
-        else:
-            who = _only(holders.of(name), holders) or await self._behind(name, survey) or holders.at(name, FAR)
-        holders = await survey.all_of(who)
-        erasure = await asyncio.to_thread(holders.erasure_of, who, {name}, number, now)
-        newest = sorted(await asyncio.to_thread(holders.said_by, who), key=lambda each: each.ts)[-MOST_SIGHTED:]
+    async def find(self, asked: Request, number: int, now: float) -> Found:
+        """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
+        mentions = await read_mentions(self._archive, self._casework.cases)
+        freeings = mentions.freeings(retained_since(self._calendar)[1])
+        search = _Search(Survey(self._calendar, self._casework.excerpts, freeings), mentions)
+        who, spared = await self._meant(asked, search)
+        people, aliases_since = await search.all_of(who), search.survey.aliases_since
+        if asked.at is None and (doubt := await asyncio.to_thread(people.doubt, who, asked.name)):
+            raise InDoubt(f"nothing was erased: {doubt}")
+        if asked.at is not None and asked.at < aliases_since < who.until and people.holders.said_by(who):
+            search.survey.learn([Alias(who.name, aliases_since, who.name)])  # it may have changed hands since
+            people = await search.all_of(who := who._replace(until=aliases_since))
+        erasure = await asyncio.to_thread(people.erasure_of, who, asked.name, number, now)
+        newest = sorted(await asyncio.to_thread(people.holders.said_by, who), key=lambda each: each.ts)[-MOST_SIGHTED:]
         times = np.array([each.ts for each in newest], np.float64)
-        return replace(erasure, sightings=self._sightings.keys_of(stable_hashes(each.name for each in newest), times))
+        sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
+        return Found(replace(erasure, sightings=sightings, asked=asked.hashed), people.holders.names_of(who), spared)
 
-    def earlier_erasure(self, typed: str, at: float | None) -> Erasure | None:
-        """One that this request would only repeat. With their aliases gone, it could find somebody else."""
-        name, page = stable_hash(founding_name(shown := as_shown(typed))), self._calendar.page
-        at = held_until(shown) if at is None else at
+    async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:
+        """A name with no record may be a nick. If an erasure has taken its records, this is a repeat of that."""
+        name, at = asked
+        people = await search.about({name})
+        named = await asyncio.to_thread(people.named, name)
+        nobody, showing = people.holders.at(name, FAR if at is None else at), dict[Identity, float]()
+        if not people.holders.of(name):
+            people = await search.about({name, *await self._casework.nicks.names_showing(name)})
+            showing = await asyncio.to_thread(people.showing, name)
+            if any(each.messages and stable_hash(name) in each.own for each in self._calendar.erased.each):
+                return _only(named, people) or nobody, len(showing.keys() - named)
+        if at is not None and named:
+            return _only(dict.fromkeys(people.at(name, at), at), people, by_name=True) or nobody, 0
+        return _only(showing | named, people, by_name=bool(showing)) or nobody, 0
+
+    def earlier_erasure(self, asked: Request, after: int) -> Erasure | None:
+        """One that this request would only repeat, as any since number `after` with the same words would.
+
+        With their aliases gone, it could find somebody else.
+        """
+        name, at = stable_hash(asked.name), asked.at
         for erasure in reversed(self._calendar.erased.each):
-            is_under_way = page.erasure_step < erasure.last_step
-            if (is_under_way and name in erasure.own) if at is None else erasure.held(name, at):
+            is_same = erasure.asked == asked.hashed
+            if at is None and erasure.number > after and (is_same or name in erasure.own):
+                return erasure
+            if at is not None and at < erasure.until and (is_same or (at >= erasure.since and erasure.held(name, at))):
                 return erasure
         return None
 
-    async def _behind(self, name: str, survey: _Survey) -> Identity | None:
-        """Nobody has a record under the name. It may be a nick, or a name that only the results remember."""
-        if any(stable_hash(name) in erasure.words for erasure in self._calendar.erased.each):
-            return None
-        names = await self._nicks.names_showing(name)
-        holders = await survey.including(names)
-        if people := holders.showing(name):
-            return _only(people, holders, is_nick=True)
-        members = await self._members_called(name)
-        holders = await survey.including(set(map(founding_name, members)))
-        people = {holders.at(founding_name(member), held_until(member) or end): end for member, end in members.items()}
-        return _only(people, holders, is_nick=True)
-
-    async def _members_called(self, name: str) -> dict[str, float]:
-        members, before = dict[str, float](), None
-        while True:
-            found = await self._history.look_up(Term("user", name), before)
-            members |= {match.member: match.result.end for match in found.matches if match.member}
-            if name in members or (before := found.next) is None:
-                return {} if name in members else members
+    async def what_is_left(self, found: Found) -> str | None:
+        """Looks again. A range that ends after the erasure may have what they have said since."""
+        erasure = found.erasure
+        await self._calendar.refresh()
+        await (survey := Survey(self._calendar, self._casework.excerpts, ())).including(found.names)
+        if any(erasure.held(stable_hash(each.name), each.ts) for each in survey.said):
+            return "some of their messages"
+        if any(map(erasure.made, survey.aliases)):
+            return "some of their aliases"
+        mentions = await read_mentions(self._archive, self._casework.cases)
+        for member, place in mentions.under(found.names):
+            if place.end <= erasure.until and erasure.is_member(member.label, place.end):
+                return f"their name in version {place.version} or a kept case"
+        return None
 
 
-def _only(people: dict[Identity, float], holders: NameHolders, is_nick: bool = False) -> Identity | None:
-    if len(people) < 2:
-        return next(iter(people), None)
+def _only(candidates: dict[Identity, float], people: People, by_name: bool = False) -> Identity | None:
+    if len(candidates) < 2:
+        return next(iter(candidates), None)
     described: Iterable[str] = (
-        holders.shown(who) if is_nick else f"{holders.shown(who)} at {ts:.3f}"
-        for who, ts in sorted(people.items(), key=lambda each: each[1])
+        people.holders.shown(who) if by_name else f"{people.holders.shown(who)} at {ts:.3f}"
+        for who, ts in sorted(candidates.items(), key=lambda each: each[1])
     )
-    advice = "give the name of the one to erase" if is_nick else "give a time at which it was the one's to erase"
+    advice = "give the name of the one to erase" if by_name else "give a time at which it was the one's to erase"
     listed = some(list(described), MOST_NAMED)
-    raise SeveralPeople(f"nothing was erased: {len(people)} people have had that name ({listed}); {advice}")
+    raise InDoubt(f"nothing was erased: {len(candidates)} people have had that name ({listed}); {advice}")

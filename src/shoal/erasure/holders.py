@@ -1,16 +1,18 @@
 """Who held each name when, by the rules that results follow. An erasure must spare a name's other holders. No I/O."""
 
 import math
-from collections.abc import Iterator, Sequence
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence, Set
 from itertools import pairwise
 from typing import NamedTuple
 
 from shoal.collectives.team import Team
-from shoal.identity.aliases import Aliases, Holder, Spoken
-from shoal.identity.names import former_holder
+from shoal.identity.aliases import SAME_EVENT_S, Aliases, Holder, Spoken
+from shoal.identity.names import former_holder, founding_name, held_until
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hash
-from shoal.windows.erasures import FAR, Erasure, Stretch
+from shoal.windows.erasures import FAR, Erasure, Stretch, is_stand_in
 
 
 class Utterance(NamedTuple):
@@ -40,6 +42,10 @@ class NameHolders:
         self._given = [alias for alias in aliases if alias.user != alias.same_as]
         self._holders = known.people(self._given, Team.solo())
         self._in_effect = set(known.of_names(dict.fromkeys((alias.user for alias in aliases), 0)))
+        self._touching = defaultdict[str, list[Alias]](list)
+        for alias in aliases:
+            for name in {alias.user, alias.same_as}:
+                self._touching[name].append(alias)
 
     def _identity(self, holder: Holder) -> Identity:
         return Identity(holder.name, *self._known.tenure(holder))
@@ -57,14 +63,40 @@ class NameHolders:
     def at(self, name: str, ts: float) -> Identity:
         return next(who for (start, end), who in self.stretches(name) if start <= ts < end)
 
+    def called(self, label: str, end: float) -> Identity:
+        """Whom a result that ends then calls so, if it knew the same aliases."""
+        name = founding_name(label)
+        if (ts := held_until(label)) is not None:
+            who = self._identity(Holder(name, ts))
+            is_repeat = ts - who.since < min(SAME_EVENT_S, who.until - ts)  # it knew another relay's copy of a freeing
+            return self._identity(Holder(name, who.since)) if is_repeat else who
+        retaken = self._known.in_force(name, math.nextafter(end, -math.inf))
+        is_back = retaken and self._holders[retaken].name == name
+        return self._identity(self._holders[retaken] if retaken and is_back else Holder(name, end))
+
+    def speakers(self, name: str, start: float, end: float) -> Counter[Identity]:
+        """How many messages each of the name's holders has under it, from `start` to before `end`."""
+        found, times = Counter[Identity](), self._times.get(name, [])
+        for (first, last), who in self.stretches(name) if times else ():
+            found[who] += max(bisect_left(times, min(last, end)) - bisect_left(times, max(first, start)), 0)
+        return +found
+
+    def lent_throughout(self, name: str, start: float, end: float) -> Identity | None:
+        """The person whom aliases gave the name to for all of that time, if there is one."""
+        holders = {who for (first, last), who in self.stretches(name) if first < end and start < last}
+        return who if len(holders) == 1 and (who := holders.pop()).name != name else None
+
     def of(self, name: str) -> dict[Identity, float]:
-        """Everyone whom a message or an alias shows to have held the name, each with one such time."""
+        """Everyone whom a message or an alias shows to have held the name, each with one such time.
+
+        Somebody who has been erased counts only once they have spoken again.
+        """
         found, times = dict[Identity, float](), self._times.get(name, [])
         for (start, end), who in self.stretches(name):
-            if (ts := next((ts for ts in times if start <= ts < end), None)) is not None:
-                found[who] = ts
-        for alias in self._given:
-            if alias in self._in_effect and name in (alias.user, alias.same_as):
+            if (place := bisect_left(times, start)) < len(times) and times[place] < end:
+                found[who] = times[place]
+        for alias in self._touching.get(name, ()):
+            if alias in self._in_effect and alias.user != alias.same_as and not is_stand_in(alias.same_as):
                 ts = alias.ts if name == alias.user else alias.ts - 0.001  # it may have been freed just then
                 found.setdefault(self._identity(self._holders[alias]), ts)
         return found
@@ -94,20 +126,33 @@ class NameHolders:
     def _last_ts(self) -> float:
         return max((alias.ts for alias in self._aliases), default=0.0) + 1
 
-    def erasure_of(self, who: Identity, also: set[str], number: int, now: float) -> Erasure:
-        """It reaches past `now` if they have a later record. `also` are more words to mask. It lists no sightings."""
-        names, said, aliases = self.names_of(who), self.said_by(who), self._aliases_of(who)
-        own = {name for name in names if set(self.of(name)) <= {who}}
+    def erasure_of(
+        self,
+        who: Identity,
+        also: Set[str],
+        number: int,
+        now: float,
+        older: Set[str] = frozenset(),
+        disputed: Set[str] = frozenset(),
+    ) -> Erasure:
+        """It reaches past `now` if they have a later record. It lists no sightings.
+
+        `also` are more words to mask. Results know them by the `older` names too, and others by the `disputed` ones.
+        """
+        names, said, aliases = self.names_of(who) | older, self.said_by(who), self._aliases_of(who)
+        own = {name for name in names - disputed if set(self.of(name)) <= {who}}
         times = [each.ts for each in said] + [each.ts for each in (*aliases, *self._aliases) if each.user in names]
         shown = {self.shown(who), *([former_holder(who.name, who.until)] if who.until < math.inf else [])} - {who.name}
         words = names | also | {each.nick for each in said if each.nick}
+        between_shared = (each for each in aliases if each.user not in own and each.same_as not in own)
         return Erasure(
             number=number,
             until=max(now, math.nextafter(max(times, default=0), math.inf)),
             messages=len({each.id for each in said}),
             own=frozenset(map(stable_hash, own)),
+            left={stable_hash(name): ts for name in own if (ts := self._left(name, who))},
             shared={stable_hash(name): self._held(name, who) for name in names - own},
-            aliases=frozenset((stable_hash(each.user), each.ts, stable_hash(each.same_as)) for each in aliases),
+            aliases=frozenset((stable_hash(each.user), each.ts, stable_hash(each.same_as)) for each in between_shared),
             founder=stable_hash(who.name),
             tenures=[_finite((who.since, who.until)), *self._held(who.name, who)],
             shown=frozenset(map(stable_hash, shown)),
@@ -115,6 +160,13 @@ class NameHolders:
             lengths=frozenset(map(len, words)),
             sightings={},
         )
+
+    def _left(self, name: str, who: Identity) -> float | None:
+        """When the name was free for somebody else, whose records may yet come. Relays may repeat a freeing."""
+        *_, ((since, _), last) = self.stretches(name)
+        if last == who or since != last.since or since == -math.inf:
+            return None
+        return max(each.ts for each in self._touching[name]) + SAME_EVENT_S
 
 
 def _finite(stretch: Stretch) -> Stretch:

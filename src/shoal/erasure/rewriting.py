@@ -19,10 +19,9 @@ from shoal.erasure import contents
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.erasing import Resealed, ResealedWindows
-from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
+from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Pool
-from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import STEPS, Erased
 from shoal.windows.seal.contents import digest_of
@@ -31,7 +30,8 @@ from shoal.windows.seal.seals import Seal, Seals, Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.catalog import Catalog, SealCatalog
 from shoal.windows.store.interface import Copy
-from shoal.windows.store.objects import Holds, Objects
+from shoal.windows.store.lost import LOST
+from shoal.windows.store.objects import Objects
 
 T = TypeVar("T")
 
@@ -63,7 +63,6 @@ class Rewriter:
         self,
         calendar: Calendar,
         ledger: Ledger,
-        network: Messenger,
         objects: Objects,
         seals: Seals,
         sealer: Sealer,
@@ -72,7 +71,7 @@ class Rewriter:
         is_refreshing: Callable[[], bool],
     ) -> None:
         self.handlers: Handlers = {RewriteWindows: self._rewrite_windows, RewriteRest: self._rewrite_rest}
-        self._calendar, self._ledger, self._network, self._objects = calendar, ledger, network, objects
+        self._calendar, self._ledger, self._objects = calendar, ledger, objects
         self._seals, self._sealer, self._catalogs = seals, sealer, catalogs
         self._pool, self._is_refreshing, self._one_at_a_time = pool, is_refreshing, asyncio.Lock()
 
@@ -92,8 +91,7 @@ class Rewriter:
             is_theirs = {cut: call.lane in cut.of(names) for cut in settings.lanes_between(retained.start)}
             for slot in settings.slots_with(call.lane, page.opened_in(retained.start, retained.stop)):
                 seal = sealed.get(slot) or await self._sealer.settled(Window(call.lane, slot))
-                if seal.erasure < erasure.number:
-                    await self._rewrite_seal(seal, erased, with_messages=is_theirs[settings.lanes_in(slot)])
+                await self._rewrite_seal(seal, erased, with_messages=is_theirs[settings.lanes_in(slot)])
         return [
             (seal.lane, seal.slot * settings.window_s, Resealed(seal.digest, seal.records, sorted(seal.holders)))
             for seal in await self._seals.scan(call.lane, retained)
@@ -146,15 +144,12 @@ class Rewriter:
                 raise RetryLater(f"object {copy.digest} could not be rewritten: {error}") from error
 
     async def _fetch(self, item: Stored, copy: Copy) -> bytes | None:
-        """None if every node that may have it says that it has not. It has then expired, or is lost."""
+        """None only if it can never be read again. One that no node has just now may be on a disk that comes back."""
         try:
-            return await self._objects.fetch(copy.digest, item.holders, item.lane)
-        except RetryLater:
-            entry = await self._ledger.get(item.key)
-            holders = msgspec.json.decode(entry.value, type=type(item)).holders if entry else ()
-            nodes = {*holders, *self._calendar.placement().crews[item.lane]}.intersection(self._calendar.urls)
-            if entry and any(await together(self._network.call(name, Holds([copy.digest])) for name in nodes)):
-                raise
+            return None if copy.digest == LOST else await self._objects.fetch(copy.digest, item.holders, item.lane)
+        except RetryLater as error:
+            if copy in item.retained(await self._calendar.refresh()) and await self._ledger.get(item.key):
+                raise RetryLater(f"no node can give object {copy.digest}, of {item.key}") from error
             return None
 
     async def _replace(self, old: Stored, new: Stored, made: list[bytes]) -> None:

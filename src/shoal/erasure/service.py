@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -9,14 +10,15 @@ import msgspec
 
 from shoal.access.audit import Audit
 from shoal.casework.service import Casework
-from shoal.erasure.finding import Finder
+from shoal.erasure.finding import Finder, Found, InDoubt, Request
 from shoal.erasure.following import ErasureFollower
 from shoal.erasure.rewriting import Rewriter
 from shoal.erasure.steps import Steps
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers, RetryLater
-from shoal.windows.erasures import ERASURE_LEVEL, STEPS, Erased, Erasure, number_at
+from shoal.runtime.tasks import Once, spawn
+from shoal.windows.erasures import ERASURE_LEVEL, STEPS, Erased, number_at
 from shoal.windows.keeper import Keeper
 from shoal.windows.store.disk import Store
 
@@ -33,6 +35,7 @@ class ErasedPerson(msgspec.Struct):
 
     Others have also held `shared_names` of those, and keep what they said under them. Records from before `until` are
     refused from now on. The nodes that are `away` erase their disks when they return, before they answer any call.
+    If the name had been erased already, `spared` counts the people who show it as a nick, and were left alone.
     """
 
     erasure: int
@@ -41,6 +44,7 @@ class ErasedPerson(msgspec.Struct):
     names: int
     shared_names: int
     away: list[str]
+    spared: int = 0
 
 
 class Eraser:
@@ -50,51 +54,68 @@ class Eraser:
         name, calendar, ledger, network = keeper.name, keeper.calendar, keeper.ledger, keeper.network
         self._keeper, self._calendar, self._store, self._audit = keeper, calendar, store, audit
         self._refresher, self._casework = refresher, casework
-        self._finder = Finder(calendar, casework.excerpts, casework.nicks, casework.history, casework.sightings)
+        self._finder = Finder(calendar, casework, refresher.archive)
+        self._beginning = Once[Request, Found | CannotErase]()
         self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger)
         self.follower = ErasureFollower(
             name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk
         )
         stored = keeper.objects, keeper.seals, keeper.sealer, keeper.repair.catalogs
-        rewriter = Rewriter(calendar, ledger, network, *stored, refresher.pool, lambda: keeper.is_refreshing)
+        rewriter = Rewriter(calendar, ledger, *stored, refresher.pool, lambda: keeper.is_refreshing)
         self.handlers: Handlers = rewriter.handlers | self.follower.handlers
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [self._steps.run(), self.follower.run()]
 
     async def erase(self, name: str, at: float | None, on_begun: Callable[[int], Awaitable[None]]) -> ErasedPerson:
-        """Raises RetryLater if it takes long. Once begun it goes on, and asking again waits for it."""
-        erasure = await self._begin(name, at)
-        await on_begun(erasure.number)
-        away = await self._until_ended(erasure.number)
-        names = len(erasure.names), len(erasure.shared)
-        return ErasedPerson(erasure.number, erasure.until, erasure.messages, *names, away)
+        """Raises RetryLater if it takes long. It goes on all the same, and asking again waits for it."""
 
-    async def _begin(self, name: str, at: float | None) -> Erasure:
-        """Erasures take turns, since each is worked out from what the last has left."""
+        async def begin() -> Found | CannotErase:
+            if isinstance(found := await self._beginning.run(asked, partial(self._begin, asked)), Found):
+                await on_begun(found.erasure.number)
+            return found
+
+        asked = Request.of(name, at)
+        try:
+            async with asyncio.timeout(ANSWER_WITHIN_S):
+                if isinstance(found := await asyncio.shield(spawn(begin())), CannotErase):
+                    raise found
+                away = await self._until_ended((erasure := found.erasure).number)
+        except TimeoutError:
+            raise RetryLater("the erasure is still under way; ask again to wait for it") from None
+        if left := await self._finder.what_is_left(found):
+            raise CannotErase(f"erasure {erasure.number} has left {left}; see `shoal upgrade`, then erase them again")
+        names = len(erasure.names), len(erasure.shared)
+        return ErasedPerson(erasure.number, erasure.until, erasure.messages, *names, away, found.spared)
+
+    async def _begin(self, asked: Request) -> Found | CannotErase:
+        """Erasures take turns, since each is worked out from what the last has left.
+
+        It runs in the background, where a refusal that was raised would count as a fault of the node.
+        """
+        ended = (await self._calendar.refresh()).erasure_step // STEPS
         while True:
             page = await self._calendar.refresh()
             if page.level < ERASURE_LEVEL:
-                raise CannotErase("nothing was erased: the last release could not follow; run `shoal upgrade --finish`")
-            if erasure := self._finder.earlier_erasure(name, at):
-                return erasure
+                return CannotErase("nothing was erased: the last release cannot follow; run `shoal upgrade --finish`")
+            if erasure := self._finder.earlier_erasure(asked, ended):
+                return Found(erasure, {asked.name})
             last = number_at(page.erasure_step)
             await self._until_ended(last)
-            erasure = await self._finder.erasure_of(name, at, last + 1, self._keeper.liveness.now())
-            if len(erasure.encoded) > MOST_ENTRY_BYTES:
-                raise CannotErase(f"nothing was erased: {len(erasure.names):,} names are too many for one erasure")
-            if await self._calendar.begin_erasure(erasure):
-                return erasure
+            try:
+                found = await self._finder.find(asked, last + 1, self._keeper.liveness.now())
+            except InDoubt as doubt:
+                return CannotErase(doubt)
+            if len(found.erasure.encoded) > MOST_ENTRY_BYTES:
+                return CannotErase(f"nothing was erased: {len(found.names):,} names are too many for one erasure")
+            if await self._calendar.begin_erasure(found.erasure):
+                return found
 
     async def _until_ended(self, number: int) -> list[str]:
         last_step = STEPS * number
-        try:
-            async with asyncio.timeout(ANSWER_WITHIN_S):
-                while self._calendar.page.erasure_step < last_step:
-                    await self._calendar.changed.after(self._calendar.changed.count)
-                return await self._steps.until_followed(last_step) if last_step else []
-        except TimeoutError:
-            raise RetryLater(f"erasure {number} is still under way; ask again to wait for it") from None
+        while self._calendar.page.erasure_step < last_step:
+            await self._calendar.changed.after(self._calendar.changed.count)
+        return await self._steps.until_followed(last_step) if last_step else []
 
     async def _rewrite_ledger(self, erased: Erased) -> None:
         await self._casework.decisions.erase(erased)

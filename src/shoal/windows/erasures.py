@@ -5,8 +5,9 @@ The calendar counts steps, three for each erasure: it is rewriting windows, it i
 
 import math
 import re
+import unicodedata
 from collections.abc import Iterable
-from functools import cached_property
+from functools import cache, cached_property
 
 import msgspec
 import numpy as np
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 
 from shoal.identity.names import founding_name
 from shoal.native import blobs
-from shoal.records.record import STAMP_PREFIX, Alias, Stamp, decode, fold, stable_hash, stable_hashes
+from shoal.records.record import STAMP_PREFIX, Alias, Stamp, decode, encode, fold, stable_hash, stable_hashes
 from shoal.records.table import Table
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 
@@ -24,9 +25,12 @@ STEPS = 3
 FAR = 1e18  # seconds; JSON has no infinity
 MASK = "[erased]"
 
-_WORD_START, _IN_WORD = re.compile(r"(?<![a-z0-9_])\S"), re.compile(r"[a-z0-9_]")
+_STAND_IN = re.compile(r"\(erased [0-9]+\)")
+# These scripts put no spaces between words, so a name may begin or end at any of their characters.
+_UNSPACED = "CJK", "IDEOGRAPHIC", "HIRAGANA", "KATAKANA", "THAI", "LAO", "KHMER", "MYANMAR", "TIBETAN"
 
 Stretch = tuple[float, float]
+Run = tuple[float, float, bool]  # the first and last end of some results, and whether a name in them is theirs
 
 
 class Erasure(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,6 +39,10 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     Nobody else has held the `own` names. The `shared` ones were theirs in some stretches, each from its start to
     before its end. Results call them `founder` if they end in one of `tenures`, and otherwise by a name in `shown`.
     `words` are their names and nicks, whose `lengths` let them be found in a text.
+
+    An own name that they freed is anybody's from the time in `left`. `members` overrules the rule for results, where
+    one had other aliases than are known now. The `unlisted` words are nobody else's name. Every message from `since` on
+    was still retained, and `asked` is a hash of the request. Release 0.3.0 neither writes nor reads these five.
     """
 
     format: int = 1
@@ -50,6 +58,11 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     words: frozenset[int]
     lengths: frozenset[int]
     sightings: dict[int, bytes]
+    left: dict[int, float] = {}
+    members: dict[int, list[Run]] = {}
+    unlisted: frozenset[int] = frozenset()
+    since: float = 0.0
+    asked: int = 0
 
     @property
     def key(self) -> str:
@@ -67,18 +80,33 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     def names(self) -> list[int]:
         return [*self.own, *self.shared]
 
+    def _owned(self, name: int, ts: float) -> bool:
+        return name in self.own and ts < self.left.get(name, FAR)
+
     def held(self, name: int, ts: float) -> bool:
-        is_theirs = name in self.own or any(start <= ts < end for start, end in self.shared.get(name, ()))
+        is_theirs = self._owned(name, ts) or any(start <= ts < end for start, end in self.shared.get(name, ()))
         return is_theirs and ts < self.until
 
     def made(self, alias: Alias) -> bool:
-        user, same_as = stable_hash(alias.user), stable_hash(alias.same_as)
-        is_theirs = user in self.own or same_as in self.own or (user, alias.ts, same_as) in self.aliases
-        return is_theirs and alias.ts < self.until
+        user, ts, same_as = stable_hash(alias.user), alias.ts, stable_hash(alias.same_as)
+        is_theirs = self._owned(user, ts) or self._owned(same_as, ts) or (user, ts, same_as) in self.aliases
+        return is_theirs and ts < self.until
+
+    def stand_in_for(self, alias: Alias) -> Alias | None:
+        """What takes the place of their alias of a shared name. Without it, the holder before would get the name back.
+
+        Its person sorts before ordinary names, so it wins any tie that theirs did.
+        """
+        user = stable_hash(alias.user)
+        is_needed = user in self.shared and self.held(user, alias.ts) and self.made(alias)
+        return Alias(alias.user, alias.ts, f"(erased {self.number})") if is_needed else None
 
     def is_member(self, member: str, end: float) -> bool:
         """Whether this is what a result that ends then calls them."""
         name = stable_hash(member)
+        for first, last, is_theirs in self.members.get(name, ()):
+            if first <= end <= last:
+                return is_theirs
         if name == self.founder and any(since < end <= until for since, until in self.tenures):
             return True
         return name in self.shown or stable_hash(founding_name(member)) in self.own
@@ -123,8 +151,16 @@ class Erased:
 
     def maybe_members(self, members: Iterable[str]) -> set[str]:
         """Those that a result of some time may call them by."""
-        founders = {erasure.founder for erasure in self.each}
-        return {name for name in members if stable_hash(name) in founders or self.is_member(name, FAR)}
+        some_time = {name for erasure in self.each for name in (erasure.founder, *erasure.members)}
+        return {name for name in members if stable_hash(name) in some_time or self.is_member(name, FAR)}
+
+    def unlists(self, name: str) -> bool:
+        """Whether it is to leave the allowlist."""
+        return self.is_member(name, FAR) or any(stable_hash(name) in erasure.unlisted for erasure in self.each)
+
+    def said(self, name: str, ts: float) -> bool:
+        """Whether a message that a case has kept is known to be theirs, whichever member the case gives it to."""
+        return any(ts >= erasure.since and erasure.held(stable_hash(name), ts) for erasure in self.each)
 
     def among(self, blob: bytes, rows: NDArray[np.void]) -> list[int]:
         """The places of the rows that are erased."""
@@ -150,10 +186,15 @@ class Erased:
         return any(erasure.made(alias) for name in ends for erasure in self._by_name.get(name, ()))
 
     def from_blob(self, blob: bytes) -> bytes:
-        """The other records, in their order."""
-        if self.each and (places := self.among(blob, rows := rows_of(blob))):
-            return joined(blob, np.delete(rows, places)) if len(places) < len(rows) else b""
-        return blob
+        """The other records, in their order, and then any stand-ins."""
+        if not (self.each and (places := self.among(blob, rows := rows_of(blob)))):
+            return blob
+        gone = rows[places]
+        spans = gone[tags_of(blob, gone) == ALIAS_TAG][["start", "size"]].tolist()
+        aliases = (each for start, size in spans if isinstance(each := decode(blob[start : start + size]), Alias))
+        stand_ins = (next(filter(None, (each.stand_in_for(alias) for each in self.each)), None) for alias in aliases)
+        kept = joined(blob, np.delete(rows, places)) if len(places) < len(rows) else b""
+        return b"".join([kept, *map(encode, dict.fromkeys(filter(None, stand_ins)))])
 
     def from_batch(self, batch: bytes) -> bytes:
         if not self.each:
@@ -176,13 +217,30 @@ class Erased:
             return text
         (words, lengths), folded, pieces, done = self._words, fold(text), list[str](), 0
         source = text if len(folded) == len(text) else folded
-        for start in (match.start() for match in _WORD_START.finditer(folded)):
+        in_word = [*map(_is_in_word, folded), False]
+        for start in (place for place, character in enumerate(folded) if not character.isspace()):
+            if in_word[start - 1] and not _is_unspaced(folded[start]):
+                continue
             ends = (start + length for length in lengths if done <= start <= len(folded) - length)
-            whole = (end for end in ends if not _IN_WORD.match(folded, end))
+            whole = (end for end in ends if not in_word[end] or _is_unspaced(folded[end - 1]))
             if end := next((end for end in whole if stable_hash(folded[start:end]) in words), None):
                 pieces += source[done:start], MASK
                 done = end
         return "".join([*pieces, source[done:]]) if pieces else text
+
+
+@cache
+def _is_unspaced(character: str) -> bool:
+    return unicodedata.name(character, "").startswith(_UNSPACED)
+
+
+def _is_in_word(character: str) -> bool:
+    return character == "_" or (unicodedata.category(character)[0] in "LMN" and not _is_unspaced(character))
+
+
+def is_stand_in(name: str) -> bool:
+    """Whether it is what an erased person is called, if they go on speaking under a name that others have had."""
+    return bool(_STAND_IN.fullmatch(name))
 
 
 def erasure_key(number: int) -> str:

@@ -45,6 +45,9 @@ def _text(erased: ErasedPerson) -> str:
     if erased.shared_names:
         lines.append(f"Others have also had {erased.shared_names:,} of those names, and keep what they said.")
     lines.append(f"The person's records from before {moment(erased.until)} are refused if they are sent again.")
+    if erased.spared:
+        people = f"{erased.spared:,} who showed it as a nick"
+        lines.append(f"That name had been erased already. It left alone {people}; give their own names to erase them.")
     if erased.away:
         lines.append(harmless(f"Still to erase its disk, when it is back: {some(erased.away, MOST_NAMED)}."))
     return "\n".join([*lines, *WHAT_STAYS])

@@ -4,7 +4,6 @@ import msgspec
 from aiohttp import web
 
 from shoal.casework.decisions import Name
-from shoal.erasure.finding import SeveralPeople
 from shoal.erasure.service import CannotErase
 from shoal.node.http.auditing import BODY, NOTED, note_call
 from shoal.node.http.records import Epoch
@@ -41,5 +40,5 @@ async def erase(request: web.Request) -> web.Response:
 
     try:
         return json(await parts.eraser.erase(asked.name, asked.at, note_begun))
-    except (SeveralPeople, CannotErase) as error:
+    except CannotErase as error:
         raise Refusal(409, str(error)) from error

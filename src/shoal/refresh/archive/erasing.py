@@ -1,6 +1,7 @@
 """A version without the people who have been erased. Nothing is analysed again, so no other group changes. No I/O."""
 
 from collections.abc import Mapping
+from types import MappingProxyType
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from shoal.refresh.archive.entries import Published
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.tracking import Known
-from shoal.refresh.result import CoveredWindow, Erasures, Result
+from shoal.refresh.result import CoveredWindow, Erasures, Result, Track
 from shoal.windows.erasures import Erased
 
 R = TypeVar("R", bound=Result)
@@ -37,8 +38,15 @@ def known_without(known: Known, erased: Erased) -> Known:
     return replace(known, members={name: bits for name, bits in members.items() if bits})
 
 
-def result_without(result: R, erased: Erased, resealed: ResealedWindows) -> R:
-    """A group goes only if it has nobody left."""
+def result_without(
+    result: R, erased: Erased, resealed: ResealedWindows, ends: Mapping[int, int] = MappingProxyType({})
+) -> R:
+    """A group goes only if it has nobody left. `ends` are those of the versions that it is compared with."""
+
+    def left(track: Track) -> list[str]:
+        """These are as an earlier range called them. If that is not known, a name that was ever theirs goes."""
+        suspects, end = erased.maybe_members(track.left), ends.get(track.compared_with or -1)
+        return [name for name in track.left if name not in suspects or (end and not erased.is_member(name, end))]
 
     def stays(name: str) -> bool:
         return not erased.is_member(name, result.end)
@@ -60,8 +68,9 @@ def result_without(result: R, erased: Erased, resealed: ResealedWindows) -> R:
         groups=[group for group in groups if group.members],
         other_names={name: others for name, others in result.other_names.items() if stays(name)},
         nicks={name: nicks for name, nicks in result.nicks.items() if stays(name)},
+        held_since={name: since for name, since in result.held_since.items() if stays(name)},
         tracking={
-            id: replace(track, joined=list(filter(stays, track.joined)), left=_left(track.left, erased))
+            id: replace(track, joined=list(filter(stays, track.joined)), left=left(track))
             for id, track in result.tracking.items()
             if id not in emptied
         },
@@ -69,12 +78,6 @@ def result_without(result: R, erased: Erased, resealed: ResealedWindows) -> R:
         capped=replace(result.capped, loudest=[each for each in result.capped.loudest if stays(each.user)]),
         erased=taken if records or smaller else result.erased,
     )
-
-
-def _left(names: list[str], erased: Erased) -> list[str]:
-    """These are as an earlier range called them, so a name that was theirs at any time goes."""
-    suspects = erased.maybe_members(names)
-    return [name for name in names if name not in suspects]
 
 
 def published_without(value: bytes, erased: Erased, resealed: ResealedWindows) -> bytes:
@@ -85,7 +88,8 @@ def published_without(value: bytes, erased: Erased, resealed: ResealedWindows) -
         msgspec.json.decode(published.memory, type=Memory),
     )
     groups = [known_without(each, erased) for each in memory.groups]
-    if (left := result_without(result, erased, resealed)) != result:
+    ends = {each.version: each.end for known in memory.groups for each in known.appearances}
+    if (left := result_without(result, erased, resealed, ends)) != result:
         published.result = msgspec.Raw(msgspec.json.encode(left))
     elif groups == memory.groups:
         return value

@@ -1,0 +1,19 @@
+# Who is erased
+
+Six bugs had one cause. An erasure worked the person out from the retained aliases, and then applied that to versions and
+cases, which live seven times as long or for ever, and which may have been made before an alias came.
+
+It now reads every version and case first, and keeps each member with their names, nicks and range (`erasure/mentions.py`).
+A former holder's label and a result's `held_since` give back freeings whose aliases have expired. `erasure/people.py` then
+says whom each member means. Where the messages are retained, that is whoever spoke under the member's names in that range.
+The erasure's entry lists the members for which its general rule would be wrong.
+
+**Linking was rejected.** An old version may know `zed` as another name of `ann`, while `zed` speaks today with no alias
+left. It is tempting to call them one person. But `zed` may have been freed and taken in a range where neither was a member,
+and nothing would show that. A wrong link destroys a stranger's evidence, so the command refuses, and a time settles it.
+
+**The format.** The entry has five new fields. Release 0.3.0 ignores them, and the old fields still never take too much,
+so no format level is needed. If such a node did part of the work, the second look finds what it left, and the command fails.
+
+**Cost.** The asking node reads every result and case twice more. `tests/erasure/test_histories.py` erases random people
+from random histories, and compares every version, case and message with what the history says should be left.

@@ -1,0 +1,116 @@
+"""Whom the retained versions and the kept cases name. They outlive the messages and aliases that they were made of."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from shoal.casework.case import CaseFile
+from shoal.casework.case_store import CasePointer, CaseStore
+from shoal.identity.names import founding_name, held_until
+from shoal.records.record import Alias, fold
+from shoal.refresh.archive.entries import Pointer
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.result import Result
+from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import or_none, together
+from shoal.windows.store.lost import LOST
+
+READS_AT_ONCE = 4
+
+
+class Member(NamedTuple):
+    """What a result calls somebody, and their other `names` and folded `nicks`. A nick may have been a name too."""
+
+    label: str
+    names: frozenset[str]
+    nicks: frozenset[str]
+
+    @property
+    def founder(self) -> str:
+        return founding_name(self.label)
+
+    @property
+    def words(self) -> set[str]:
+        return {self.founder, *self.names, *self.nicks}
+
+
+class Place(NamedTuple):
+    """The version is 0 for a case that was made from a query."""
+
+    start: int
+    end: int
+    version: int
+
+
+class Mention(NamedTuple):
+    member: Member
+    place: Place
+
+
+class Mentions:
+    def __init__(self) -> None:
+        self._places = defaultdict[Member, list[Place]](list)
+        self._by_word, self._freeings = defaultdict[str, list[Member]](list), set[tuple[str, float]]()
+
+    def add(self, result: Result, members: Iterable[Member]) -> None:
+        place = Place(result.start, result.end, result.version or 0)
+        self._freeings.update((founding_name(label), ts) for label, ts in result.held_since.items())
+        for member in members:
+            if member not in self._places:
+                for word in member.words:
+                    self._by_word[word].append(member)
+                if (until := held_until(member.label)) is not None:
+                    self._freeings.add((member.founder, until + 1e-6))
+            self._places[member].append(place)
+
+    def under(self, words: Iterable[str]) -> set[Mention]:
+        members = {member for word in words for member in self._by_word.get(word, ())}
+        return {Mention(member, place) for member in members for place in self._places[member]}
+
+    def freeings(self, before: float) -> set[Alias]:
+        """A result says when a member's name was freed before them, and a former holder's label when it was after."""
+        return {Alias(name, round(ts, 6), name) for name, ts in self._freeings if ts < before}
+
+
+def members_in(result: Result, case: CaseFile | None = None) -> list[Member]:
+    labels = {name for group in result.groups for name in group.members} | {each.user for each in result.capped.loudest}
+    nicks = defaultdict[str, set[str]](set, {label: set(map(fold, some)) for label, some in result.nicks.items()})
+    names = defaultdict[str, set[str]](set)
+    if case:
+        labels.update(name for each in case.report.hidden or () for name in each.members)
+        for said in case.messages or ():
+            names[said.user].add(said.name)
+            nicks[said.user].update([fold(said.nick)] if said.nick else ())
+    for label, others in result.other_names.items():
+        names[label] |= set(others) - nicks[label]
+    return [
+        Member(label, frozenset(names[label] - {founding_name(label)}), frozenset(nicks[label])) for label in labels
+    ]
+
+
+async def read_mentions(archive: Archive, cases: CaseStore) -> Mentions:
+    """Raises RetryLater, with the reason, if a version or a case cannot be read: it could be the one that matters."""
+    mentions, room = Mentions(), asyncio.Semaphore(READS_AT_ONCE)
+
+    async def read_version(pointer: Pointer) -> None:
+        async with room:
+            if published := await or_none(archive.load(pointer.copies[0], pointer.holders)):
+                result = await asyncio.to_thread(msgspec.json.decode, published.result, type=Result)
+                mentions.add(result, members_in(result))
+            elif pointer.version >= (await archive.fresh_head()).oldest:
+                raise RetryLater(f"version {pointer.version} cannot be read, and may name the person")
+
+    async def read_case(pointer: CasePointer, group: str) -> None:
+        async with room:
+            if (case := await or_none(cases.read(pointer))) is None:
+                raise RetryLater(f"a kept case of group {group} cannot be read, and may name the person")
+            mentions.add(case.report, await asyncio.to_thread(members_in, case.report, case))
+
+    head = await archive.fresh_head()
+    pointers = await archive.pointers(range(head.oldest, head.version + 1))
+    await together(read_version(each) for each in pointers if each.digest != LOST)
+    await together(read_case(each, kept.group) for each, kept in await cases.listed() if each.digest != LOST)
+    return mentions

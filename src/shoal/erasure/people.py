@@ -1,0 +1,167 @@
+"""Who is who, by the windows, the versions and the cases together. No I/O.
+
+A name is one person's between two freeings of it. A result from before the retained aliases shows a freeing only by
+what it calls a former holder. Where a freeing that nothing shows would change who is erased, that is a doubt.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import groupby
+
+from msgspec.structs import replace
+
+from shoal.erasure.holders import Identity, NameHolders
+from shoal.erasure.mentions import Mention, Mentions
+from shoal.identity.names import held_until
+from shoal.records.record import stable_hash
+from shoal.windows.erasures import FAR, Erasure, Run, is_stand_in
+
+JUST_BEFORE_S = 0.001  # times are shown to the millisecond
+
+
+class People:
+    """`holders` must know every word of the mentions that are asked about. See `Survey` for the two times."""
+
+    def __init__(self, holders: NameHolders, mentions: Mentions, since: int, aliases_since: int) -> None:
+        self.holders, self._mentions, self._since, self._aliases_since = holders, mentions, since, aliases_since
+        self._continued = dict[Identity, Identity | None]()
+
+    def _labelled(self, mention: Mention) -> Identity:
+        return self.holders.called(mention.member.label, mention.place.end)
+
+    def behind(self, mention: Mention) -> list[Identity]:
+        """Whom a member means. There are two if the name that they began under has since lapsed: the newer is first.
+
+        A version may have been made before an alias came, so the label alone does not always tell.
+        """
+        (member, place), labelled = mention, self._labelled(mention)
+        if place.start >= self._since:
+            if any(labelled in self.holders.speakers(word, *place[:2]) for word in member.words):
+                return [labelled]
+            speakers = (self.holders.speakers(name, *place[:2]) for name in sorted({member.founder, *member.names}))
+            return [who for who, _ in sum(speakers, Counter()).most_common(1)] or [labelled]
+        if reissued := self._reissued(mention):
+            return self.behind(reissued)
+        if not member.names and (lent := self.holders.lent_throughout(member.founder, *place[:2])):
+            return [lent]
+        return [later, labelled] if (later := self._continuing(labelled)) else [labelled]
+
+    def _reissued(self, mention: Mention) -> Mention | None:
+        """The member who has this one's name in a later version of the range, if that no longer has this one."""
+        member, place = mention
+        later = [
+            each
+            for each in self._mentions.under([member.founder])
+            if each.place[:2] == place[:2] and each.place.version > place.version > 0
+        ]
+        if len({each.member.label for each in later} - {member.label}) != 1:
+            return None
+        newest = max(each.place.version for each in later)
+        found = [each for each in later if each.place.version == newest]
+        return found[0] if len(found) == 1 and member.founder in found[0].member.names else None
+
+    def _continuing(self, labelled: Identity) -> Identity | None:
+        """Who they are now, if an older result has them under a name that a retained alias gives to somebody."""
+        if labelled not in self._continued:
+            found = {
+                self.holders.lent_throughout(name, each.place.start, each.place.end)
+                for each in self._mentions.under([labelled.name])
+                if each.member.founder == labelled.name and each.place.start < self._since
+                if self._labelled(each) == labelled
+                for name in each.member.names
+            } - {None, labelled}
+            self._continued[labelled] = found.pop() if len(found) == 1 else None
+        return self._continued[labelled]
+
+    def named(self, name: str) -> dict[Identity, float]:
+        """Everyone who has had the name, each with one such time.
+
+        A result cannot say whether a nick was a name too, so where the messages have expired it counts as one.
+        """
+        in_windows, in_results = self.holders.of(name), dict[Identity, float]()
+        for mention in sorted(self._mentions.under([name]), key=lambda each: each.place):
+            member, place = mention
+            if name == member.founder or name in member.names or (place.start < self._since and in_windows):
+                in_results[self.behind(mention)[0]] = _time_in(mention, name)
+        return in_results | in_windows
+
+    def showing(self, nick: str) -> dict[Identity, float]:
+        mentions = (each for each in self._mentions.under([nick]) if nick in each.member.nicks)
+        return {self.behind(each)[0]: _time_in(each, nick) for each in mentions} | self.holders.showing(nick)
+
+    def at(self, name: str, ts: float) -> set[Identity]:
+        """Who had the name then. Where the messages have expired, a result may know better than the aliases."""
+        holder = self.holders.at(name, ts)
+        old = (each for each in self._mentions.under([name]) if each.place.start <= ts < each.place.end)
+        old = (each for each in old if each.place.start < self._since)
+        found = {self.behind(each)[0] for each in old if name != each.member.founder or self._labelled(each) == holder}
+        return {holder} if holder in found or not found else found
+
+    def mentions_of(self, who: Identity) -> set[Mention]:
+        return {each for each in self._mentions.under(self.holders.names_of(who)) if who in self.behind(each)} | {
+            each
+            for labelled, later in list(self._continued.items())
+            if later == who
+            for each in self._mentions.under([labelled.name])
+            if who in self.behind(each)
+        }
+
+    def doubt(self, who: Identity, typed: str) -> str | None:
+        """Why it cannot be told whether the messages under their name are theirs, or an older member is they."""
+        names, theirs = self.holders.names_of(who), self.mentions_of(who)
+        said = self.holders.said_by(who)
+        is_recent = typed in names or any(each.nick == typed for each in said)
+        ends = [each.place.end for each in theirs if typed in each.member.words]
+        if said and not is_recent and (last := max(ends, default=FAR)) < self._aliases_since:
+            return (
+                f"only older results know that name, as {who.name}, and whoever is {who.name} now may be somebody "
+                f"else; give {who.name} to erase both, or the time {last - JUST_BEFORE_S:.3f} to erase only the older"
+            )
+        for mention in self._mentions.under([who.name]) - theirs:
+            member, place = mention
+            if who.name in member.names and who.since < place.start < self._aliases_since and place.end < who.until:
+                return (
+                    f"older results know {who.name} as a name of {member.label}, who may be the same person; give a "
+                    f"time to erase only whoever had the name then, and erase {member.label} too if they are"
+                )
+        return None
+
+    def erasure_of(self, who: Identity, typed: str, number: int, now: float) -> Erasure:
+        theirs = self.mentions_of(who)
+        older = {name for each in theirs for name in (each.member.founder, *each.member.names)}
+        names = self.holders.names_of(who) | older
+        others = self._mentions.under(names) - theirs
+        disputed = {name for each in others for name in (each.member.founder, *each.member.names)}
+        also = {typed, *(word for each in theirs for word in each.member.words)}
+        erasure = self.holders.erasure_of(who, also, number, now, older, disputed)
+        words = also | names | {each.nick for each in self.holders.said_by(who) if each.nick}
+        return replace(
+            erasure,
+            since=self._since,
+            members=dict(_exceptions(erasure, theirs, others)),
+            unlisted=frozenset(stable_hash(word) for word in words if not self._is_anothers(word, who)),
+        )
+
+    def _is_anothers(self, word: str, who: Identity) -> bool:
+        """Whether results call somebody else by it, or may."""
+        mentions = (each for each in self._mentions.under([word]) if each.member.label == word)
+        return any(who not in self.behind(each) for each in mentions) or any(
+            other != who and other.name == word and not is_stand_in(word) for other in self.holders.of(word)
+        )
+
+
+def _time_in(mention: Mention, name: str) -> float:
+    until = held_until(mention.member.label) if name == mention.member.founder else None
+    return min(mention.place.end, until or FAR) - JUST_BEFORE_S
+
+
+def _exceptions(erasure: Erasure, theirs: set[Mention], others: set[Mention]) -> Iterator[tuple[int, list[Run]]]:
+    """For each label that the erasure's rule reads wrongly somewhere, when it is theirs and when it is not."""
+    by_label = defaultdict[str, dict[int, bool]](dict)
+    for is_theirs, mentions in ((False, others), (True, theirs)):
+        for member, place in mentions:
+            by_label[member.label][place.end] = is_theirs
+    for label, ends in by_label.items():
+        if any(erasure.is_member(label, end) != is_theirs for end, is_theirs in ends.items()):
+            grouped = ((list(some), is_theirs) for is_theirs, some in groupby(sorted(ends), ends.__getitem__))
+            yield stable_hash(label), [(some[0], some[-1], is_theirs) for some, is_theirs in grouped]

@@ -1,0 +1,88 @@
+"""Reads the aliases and messages of more and more names, from the nodes that hold them."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+
+from shoal.casework.excerpts import Excerpts, ReadEveryAlias, ReadNames
+from shoal.casework.names import all_retained
+from shoal.erasure.holders import Identity, NameHolders, Utterance
+from shoal.identity.aliases import contested
+from shoal.records.record import Alias, decode_message, fold
+from shoal.runtime.tasks import together
+from shoal.windows.calendar import Calendar
+
+CREW_PATIENCE_S = 30.0  # each node that is asked reads the whole lane
+MOST_ROUNDS = 12  # each asks every lane for one more link of a chain; after these, it takes every alias at once
+
+
+class Survey:
+    """Every message from `since` on is retained, and every alias from `aliases_since` on.
+
+    `freeings` are those that are known in some other way, from before the aliases that are retained. `aliases`
+    and `said` are what has been read of the names that were asked about.
+    """
+
+    def __init__(self, calendar: Calendar, excerpts: Excerpts, freeings: Iterable[Alias]) -> None:
+        self._calendar, self._excerpts, self._scope = calendar, excerpts, all_retained(page := calendar.page)
+        self.since, self.aliases_since = retained_since(calendar)
+        self.aliases, self._touching = set[Alias](), defaultdict[str, set[Alias]](set)
+        self.said, self._asked, self._heard, self._rounds = set[Utterance](), set[str](), set[str](), 0
+        self._alias_floor = page.alias_floor
+        self.learn(freeings)
+
+    def learn(self, aliases: Iterable[Alias]) -> None:
+        for alias in aliases:
+            self._touching[alias.user].add(alias)
+            self._touching[alias.same_as].add(alias)
+
+    async def including(self, names: set[str]) -> NameHolders:
+        """And the aliases of every name that theirs lead to."""
+        further = names - self._asked
+        while further:
+            await self._read_aliases(further)
+            self._asked |= further
+            found = {alias for name in further for alias in self._touching.get(name, ())}
+            is_read = self._rounds > MOST_ROUNDS  # then it costs nothing to follow the chains backwards too
+            further = {name for each in found if is_read or each.user in self._asked for name in _ends(each)}
+            further -= self._asked
+        self.aliases = {alias for name in self._asked for alias in self._touching.get(name, ())}
+        await self._read_messages((names | contested(self.aliases)) - self._heard)
+        life = self._calendar.settings.alias_life
+        return await asyncio.to_thread(NameHolders, list(self.aliases), list(self.said), life, self._scope.since)
+
+    async def all_of(self, who: Identity) -> NameHolders:
+        holders = await self.including({who.name})
+        while not (names := holders.names_of(who)) <= self._heard:
+            holders = await self.including(names)
+        return holders
+
+    async def _read_aliases(self, names: set[str]) -> None:
+        """An alias to one of the names may be in any lane."""
+        self._rounds += 1
+        if self._rounds <= MOST_ROUNDS + 1:
+            kind, lanes = ReadNames if self._rounds <= MOST_ROUNDS else ReadEveryAlias, self._calendar.settings.lanes
+            calls = (kind(lane, self._scope, [], [*names], False, None, True) for lane in range(lanes))
+            for excerpt in await together(self._excerpts.ask_crew(call, CREW_PATIENCE_S) for call in calls):
+                self.learn(excerpt.aliases)
+
+    async def _read_messages(self, names: set[str]) -> None:
+        by_lane = self._calendar.settings.names_by_lane(names, self._alias_floor)
+        calls = (ReadNames(lane, self._scope, [], some, True) for lane, some in by_lane.items())
+        for excerpt in await together(self._excerpts.ask_crew(call, CREW_PATIENCE_S) for call in calls):
+            self.said.update(await asyncio.to_thread(_utterances, excerpt.messages))
+        self._heard |= names
+
+
+def retained_since(calendar: Calendar) -> tuple[int, int]:
+    """The times from which every message, and every alias, is still there."""
+    page, window_s = calendar.page, calendar.settings.window_s
+    return max(page.floor, page.lost_before) * window_s, max(page.alias_floor, page.lost_before) * window_s
+
+
+def _ends(alias: Alias) -> tuple[str, str]:
+    return alias.user, alias.same_as
+
+
+def _utterances(records: list[bytes]) -> list[Utterance]:
+    return [Utterance(each.user, each.ts, fold(each.nick), each.id) for each in map(decode_message, records)]

@@ -1,0 +1,124 @@
+"""Whom an erasure finds, where only the versions and cases still know them, or know them wrongly."""
+
+import pytest
+
+from tests.support.cluster import rig, shoal, shoal_json, wait_for
+from tests.support.scripted import END, START, bots, chatter, sighting
+from tests.support.traces import files_with
+
+BOT = "bot0x3"
+
+
+def publish(cluster, start, records):
+    assert not cluster.save(records)["rejected"]
+    cluster.close_through(start + 900)
+    return cluster.latest(lambda result: result["to"] == start + 900)
+
+
+def acting(start, **fields):
+    """A period in which one bot has these fields."""
+    return [
+        *chatter(100, start, start + 900),
+        *(each | fields if each["user"] == BOT else each for each in bots(1, start)),
+    ]
+
+
+def rename(ts, old, new):
+    return [{"ts": ts, "user": new, "same_as": old}, {"ts": ts, "user": old, "same_as": old}]
+
+
+def rule(cluster, result, reason="one script"):
+    path = f"/v1/verdicts/{result['groups'][0]['id']}?version={result['version']}"
+    cluster.request("PUT", path, json={"verdict": "coordinated", "reason": reason})
+
+
+def much_later(cluster, start, *users):
+    """Two periods in which only these speak. The first period's messages and aliases have then expired."""
+    for each in (start, start + 900):
+        cluster.close_through(each)
+        publish(cluster, each, [sighting(f"{user}{each}", each + 9, user) for user in ("somebody", *users)])
+    wait_for(lambda: not list(cluster.directory.glob(f"n*/objects/*-*-{START // 150}-*")), "expiry")
+    return lambda: {each["user"] for each in cluster.messages(start + 900, start + 1800)} - {"somebody"}
+
+
+@pytest.mark.parametrize("is_freed", [True, False])
+def test_an_old_name_never_leads_to_whoever_has_the_persons_first_name_now(is_freed):
+    with rig(3, clock=START, lanes=3, retain_s=1800) as cluster:
+        where = "--cluster", cluster.directory
+        rule(
+            cluster,
+            publish(
+                cluster, START, rename(START + 1, "quill", "zebulon")[: 1 + is_freed] + acting(START, user="zebulon")
+            ),
+        )
+        speakers = much_later(cluster, START + 7200, "quill")
+        if not is_freed:
+            assert "may be somebody else" in shoal("erase", "zebulon", *where, status=1).stderr
+        erased = shoal_json("erase", "zebulon", *where, *([] if is_freed else ["--at", START + 450]))
+        assert (erased["messages"], speakers()) == (0, {"quill"})
+        assert files_with(cluster.directory, "zebulon") == []
+        assert b"quill" not in cluster.request("GET", "/v1/results/1")
+
+
+def test_a_name_that_an_older_result_gives_to_another_person_is_in_doubt():
+    with rig(3, clock=START, lanes=3, retain_s=1800) as cluster:
+        where = "--cluster", cluster.directory
+        rule(cluster, publish(cluster, START, rename(START + 1, "quill", "zebulon") + acting(START, user="zebulon")))
+        speakers = much_later(cluster, START + 7200, "zebulon")
+        assert "2 people have had that name" in shoal("erase", "zebulon", *where, status=1).stderr
+        shoal("erase", "zebulon", "--at", START + 8200, *where)
+        assert (speakers(), b"zebulon" in cluster.request("GET", "/v1/results/1")) == (set(), True)
+        shoal("erase", "zebulon", "--at", START + 450, *where)
+        assert files_with(cluster.directory, "quill") == []
+
+
+def test_a_nick_that_only_a_case_remembers_finds_them_and_leaves_reasons_the_log_and_the_allowlist():
+    with rig(3, clock=START, lanes=3, retain_s=900) as cluster:
+        rule(cluster, publish(cluster, START, acting(START, user="quill", nick="Zebulon")), "Zebulon leads")
+        cluster.request("GET", "/v1/lookup?user=quill")
+        cluster.request("PATCH", "/v1/allowlist", json={"add": ["Zebulon", "user7"], "reason": "ours"})
+        much_later(cluster, START + 9000)
+        wait_for(lambda: cluster.call("GET", "/v1/results/1").status != 200, "the version to expire")
+        shoal("erase", "Zebulon", "--cluster", cluster.directory)
+        assert files_with(cluster.directory, "zebulon", "quill") == []
+        assert [each["users"] for each in cluster.call("GET", "/v1/allowlist").json()["entries"]] == [["user7"]]
+
+
+def test_they_leave_a_version_and_a_case_that_were_made_before_their_rename_came():
+    with rig(3, clock=START, lanes=3) as cluster:
+        earlier = publish(
+            cluster, START, [*acting(START, user="guest"), {"ts": END - 1, "user": "guest", "same_as": "guest"}]
+        )
+        rule(cluster, first := publish(cluster, END, acting(END, user="guest", nick="Mxyzptlk")))
+        cluster.save(rename(END + 1, "zebulon", "guest"))
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        assert "guest" in first["groups"][0]["members"]
+        assert "guest" not in cluster.call("GET", "/v1/results/2").json()["groups"][0]["members"]
+        assert cluster.call("GET", "/v1/results/1").json()["groups"] == earlier["groups"]
+        assert files_with(cluster.directory, "zebulon", "mxyzptlk") == []
+
+
+def test_a_nick_finds_its_next_holder_and_a_long_chain_of_renames_is_followed():
+    with rig(3, clock=START, lanes=3) as cluster:
+        where = "--cluster", cluster.directory
+        cluster.save([sighting("first", START + 1, "key1") | {"nick": "Alex"}, sighting("other", START + 1, "bob")])
+        shoal("erase", "key1", *where)
+        cluster.save([sighting("second", START + 2, "key2") | {"nick": "Alex"}])
+        assert shoal_json("erase", "Alex", *where)["messages"] == 1
+        times = [(link, START + 10 + link / 4) for link in range(3000)]
+        cluster.save(each for link, ts in times for each in rename(ts, f"name{link}", f"name{link + 1}"))
+        cluster.save(sighting(link, ts + 0.1, f"name{link + 1}") for link, ts in times)
+        cluster.close_through(END)
+        assert cluster.call("POST", "/v1/erasures", {"name": "name1500"}).json()["messages"] == 3000
+        assert [each["id"] for each in cluster.messages(START, END)] == ["other"]
+
+
+def test_nothing_is_erased_or_said_to_be_while_a_version_cannot_be_read():
+    with rig(3, clock=START, lanes=3) as cluster:
+        publish(cluster, START, acting(START, user="zebulon"))
+        wait_for(lambda: len(paths := list(cluster.directory.glob("n*/objects/result-*"))) == 3 and paths, "copies")
+        for path in cluster.directory.glob("n*/objects/result-*"):
+            path.unlink()
+        answer = cluster.call("POST", "/v1/erasures", {"name": "zebulon"})
+        assert (answer.status, b"version 1 cannot be read" in answer.body) == (503, True)
+        assert "zebulon" in {each["user"] for each in cluster.messages(START, END)}
