@@ -47,7 +47,7 @@ def access_table(backup: Backup) -> AccessTable:
     table = msgspec.json.decode(entries[TABLE], type=AccessTable)
     uses = (value for key, value in entries.items() if key.startswith(leavers.PREFIX))
     serials = [*(msgspec.json.decode(use, type=leavers.Use).serial for use in uses), *table.members.values()]
-    return replace(table.barring_everywhere(serials), retired_members=())
+    return replace(table.barring_from_nodes(serials), members={}, retired_members=())
 
 
 def _head(head: Head, has_messages: bool) -> Head:
