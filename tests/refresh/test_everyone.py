@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.refresh.work.worker import RollCall
+from shoal.refresh.work.releases import RollCall
 from shoal.runtime.network import RetryLater
 
 NAMES = [f"n{seat}" for seat in range(100)]

@@ -1,6 +1,7 @@
 """Ranges that cannot be analysed, on the simulator's cluster."""
 
 import asyncio
+import errno
 
 import pytest
 
@@ -42,6 +43,26 @@ def test_a_range_that_raises_is_published_as_failed_once_and_made_again_later():
         assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
 
     perform(script, retain_s=20)
+
+
+@pytest.mark.parametrize(
+    ("error", "leads"), [(KeyError("a node that has left"), 1), (OSError(errno.EMFILE, "Too many open files"), 3)]
+)
+def test_a_leads_own_trouble_fails_no_range(error, leads):
+    async def script(stage):
+        sick = set()
+
+        async def poison(node, _):
+            if len(sick) < leads or node.machine.name in sick:
+                sick.add(node.machine.name)
+                raise error
+
+        stage.world.poison = poison
+        await period(stage, 1, 1)
+        assert [(result.failure, result.messages) for result in stage.history.results.values()] == [(None, 1)]
+        cure(stage)
+
+    perform(script, nodes=5)
 
 
 def test_a_reissue_that_fails_leaves_the_sound_version_as_the_newest():

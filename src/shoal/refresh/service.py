@@ -7,6 +7,7 @@ from typing import Any
 from shoal.refresh.archive.catalog import ResultCatalog
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.attempts import Attempts
+from shoal.refresh.lead.failures import LeadErrors
 from shoal.refresh.lead.far_clocks import ClockWatch
 from shoal.refresh.lead.leading import Lead
 from shoal.refresh.lead.publishing import Publisher
@@ -17,6 +18,7 @@ from shoal.refresh.queries import Queries
 from shoal.refresh.work.precedence import Precedence
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.region import Planner
+from shoal.refresh.work.releases import Releases
 from shoal.refresh.work.tables import Tables
 from shoal.refresh.work.worker import Worker
 from shoal.runtime.network import Handlers
@@ -35,11 +37,12 @@ class Results:
         self.reader = Reader(calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion)
         self.review = Review(calendar, network, objects, seals, liveness, archive)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
-        ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, run_job)
+        errors = LeadErrors(name, calendar, network)
+        ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, run_job, errors)
         self.lead = Lead(name, calendar, network, liveness, archive, self.review, self.publisher, ranges)
         self._overload = Overload(calendar, lambda: self.lead.overdue_s, partial(setattr, keeper, "is_shedding"))
         self.queries = Queries(calendar, liveness, archive, self._overload, run_job)
-        self.handlers: Handlers = self.lead.handlers | ClockWatch(calendar, objects, seals).handlers
+        self.handlers: Handlers = self.lead.handlers | errors.handlers | ClockWatch(calendar, objects, seals).handlers
         keeper.repair.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
@@ -52,10 +55,12 @@ class Refresher(Results):
     def __init__(self, keeper: Keeper, forker: Forker) -> None:
         name, calendar, network, objects = keeper.name, keeper.calendar, keeper.network, keeper.objects
         planner = Planner(name, calendar, keeper.liveness, keeper.seals)
-        super().__init__(keeper, Attempts(name, calendar, network, planner).run)
+        releases = Releases(name, calendar, network)
+        super().__init__(keeper, Attempts(name, calendar, network, planner, releases).run)
         self.pool = Pool(forker, planner.own_cores)
         self.tables = Tables(calendar, objects, keeper.seals, keeper.sealer, planner, self.pool)
         precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
+        self.handlers |= releases.handlers
         self.handlers |= Worker(
             name,
             calendar,
@@ -67,6 +72,7 @@ class Refresher(Results):
             self.tables,
             self.pool,
             precedence,
+            releases,
         ).handlers
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:

@@ -1,5 +1,7 @@
 """Errors that cross the layers."""
 
+import errno
+
 
 class CommandError(Exception):
     """Shown to a user as one line, with no traceback."""
@@ -11,6 +13,11 @@ class LedgerUnavailable(Exception):
 
 class LedgerFull(LedgerUnavailable):
     """The ledger has no room, and refuses writes until it has made some."""
+
+
+def is_machine_trouble(error: BaseException) -> bool:
+    """Such as no open files left, or a bad disk. It says nothing about the work, unlike a want of memory."""
+    return isinstance(error, OSError) and error.errno != errno.ENOMEM
 
 
 def described(error: BaseException) -> str:

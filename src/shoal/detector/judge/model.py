@@ -9,6 +9,7 @@ from importlib import resources
 
 import msgspec
 import numpy as np
+import xxhash
 from scipy.special import expit
 
 from shoal.arrays import Array
@@ -82,5 +83,15 @@ class Judge:
 
 @functools.cache
 def judge() -> Judge:
-    data = resources.files(__package__).joinpath("weights.json").read_bytes()
-    return Judge.of(msgspec.json.decode(data, type=Weights))
+    return Judge.of(msgspec.json.decode(_stored_weights(), type=Weights))
+
+
+@functools.cache
+def weights_digest() -> str:
+    return xxhash.xxh3_64_hexdigest(_stored_weights())
+
+
+@functools.cache
+def _stored_weights() -> bytes:
+    """Read once, since installing a release replaces the file under a running node."""
+    return resources.files(__package__).joinpath("weights.json").read_bytes()

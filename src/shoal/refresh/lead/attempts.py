@@ -1,7 +1,8 @@
 """Gets a job done by the cluster, starting again without whichever nodes drop out of it.
 
-A job is given up only on what a node has seen for itself: its analysis raised an error or lost its process, or never
-ended. A node that dies or falls silent says nothing about the job, however often that happens.
+A job is given up only on what two nodes have seen for themselves: its analysis raised an error or lost its process.
+Or it never ended, twice. A node that dies, falls silent or has trouble with its machine says nothing about the job,
+however often that happens.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import itertools
 import logging
 import math
 import time
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -17,8 +19,9 @@ from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job, Plan
 from shoal.refresh.work.region import Planner
+from shoal.refresh.work.releases import Releases, commonest, own_release
 from shoal.refresh.work.tables import TooLarge
-from shoal.refresh.work.worker import Outcome, RollCall, Work
+from shoal.refresh.work.worker import Outcome, delegate
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import first_value
 from shoal.runtime.terminal import moment
@@ -40,26 +43,28 @@ def patience_s(job: Job, settings: Settings) -> float:
 
 
 class Attempts:
-    def __init__(self, name: str, calendar: Calendar, network: Messenger, planner: Planner) -> None:
+    def __init__(self, name: str, calendar: Calendar, network: Messenger, planner: Planner, releases: Releases) -> None:
         self._name, self._calendar, self._network = name, calendar, network
-        self._planner = planner
+        self._planner, self._releases = planner, releases
         self._ids = (f"{self._name}-{time.time_ns()}-{number}" for number in itertools.count())
 
     async def run(self, job: Job) -> Result | None:
         """None only if the result would have the signature that the job excepts."""
         name, network, calendar = self._name, self._network, self._calendar
-        layout = calendar.placement()
-        if name not in layout.seats:
-            raise RetryLater(f"{name} has left the cluster")
-        absent, dropped, errors = set[str](), set[str](), 0
+        present, release = dict.fromkeys(calendar.placement().names, own_release()), own_release()
+        dropped, errors = set[str](), 0
         for number in range(1, MOST_ATTEMPTS + 1):
-            left_out = {*absent, *dropped, *calendar.page.avoided, *filter(network.is_down, layout.names)}
-            outcome = await self._attempt(self._planner.plan_for(next(self._ids), job, left_out), is_first=number == 1)
+            if number > 2 or self._releases.may_differ:  # one failure is the usual case, and needs no roll call
+                present = await self._releases.of_those_present()
+                dropped -= {node for node in present if present[node] != release}
+            unfit = {*calendar.page.avoided, *filter(network.is_down, present)} - {name} | dropped
+            plan = self._planned(job, {node: present[node] for node in present.keys() - unfit})
+            outcome, release = await self._attempt(plan, is_first=number == 1), plan.release
             if outcome.too_large:
                 raise TooLarge(outcome.too_large)
             if outcome.busy:
                 raise RetryLater(f"{outcome.busy} is busy with other queries")
-            if outcome.dropped is None:
+            if outcome.dropped is None and outcome.error is None:
                 if (result := outcome.result) and result.cost:
                     result.read_through = job.read_through
                     result.cost = replace(result.cost, lead=name, attempts=number)
@@ -71,15 +76,25 @@ class Attempts:
                 raise CannotAnalyse(outcome.error)
             if outcome.dropped == name and not outcome.error:
                 break
-            dropped.add(outcome.dropped)
-            if number > 1:  # one failure is the usual case, and needs no roll call
-                present = await network.call(name, RollCall(Route.from_node(name, calendar)))
-                absent = set(layout.names).difference(present)
+            if outcome.dropped and len(calendar.urls) > 1:
+                dropped.add(outcome.dropped)
         raise RetryLater("too many nodes dropped out of the analysis")
+
+    def _planned(self, job: Job, fit: Mapping[str, str]) -> Plan:
+        """`fit` has the release of each node that may have a seat. If this node gets none, another is the root."""
+        layout = self._calendar.placement()
+        if self._name not in layout.seats:
+            raise RetryLater(f"{self._name} has left the cluster")
+        if not (fit := {name: fit[name] for name in layout.ring_from(self._name) if name in fit}):
+            raise RetryLater("no node is left for the analysis")
+        release = commonest(fit)
+        seated = [name for name in fit if fit[name] == release]
+        plan = self._planner.plan_for(next(self._ids), job, set(layout.names).difference(seated), seated[0])
+        return replace(plan, release=release)
 
     async def _attempt(self, plan: Plan, is_first: bool) -> Outcome:
         """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""
-        work = self._network.call(self._name, Work(plan, Route.from_root(plan.hosts, plan.root).seats))
+        work = delegate(self._network, plan, Route.from_root(plan.hosts, plan.root).seats)
         return await first_value(work, self._time_limit(plan.job), *([self._straggler(plan)] if is_first else []))
 
     async def _time_limit(self, job: Job) -> Outcome:
@@ -88,7 +103,7 @@ class Attempts:
         await calendar.until_closed(job.read_through)
         for _ in range(math.ceil(limit_s := patience_s(job, calendar.settings))):
             await asyncio.sleep(1)
-        return Outcome(dropped=self._name, error=f"the analysis did not end within {limit_s:.0f} s")
+        return Outcome(error=f"the analysis did not end within {limit_s:.0f} s")
 
     async def _straggler(self, plan: Plan) -> Outcome:
         """Waits until a host other than the lead is no longer well."""

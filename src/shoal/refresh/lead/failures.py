@@ -2,20 +2,26 @@
 
 import contextlib
 import logging
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import AsyncIterator
+from functools import partial
 
 from msgspec.structs import replace
 
 from shoal.ledger.interface import LedgerWentBack
 from shoal.refresh.archive.entries import MOST_FAILED, Failure, Head
 from shoal.refresh.archive.versions import Replaced
+from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.result import Coverage, CoveredWindow, Result
-from shoal.runtime.errors import described
+from shoal.runtime.errors import described, is_machine_trouble
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import PASSING
+from shoal.windows.calendar import Calendar
 from shoal.windows.settings import Settings
 
 RETRY_BACK_OFF = 8  # 1, 8 and 64 periods: three more tries in a day of quarter hours
 LONGEST_REASON = 200
+MOST_REMEMBERED = 16  # leads take one range at a time, so a stand-in asks about the last or the last but one
 
 log = logging.getLogger(__name__)
 
@@ -27,16 +33,45 @@ class CannotAnalyse(Exception):
         super().__init__(reason[:LONGEST_REASON])
 
 
-@contextlib.contextmanager
-def errors_as_failure() -> Iterator[None]:
-    """An error that stopped the lead would stop each of its stand-ins too."""
-    try:
-        yield
-    except (*PASSING, Replaced, LedgerWentBack, CannotAnalyse):
-        raise
-    except Exception as error:
-        log.exception("The lead could not make a result.")
-        raise CannotAnalyse(described(error)) from error
+class WhoErred(Call[list[str]]):
+    """The route's nodes that have met an error while leading the range with this end."""
+
+    route: Route
+    end: int
+
+
+class LeadErrors:
+    """An error in a lead's own steps may be the node's, so it stands back. It is the range's once another meets one."""
+
+    def __init__(self, name: str, calendar: Calendar, network: Messenger) -> None:
+        self._name, self._calendar, self._network = name, calendar, network
+        self._ends = deque[int](maxlen=MOST_REMEMBERED)
+        self.handlers: Handlers = {WhoErred: self._who_erred}
+
+    @contextlib.asynccontextmanager
+    async def judged(self, end: int) -> AsyncIterator[None]:
+        """Turns an error that nobody expected into RetryLater or CannotAnalyse."""
+        try:
+            yield
+        except (*PASSING, Replaced, LedgerWentBack, CannotAnalyse):
+            raise
+        except Exception as error:
+            log.exception("The lead could not make a result.")
+            if is_machine_trouble(error) or not await self._is_confirmed(end):
+                raise RetryLater(described(error)) from error
+            raise CannotAnalyse(described(error)) from error
+
+    async def _is_confirmed(self, end: int) -> bool:
+        if self._name not in self._calendar.urls:
+            return False
+        if end not in self._ends:
+            self._ends.append(end)
+        erred = await self._who_erred(WhoErred(Route.from_node(self._name, self._calendar), end))
+        return len(erred) >= min(2, len(self._calendar.urls))
+
+    async def _who_erred(self, call: WhoErred) -> list[str]:
+        ask, away = partial(WhoErred, end=call.end), self._calendar.page.away
+        return [self._name] * (call.end in self._ends) + await ask_the_rest(self._network, call.route, ask, away)
 
 
 def uncounted(end: int, settings: Settings) -> Result:

@@ -10,7 +10,7 @@ from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import schedule
-from shoal.refresh.lead.failures import CannotAnalyse, errors_as_failure, uncounted, with_failure
+from shoal.refresh.lead.failures import CannotAnalyse, LeadErrors, uncounted, with_failure
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
@@ -35,16 +35,17 @@ class Ranges:
         review: Review,
         publisher: Publisher,
         run_job: RunJob,
+        errors: LeadErrors,
     ) -> None:
         self._calendar, self._liveness = calendar, liveness
-        self._archive = archive
+        self._archive, self._errors = archive, errors
         self._review, self._publisher, self._run_job = review, publisher, run_job
 
     async def refresh(self, head: Head, end: int) -> Head:
         """Earlier ranges that were due, and were passed over for this one, join the reissues."""
         after = head.with_stale(schedule.passed_over(head.done, end, self._calendar.page))
         try:
-            with errors_as_failure():
+            async with self._errors.judged(end):
                 remembering = asyncio.ensure_future(self._archive.memory_to_build_on(head))
                 result, *_ = await together([self._examine(self._job(head, end, end, "refresh")), remembering])
                 assert isinstance(result, Result)
@@ -58,7 +59,7 @@ class Ranges:
         last = await self._review.newest(end)
         job = self._job(head, end, head.done, "reissue", unless=last.signature if last else None)
         try:
-            with errors_as_failure():
+            async with self._errors.judged(end):
                 return await self._publish_if_better(head, end, last, await self._examine(job))
         except CannotAnalyse as error:
             return await self._fail(head, head, end, last, error)

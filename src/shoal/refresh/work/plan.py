@@ -50,6 +50,8 @@ class Plan(msgspec.Struct, frozen=True):
     That seat still reads its lanes, but `split` names the seats that share each one's users.
 
     A seat is `cores` processes, which share its users. Process p of seat s is member `s * cores + p` of the team.
+
+    All the hosts run the `release`.
     """
 
     attempt: str
@@ -60,6 +62,7 @@ class Plan(msgspec.Struct, frozen=True):
     split: dict[int, list[int]] = {}
     width: int = 0
     cores: int = 1
+    release: str = ""
 
     @property
     def grid(self) -> Grid:

@@ -34,11 +34,11 @@ class Planner:
     def own_cores(self) -> int:
         return own_cores(self._name, self._calendar.urls)
 
-    def plan_for(self, attempt: str, job: Job, absent: Collection[str]) -> Plan:
-        """With this node at the root."""
+    def plan_for(self, attempt: str, job: Job, absent: Collection[str], root: str | None = None) -> Plan:
+        """With this node at the root, unless another is named."""
         slots = self._calendar.settings.slots(job.question.start, job.question.end)
         cores = cores_for(self._records_a_lane(slots), self.own_cores())
-        return replace(self._seated(attempt, job, absent), cores=cores)
+        return replace(self._seated(attempt, job, absent, root or self._name), cores=cores)
 
     def lanes_to_keep_ready(self) -> list[int]:
         """Those that this node reads in a job over the whole cluster, or over its region."""
@@ -50,13 +50,13 @@ class Planner:
             lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == self._name)
         return sorted(lanes)
 
-    def _seated(self, attempt: str, job: Job, absent: Collection[str]) -> Plan:
+    def _seated(self, attempt: str, job: Job, absent: Collection[str], root: str) -> Plan:
         layout = self._calendar.placement()
-        if plan := self._plan_in_region(attempt, job, absent):
+        if root == self._name and (plan := self._plan_in_region(attempt, job, absent)):
             return plan
         if layout.by_zone and max(self._zone_trips_s().values(), default=0) >= FAR_S:
-            return _plan_by_zone(attempt, job, layout, layout.by_zone, self._name, absent)
-        return Plan.made(attempt, job, layout, self._name, absent)
+            return _plan_by_zone(attempt, job, layout, layout.by_zone, root, absent)
+        return Plan.made(attempt, job, layout, root, absent)
 
     def _plan_in_region(self, attempt: str, job: Job, absent: Collection[str]) -> Plan | None:
         layout = self._calendar.placement()

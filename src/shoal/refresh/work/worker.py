@@ -13,7 +13,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from shoal.refresh.everyone import Route, ask_the_rest, branches
+from shoal.refresh.everyone import branches
 from shoal.refresh.result import Result
 from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
 from shoal.refresh.work.mail import Box, Mail
@@ -21,10 +21,11 @@ from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.reading import Reader, Scope
+from shoal.refresh.work.releases import UNNAMED_RELEASE, Releases, own_release
 from shoal.refresh.work.seat import sit
 from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
-from shoal.runtime.errors import described
+from shoal.runtime.errors import described, is_machine_trouble
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Correspondent, Pool
@@ -52,7 +53,7 @@ class Outcome(msgspec.Struct):
     error: str | None = None
 
 
-class Work(Call[Outcome]):
+class TakeSeat(Call[Outcome]):
     """Fill the first of these seats, and pass the plan to the rest."""
 
     is_patient = True
@@ -60,10 +61,8 @@ class Work(Call[Outcome]):
     seats: list[int]
 
 
-class RollCall(Call[list[str]]):
-    """The route's nodes that answer."""
-
-    route: Route
+class Work(TakeSeat):
+    """The same, as release 0.3.0 names it. That takes a seat in any plan, so it must not understand another's."""
 
 
 class Worker:
@@ -79,19 +78,27 @@ class Worker:
         tables: Tables,
         pool: Pool,
         precedence: Precedence,
+        releases: Releases,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
         self._reader, self._tables, self._pool = reader, tables, pool
         self._mail = Mail(self._network)
-        self._precedence = precedence
-        self.handlers: Handlers = {Work: self._work, RollCall: self._roll_call}
+        self._precedence, self._releases = precedence, releases
+        self.handlers: Handlers = {TakeSeat: self._take_seat, Work: self._decline}
 
-    async def _roll_call(self, call: RollCall) -> list[str]:
-        return [self._name, *await ask_the_rest(self._network, call.route, RollCall)]
+    async def _decline(self, call: Work) -> Outcome:
+        """A lead of release 0.3.0 goes on among its own release. Once that is the smaller part, it must stand back."""
+        return (
+            Outcome(busy=self._name)
+            if await self._releases.outnumber_unnamed(call.plan)
+            else Outcome(dropped=self._name)
+        )
 
-    async def _work(self, call: Work) -> Outcome:
+    async def _take_seat(self, call: TakeSeat) -> Outcome:
         plan, seat = call.plan, call.seats[0]
+        if plan.release != own_release():
+            return Outcome(dropped=self._name)
         if seat == plan.root:
             plan = replace(plan, job=plan.job.looking_back(self._calendar.page))
         if plan.job.kind == "query" and not self._precedence.has_room_for(plan):
@@ -100,17 +107,13 @@ class Worker:
             self._network.sound(plan.hosts[neighbour])
         lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         with self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
-            others = (self._delegate(plan, some) for some in branches(plan.grid, plan.root, call.seats))
+            others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
             holds = [spawn(self._precedence.give_way(box.hold)) for box in boxes.values() if plan.job.kind == "query"]
             try:
                 return await first_value(self._fill(plan, seat, boxes, lost), _lose_mail(lost), *others)
             finally:
                 for hold in holds:
                     hold.cancel()
-
-    async def _delegate(self, plan: Plan, seats: list[int]) -> Outcome:
-        host = plan.hosts[seats[0]]
-        return await or_none(self._network.call(host, Work(plan, seats))) or Outcome(dropped=host)
 
     async def _fill(self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str]) -> Outcome:
         name = self._name
@@ -123,7 +126,7 @@ class Worker:
             return Outcome(dropped=name, error=str(error) if isinstance(error, TaskFailed) else None)
         except Exception as error:
             log.exception("Seat %d failed.", seat)
-            return Outcome(dropped=name, error=described(error))
+            return Outcome(dropped=name, error=None if is_machine_trouble(error) else described(error))
         if seat != plan.root:
             await asyncio.Future()  # its last payload may yet be lost, and only the root can know that it was not
         return Outcome(result)
@@ -185,6 +188,12 @@ class Worker:
                 spawn(self._pool.run(partial(warm_up, records // cores, until)))
         await calendar.until_closed(scope.read_through)
         return time.perf_counter()
+
+
+async def delegate(network: Messenger, plan: Plan, seats: list[int]) -> Outcome:
+    """Passes the plan to the first of these seats."""
+    host, call = plan.hosts[seats[0]], Work if plan.release == UNNAMED_RELEASE else TakeSeat
+    return await or_none(network.call(host, call(plan, seats))) or Outcome(dropped=host)
 
 
 async def _lose_mail(lost: asyncio.Future[str]) -> Outcome:

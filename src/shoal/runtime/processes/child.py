@@ -9,8 +9,9 @@ import socket
 import threading
 from pathlib import Path
 
-from shoal.runtime.errors import described
+from shoal.runtime.errors import described, is_machine_trouble
 from shoal.runtime.memory import memory_limit
+from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.frames import HEADER, FrameKind, Task, header
 from shoal.runtime.tasks import PASSING
 
@@ -78,5 +79,6 @@ def _run(pickled: bytes, notes: Notes) -> None:
         kind, answer = FrameKind.RAISED, pickle.dumps(error)
     except Exception as error:
         log.exception("An analysis failed.")
-        kind, answer = FrameKind.RAISED, pickle.dumps(TaskFailed(described(error)))
+        blame = RetryLater if is_machine_trouble(error) else TaskFailed
+        kind, answer = FrameKind.RAISED, pickle.dumps(blame(described(error)))
     notes.send(answer, kind=kind)
