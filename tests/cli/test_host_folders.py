@@ -15,6 +15,7 @@ from shoal.deploy.deployment import Deployment
 from shoal.deploy.hosts import parse_host
 from shoal.node.tls import serial_of
 from shoal.runtime.errors import CommandError
+from shoal.windows.settings import Member
 from tests.support.cluster import shoal
 
 
@@ -127,3 +128,15 @@ def test_the_ledger_itself_refuses_to_revoke_its_quorum():
     with pytest.raises(BadChange, match="would stop"):
         table.barring_everywhere(["b"])
     assert table.with_member("etcd0", "d").barring_everywhere(["b"]).retired_members == ("etcd1",)
+
+
+async def test_a_replacement_that_was_given_up_replaces_nobody_later(found):
+    directory, cluster = found("a", "b", "c", "d")
+    before = Deployment.read(directory).nodes
+    for _ in range(2):
+        await membership.add(directory, [parse_host("e")], "n3", False, False)
+    assert Deployment.read(directory).nodes == before and not cluster.revoked
+    pending = serials(directory / "hosts" / "e")
+    await membership.add(directory, [parse_host("e")], None, False, False)
+    assert Deployment.read(directory).nodes == [*before, Member("n4", "https://e:7400")]
+    assert cluster.revoked == pending

@@ -1,5 +1,6 @@
 """`shoal etcd`: members that return with good, old, empty or damaged disks."""
 
+import asyncio
 import os
 import shutil
 import ssl
@@ -12,7 +13,7 @@ from shoal.deploy.etcd_config import etcd_program, read_etcd_config
 from shoal.deploy.local.etcd import client_tls, local_members
 from shoal.ledger.etcd.wal import log_position
 from shoal.node.tls import client_context
-from tests.support.etcd import etcd_cluster, patiently, until
+from tests.support.etcd import PATIENCE_S, etcd_cluster, patiently, until
 
 
 @pytest.fixture
@@ -94,8 +95,12 @@ async def test_a_restart_and_the_loss_of_another_disk_just_then_lose_nothing(etc
     await assert_kept(etcd, "a", 0, 1, 2)
     identity = await etcd.identity(0)
     etcd.kill(0)
+    lost, log = etcd.etcd_process(1), etcd.disk(0) / "member" / "wal"
     etcd.start(0)
-    await until(lambda: "starting: " in etcd.log(0))
+    async with asyncio.timeout(PATIENCE_S):
+        while log.exists() and "catches up" not in etcd.log(0):
+            await asyncio.sleep(0)
+    lost.suspend()
     etcd.kill(1)
     empty(etcd.disk(1), None)
     etcd.start(1)

@@ -42,15 +42,17 @@ class _Nodes(msgspec.Struct):
 async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait: bool, keep_etcd: bool) -> None:
     """A node joins only once it answers: until then it would leave its crews a member short."""
     require_distinct(hosts)
-    known = Deployment.read(directory).nodes
+    Deployment.read(directory)
     async with Cluster.open(directory) as cluster:
         roster = await _roster(cluster)
         if replaced is not None:
             _require_listed(replaced, roster)
         given = {host.folder for host in hosts}  # an earlier node at one of these addresses may have left its folder
-        await retire_folders(directory, cluster, [*known, *roster.values()], lambda _, at: at.name in given, True)
+        staying = [*_at_their_addresses(directory, roster), *roster.values()]
+        await retire_folders(directory, cluster, staying, lambda name, at: at.name in given and name != replaced, True)
         revoked = set((await cluster.get("/v1/revocations", Revocation)).serials)
-        waiting = await _join_those_up(directory, cluster, _prepare(directory, hosts, replaced, roster, revoked))
+        folders = _prepare(directory, hosts, replaced, roster, revoked)
+        waiting = await _join_those_up(directory, cluster, folders)
         for node, folder in waiting.items():
             note(f"Copy {folder} to {address_of(node.url)}, and there run: shoal host FOLDER")
         names = some([node.name for node in waiting], MOST_NAMED)
@@ -62,8 +64,17 @@ async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait
             await asyncio.sleep(POLL_S)
             waiting = await _join_those_up(directory, cluster, waiting)
         if replaced is not None and not waiting:
-            staying = [*Deployment.read(directory).nodes, *(node for node in roster.values() if node.name != replaced)]
+            roster |= {node.name: node for node in folders}
+            staying = [*_at_their_addresses(directory, roster), *roster.values()]
             await retire_folders(directory, cluster, staying, lambda name, _: name == replaced, keep_etcd)
+
+
+def _at_their_addresses(directory: Path, roster: dict[str, Member]) -> list[Member]:
+    """The deployment's nodes, brought up to date. Only the cluster says whether a replacement has happened."""
+    with editing(directory) as (deployment, _):
+        pairs = ((node, roster.get(node.name, node)) for node in deployment.nodes)
+        deployment.nodes = [Member(old.name, now.url, now.zone or old.zone) for old, now in pairs]
+    return deployment.nodes
 
 
 def _prepare(
@@ -80,8 +91,10 @@ def _prepare(
                 raise CommandError(f"{host.url()} is already {name_at[host.url()]}")
         for host in hosts:
             name = replaced or name_at.get(host.url()) or _new_name(deployment, roster)
-            known[name] = Member(name, host.url(), host.zone or (known[name].zone if name in known else ""))
-            folders[known[name]] = folder = directory / HOSTS / host.folder
+            node = Member(name, host.url(), host.zone or (known[name].zone if name in known else ""))
+            if not replaced:
+                known[name] = node
+            folders[node] = folder = directory / HOSTS / host.folder
             is_whole = (folder / NODE_FILE).exists() and (folder / FILES.cert).exists()
             if not is_whole or serial_of(folder / FILES.cert) in revoked:
                 remove_node(folder)
