@@ -119,7 +119,7 @@ def test_a_double_click_takes_one_row_and_names_that_hide_nobody_say_so(cluster,
     for id in ids:
         rule(cluster, id, "watch", "odd")
     go(page, "Decisions", "Decisions")
-    page.get_by_label("Names").fill(f"{BOT}, {HORDE[0]}\nstranger")
+    page.get_by_label("Names").fill(f"{BOT}\n{HORDE[0]}\nstranger")
     page.get_by_label("Reason").fill("ours")
     press(page, "Add to the allowlist")
     expect(page.get_by_role("alert").last).to_have_text(re.compile("^stranger is in no group"))

@@ -2,18 +2,45 @@
 
 import { el, search } from "./dom.js";
 
+// Each token that has signed in has a slot in the browser's storage, and each tab remembers which slot is its own.
+const slot = () => sessionStorage.getItem("slot") ?? localStorage.getItem("slot") ?? "";
+
+function forgetTab() {
+  sessionStorage.clear();
+  dispatchEvent(new Event("forgotten"));
+}
+
 /** The signature and whatever else the browser has kept belong to the token's holder, and go with the token. */
 export const token = {
-  get: () => localStorage.getItem("token"),
+  get() {
+    const value = localStorage.getItem(`token${slot()}`);
+    if (value) sessionStorage.setItem("slot", slot());
+    return value;
+  },
   set(value) {
-    if (value !== token.get()) token.forget();
-    localStorage.setItem("token", value);
+    if (value === token.get()) return;
+    const known = Object.keys(localStorage).find((key) => key.startsWith("token") && localStorage.getItem(key) === value);
+    const own = known?.slice("token".length) ?? ` ${Math.random()}`;
+    forgetTab();
+    localStorage.setItem(`token${own}`, value);
+    for (const storage of [localStorage, sessionStorage]) storage.setItem("slot", own);
   },
-  forget() {
+  /** This tab's token only. */
+  drop() {
+    const own = slot();
+    for (const key of ["token", "by"]) localStorage.removeItem(key + own);
+    forgetTab();
+    sessionStorage.setItem("slot", own);
+  },
+  forgetAll() {
     localStorage.clear();
-    sessionStorage.clear();
-    dispatchEvent(new Event("forgotten"));
+    forgetTab();
   },
+};
+
+export const signature = {
+  get: () => localStorage.getItem(`by${slot()}`) ?? "",
+  set: (value) => localStorage.setItem(`by${slot()}`, value),
 };
 
 /** A `status` of 0 means that the node did not answer. */

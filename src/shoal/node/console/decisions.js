@@ -1,27 +1,33 @@
 // Verdicts and the allowlist.
 
-import { get, send } from "./api.js";
+import { get, send, signature } from "./api.js";
 import { action, askingAction, badge, choice, el, field, fill, filtered, form, later, link, problem, said } from "./dom.js";
-import { search, section, table } from "./dom.js";
-import { counted, moment } from "./format.js";
+import { search, section, table, unspelled } from "./dom.js";
+import { count, counted, moment } from "./format.js";
 import { userLink } from "./report.js";
 
 const VERDICTS = ["coordinated", "watch", "benign"];
 const READING_MS = 1500; // a key pressed sooner after a warning was not an answer to it
 
 /** The author is the token's name. Those who share a token may sign too. */
-function signature() {
-  const oninput = ({ target }) => localStorage.setItem("by", target.value);
-  const input = el("input", { name: "by", maxLength: 100, value: localStorage.getItem("by"), oninput });
-  return field("Signed (optional)", input);
+function signing() {
+  const oninput = ({ target }) => signature.set(target.value);
+  return field("Signed (optional)", el("input", { name: "by", value: signature.get(), oninput }));
 }
 
-const reason = (value = "") => field("Reason", el("input", { name: "reason", required: true, maxLength: 1000, value }));
+const reason = (value = "") => field("Reason", el("input", { name: "reason", required: true, value }));
 
 function withReason(values) {
   if (!values.reason.trim()) throw new Error("Give a reason, so that the next analyst knows why.");
+  for (const [name, words, most] of [["reason", "A reason", 1000], ["by", "A signature", 100]]) {
+    const length = [...values[name]].length;
+    if (length > most) throw new Error(`${words} takes ${count(most)} characters, and this one has ${count(length)}.`);
+  }
   return values;
 }
+
+/** As if the analyst had typed it, so that her draft has it too. */
+const retype = (control, value) => Object.assign(control, { value }).dispatchEvent(new Event("input", { bubbles: true }));
 
 const author = ({ by, signed }) => (signed ? `${by} (${signed})` : by);
 
@@ -37,24 +43,23 @@ function hasOverruled(rulings) {
   return depth > 1;
 }
 
-/** Shows a group's verdicts with `draw`. A change applies only to those shown; if there are newer, it shows them. */
-function ruler(shown, draw, onConflict = () => {}) {
+/** Shows a group's verdicts with `draw`. A change applies only to the revision `seen`; if there are newer, it shows them. */
+function ruler(shown, draw, onChange) {
   const [path, holder] = [`verdicts/${shown.group}`, el("div")];
-  async function rule(method, parameters, values) {
+  async function rule(method, parameters, values, seen = shown.revision) {
+    let warning;
     try {
-      shown = await send(method, path + search({ ...parameters, seen: shown.revision }), values);
+      shown = await send(method, path + search({ ...parameters, seen }), values);
       if (!parameters.revert) sessionStorage.setItem(path, shown.revision);
-      redraw();
-      return true;
     } catch (error) {
       if (error.status !== 409) throw error;
-      const [seen, warning] = [shown.revision, Object.assign(problem(error), { tabIndex: -1 })];
+      warning = Object.assign(problem(error), { tabIndex: -1 });
       shown = await get(path);
       if (shown.revision === seen) throw error;
-      redraw(warning);
-      warning.focus();
-      onConflict();
     }
+    redraw(warning);
+    warning?.focus();
+    await onChange(shown, Boolean(warning));
   }
   function redraw(conflict) {
     const isMine = sessionStorage.getItem(path) === String(shown.revision);
@@ -83,9 +88,9 @@ function holdsEnter(entry) {
   return () => (warnedAt = Date.now());
 }
 
-/** `source` is the result on screen, whose evidence is kept with the verdict. `lapse` is the warning that the last
- * verdict no longer holds: the form then starts blank, and a new verdict removes the warning. */
-export function verdictPanel(group, source, lapse) {
+/** `source` is the result on screen, whose evidence is kept with the verdict. If the last verdict `hasLapsed`, the form
+ * starts blank. The form holds the revision that she saw, so a draft that comes back later overrules nobody unseen. */
+export function verdictPanel(group, source, hasLapsed, onChange) {
   function draw(rulings, undo) {
     const earlier = rulings.toReversed();
     return [
@@ -94,10 +99,16 @@ export function verdictPanel(group, source, lapse) {
     ];
   }
   function panel(verdicts) {
-    const [[holder, rule], last] = [ruler(verdicts, draw, () => hold()), lapse ? null : verdicts.rulings.at(-1)];
+    const seen = el("input", { name: "seen", type: "hidden", value: verdicts.revision });
+    function changed({ revision }, isConflict) {
+      retype(seen, revision);
+      if (isConflict) hold();
+      return onChange();
+    }
+    const [[holder, rule], last] = [ruler(verdicts, draw, changed), hasLapsed ? null : verdicts.rulings.at(-1)];
     const finding = Object.assign(choice("verdict", VERDICTS, last?.verdict, "Choose…"), { required: true });
-    const fields = [field("Verdict", finding), signature(), reason(last?.reason)];
-    const entry = form("Save the verdict", fields, async (values) => (await rule("PUT", source, withReason(values))) && lapse?.remove());
+    const fields = [field("Verdict", finding), signing(), reason(last?.reason), seen];
+    const entry = form("Save the verdict", fields, ({ seen, ...values }) => rule("PUT", source, withReason(values), Number(seen)));
     const hold = holdsEnter(entry);
     return el("div.verdict", holder, entry);
   }
@@ -107,22 +118,34 @@ export function verdictPanel(group, source, lapse) {
 /** Adds these users, or else those that the analyst types. `done` is given the allowlist, with notes on the names. */
 export function allowForm(done, users) {
   const box = el("textarea", { name: "names", rows: 2, required: true });
-  const typed = !users && field("Names, with commas or on lines of their own", box);
-  return form("Add to the allowlist", [typed, reason(), signature()], async ({ names, ...values }) => {
-    const add = users ?? names.split(/[,\n]/).map((name) => name.trim()).filter(Boolean);
+  const typed = !users && field("Names, each on a line of its own", box);
+  return form("Add to the allowlist", [typed, reason(), signing()], async ({ names, ...values }) => {
+    const add = users ?? names.split("\n").map((name) => unspelled(name.trim())).filter(Boolean);
     if (!add.length) throw new Error("Give at least one name.");
     await done(await send("PATCH", "allowlist", { add, ...withReason(values) }));
-    box.value = "";
+    if (box.value === names) retype(box, "");
   });
 }
 
+/** The benign verdicts that no longer hold in the latest result, by group. */
+async function outdatedNow() {
+  const report = await get("report", { verdict: "none" }).catch((error) => (error.status === 404 ? {} : Promise.reject(error)));
+  return report.outdated ?? {};
+}
+
 /** An undone verdict keeps its row, so that the next one does not move under the pointer. */
-function verdictsTable(verdicts) {
+function verdictsTable(verdicts, outdated) {
   const standing = verdicts.filter((each) => each.group === each.current_id && each.rulings.at(-1).verdict);
-  const draw = (rulings, undo) => el("div.standing", el("p", line(rulings.at(-1))), undo);
+  function cell(each) {
+    const mark = el("span");
+    const drawMark = (ids) => fill(mark, each.group in ids && [el("span.badge.bad", "changed"), " "]);
+    const draw = (rulings, undo) => el("div.standing", el("p", mark, line(rulings.at(-1))), undo);
+    drawMark(outdated);
+    return ruler(each, draw, () => outdatedNow().then(drawMark))[0];
+  }
   const columns = [
     ["Group", ({ group }) => link("lookup", { group }, group), "id"],
-    ["Verdict", (each) => ruler(each, draw)[0]],
+    ["Verdict", cell],
   ];
   standing.sort((a, b) => b.rulings.at(-1).at - a.rulings.at(-1).at);
   return standing.length ? table(columns, standing) : el("p.note", "None yet. Give one on a group's page.");
@@ -134,7 +157,7 @@ function allowlistParts(allowlist) {
   const about = [["User", (each) => userLink(each.user)], ["Reason", (each) => [said(each.reason), signed(each)], "wide"]];
   const names = (label, rows, columnsOf, text) =>
     rows.length > 0 && filtered(label, rows, (each) => [each.user, each.reason], (kept) => table(columnsOf(kept), kept), text);
-  const remove = (users) => send("PATCH", "allowlist", { remove: users, by: localStorage.getItem("by") ?? "" });
+  const remove = (users) => send("PATCH", "allowlist", { remove: users, by: signature.get() });
 
   function drawTakenOff({ removed }) {
     const columns = [about[0], ["By", signed, "wide"]];
@@ -146,6 +169,7 @@ function allowlistParts(allowlist) {
       drawTakenOff(await remove([row.user]));
       row.isGone = true;
       button.replaceWith(gone);
+      listed.querySelectorAll(".together").forEach((each) => each.redraw());
     }
     return row.isGone ? gone : action("Remove", work, "button.plain");
   }
@@ -155,7 +179,9 @@ function allowlistParts(allowlist) {
     return ({ entry }) => {
       const users = () => together.get(entry).filter((row) => !row.isGone).map((row) => row.user);
       const question = () => `Take ${counted(users().length, "name")} off the allowlist?`;
-      return users().length > 1 && askingAction(() => `Remove all ${users().length}`, question, () => remove(users()).then(draw));
+      const asking = () => askingAction(() => `Remove all ${users().length}`, question, () => remove(users()).then(draw));
+      const holder = el("span.together", { redraw: () => fill(holder, users().length > 1 && asking()) });
+      return holder.redraw();
     };
   }
   function draw({ entries, removed, notes = {} }) {
@@ -173,6 +199,7 @@ function allowlistParts(allowlist) {
 }
 
 export async function decisionsPage() {
-  const [verdicts, allowlist] = await Promise.all([get("verdicts"), get("allowlist")]);
-  return [el("h1", "Decisions"), section("Verdicts", verdictsTable(verdicts)), allowlistParts(allowlist)];
+  const [verdicts, allowlist, outdated] = await Promise.all([get("verdicts"), get("allowlist"), outdatedNow().catch(() => null)]);
+  const unknown = !outdated && el("p.callout.warn", "The latest result cannot be read, so a benign group may have changed.");
+  return [el("h1", "Decisions"), section("Verdicts", unknown, verdictsTable(verdicts, outdated ?? {})), allowlistParts(allowlist)];
 }

@@ -29,6 +29,17 @@ export function spelled(text) {
   });
 }
 
+/** What was typed, with the characters that `spelled` shows by their numbers put back. */
+export function unspelled(text) {
+  return text.replace(/\\(?:x[0-9a-f]{2}|u[0-9a-f]{4}|U000[0-9a-f]{5})/g, (shown) => {
+    const character = String.fromCodePoint(parseInt(shown.slice(2), 16));
+    return spelled(character) === shown ? character : shown;
+  });
+}
+
+/** Close to how a node folds a name, so that "Straße" finds "strasse". */
+export const folded = (text) => text.normalize("NFKC").toLowerCase().toUpperCase().toLowerCase();
+
 /** A user's text, kept from reordering what is around it. */
 export const said = (text) => el("bdi", spelled(text));
 
@@ -45,6 +56,30 @@ export function place() {
   const [, page, query] = location.hash.match(/^#?(?:\/([a-z]*)\??)?(.*)$/s);
   return [page || "groups", new URLSearchParams(query)];
 }
+
+/** Going to the address that is shown asks for it again. */
+export function visit(hash) {
+  if (new URL(hash, location).hash === location.hash) dispatchEvent(new Event("again"));
+  else location.hash = hash;
+}
+
+addEventListener("click", (event) => {
+  const isPlain = !(event.defaultPrevented || event.ctrlKey || event.metaKey || event.shiftKey);
+  if (isPlain && event.target.closest("a")?.href === location.href) visit(location.hash);
+});
+
+let pressed = null;
+addEventListener("pointerdown", ({ button }) => (pressed ??= button ? null : Promise.withResolvers()), true);
+for (const kind of ["pointerup", "pointercancel", "blur"]) {
+  addEventListener(kind, ({ target }) => {
+    if (kind === "blur" && target !== window) return;
+    setTimeout(pressed?.resolve ?? (() => {}));
+    pressed = null;
+  }, true);
+}
+
+/** A click is lost if what is under the pointer is drawn again before the button is let go. */
+export const clickDone = () => pressed?.promise;
 
 export const link = (page, parameters, ...children) => el("a", { href: address(page, parameters) }, children);
 
@@ -91,8 +126,9 @@ export function table(offered, rows, page = 50) {
 export function filtered(label, rows, words, show, value = "") {
   const holder = el("div");
   const oninput = ({ target }) => {
-    const text = target.value.trim().normalize("NFKC").toLowerCase();
-    const kept = rows.filter((row) => words(row).some((word) => word?.toLowerCase().includes(text)));
+    const text = folded(target.value.trim());
+    const holds = (word) => [word, spelled(word)].some((each) => folded(each).includes(text));
+    const kept = rows.filter((row) => words(row).some((word) => word && holds(word)));
     fill(holder, kept.length ? show(kept) : el("p.note", "Nothing matches."));
   };
   const box = el("input.filter", { type: "search", placeholder: label, ariaLabel: label, value, oninput });
@@ -148,8 +184,8 @@ export function askingAction(label, question, work) {
   return holder;
 }
 
-/** `work` is given the named fields' values. */
+/** `work` is given the named fields' values, and the form. */
 export function form(label, fields, work) {
-  const onsubmit = guarded((holder) => work(Object.fromEntries(new FormData(holder))));
+  const onsubmit = guarded((holder) => work(Object.fromEntries(new FormData(holder)), holder));
   return el("form", { onsubmit, autocomplete: "off" }, fields, el("button.primary", label));
 }

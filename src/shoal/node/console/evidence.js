@@ -4,21 +4,21 @@ import { get } from "./api.js";
 import { action, el, fill, filtered, said, section, some, spelled, table } from "./dom.js";
 import { count, counted, moment, percent } from "./format.js";
 import { bar } from "./plots.js";
-import { keywordLink, nicksOf, userLink } from "./report.js";
+import { hasGaps, keywordLink, nicksOf, userLink } from "./report.js";
 
 /** Whether a missing window or a netsplit touches the group. */
-export function touches({ missing, silent, renamed }) {
+export function touches({ missing, silent, renamed }, report) {
   const own = missing.filter((window) => window.members);
   const carriers = silent.filter((each) => each.carries_members).map((each) => each.relay);
   const sentences = [
     missing.length
       ? `${counted(missing.length, "window")} missing, ${count(own.length)} of them in its members' lanes. `
-      : "No window is missing. ",
+      : !hasGaps(report) && "No window is missing. ",
     carriers.length > 0 && ["Relays that carry its members were silent for a time: ", some(carriers, 6), ". "],
     !carriers.length && (silent.length ? "No silent relay is known to carry its members. " : "No relay was silent. "),
     renamed > 0 && `${counted(renamed, "member")} also spoke under other names, as after a netsplit.`,
   ];
-  return el(`p.callout.${missing.length ? "bad" : carriers.length || renamed ? "warn" : "good"}`, sentences);
+  return el(`p.callout.${missing.length ? "bad" : carriers.length || renamed || hasGaps(report) ? "warn" : "good"}`, sentences);
 }
 
 export function keywordRates(group, evidence) {

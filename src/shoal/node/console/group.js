@@ -2,20 +2,20 @@
 
 import { get, lookUp } from "./api.js";
 import { allowForm, verdictPanel } from "./decisions.js";
-import { badge, el, joined, later, link, said, section, some, table } from "./dom.js";
+import { address, badge, el, fill, joined, later, link, said, section, some, table } from "./dom.js";
 import { keywordRates, memberCell, membersAndSamples, touches } from "./evidence.js";
 import { count, counted, moment, percent, span } from "./format.js";
 import { hiddenByAllowlist } from "./groups.js";
 import { keptCases, matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
-import { exports, filterOf, readReport, titleOf, userLink } from "./report.js";
+import { exports, filterOf, hasGaps, readReport, titleOf, userLink, wholeness } from "./report.js";
 import { PATTERNS, terms } from "./terms.js";
 
 export async function groupPage(parameters, view) {
   const id = parameters.get("group") || "none";
   const report = await readReport(parameters, view, { group: id });
   const [group] = report.groups;
-  const list = link("groups", { ...report.source, ...filterOf(parameters) }, titleOf(report));
+  const list = link("groups", { ...report.source, kept: null, ...filterOf(parameters) }, titleOf(report));
   const rooms = report.rooms && [" · only in ", some(report.source.room, 5)];
   const back = el("p.note", list, ` · ${span(report)} UTC`, rooms);
   if (!group) return [back, el("h1", id), hiddenByAllowlist(report)];
@@ -26,22 +26,30 @@ export async function groupPage(parameters, view) {
   const track = report.tracking[id];
   const facts = [counted(group.members.length, "member"), `score ${count(group.score)}`, group.pattern];
   const allow = el("details", el("summary", "Allowlist every member"), allowForm(view.reload, group.members));
-  const outdated = report.outdated[id] && saysSomethingElse(report.outdated[id]);
+  const lapse = el("div");
+  const drawLapse = ({ outdated }) => fill(lapse, outdated?.[group.id] && saysSomethingElse(outdated[group.id]));
+  const onChange = () => get("report", source).then(drawLapse);
+  drawLapse(report);
+  // Expired messages are read from the kept case, and the allowlist may have changed since it was kept.
+  const showKept = () => location.replace(address("group", { ...source, ...filterOf(parameters), kept: true }));
+  const here = location.hash;
+  evidence.then((found) => isOfOthers(found, group) && !parameters.has("kept") && here === location.hash && showKept(), () => {});
   return [
     back,
     el("div.title", el("h1", id), track && badge(track.status), exports(source)),
     el("p", joined([...facts, el("span", "busiest in ", some(group.rooms, 6))], " · ")),
     el(group.pattern === "conversation" ? "p.callout" : "p", PATTERNS[group.pattern]),
     parameters.has("kept") && el("p.callout", "This is the case that was kept when the group was given a verdict."),
-    outdated,
+    hasGaps(report) && wholeness(report),
+    lapse,
     whyReported(group),
     changes(track),
     terms(),
-    later(evidence.then(overview)),
+    later(evidence.then((found) => overview(found, report))),
     el(
       "div.columns",
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
-      section("Decide", verdictPanel(id, report.source, outdated), allow),
+      section("Decide", verdictPanel(id, report.source, group.id in report.outdated, onChange), allow),
     ),
     whenRead((found) => membersAndSamples(found, source, report), () => plainMembers(group, report)),
     hiddenByAllowlist(report),
@@ -56,7 +64,12 @@ function saysSomethingElse({ reason, basis }) {
   return el("p.callout.bad", title, "It was ruled benign (", said(reason), ") when ", then, ".");
 }
 
-const overview = (found) => [touches(found), section("Members against time", totals(found), membersPlot(found))];
+function isOfOthers(evidence, group) {
+  const members = new Set(group.members);
+  return evidence.members.length !== members.size || evidence.members.some(({ name }) => !members.has(name));
+}
+
+const overview = (found, report) => [touches(found, report), section("Members against time", totals(found), membersPlot(found))];
 
 function whyReported({ reasons = [], probability }) {
   const odds = probability > 0 && `, with a likelihood of ${probability > 0.99 ? "over 99%" : percent(probability)}`;

@@ -1,6 +1,7 @@
 // Triage: one result's groups, strongest first.
 
-import { address, badge, choice, el, field, fill, link, place, problem, said, section, some, table } from "./dom.js";
+import { address, badge, choice, clickDone, el, field, fill, link, place, problem, said, section, some } from "./dom.js";
+import { table, unspelled } from "./dom.js";
 import { count, counted, percent } from "./format.js";
 import { sparkline } from "./plots.js";
 import { filterOf, heading, keywordLink, missingWindows, nextRefresh, readReport, titleOf, wholeness } from "./report.js";
@@ -51,11 +52,12 @@ function filterable(first, filter) {
       fill(holder, problem({ message })).ariaBusy = "false";
       return;
     }
-    const typed = [...new FormData(controls)].map(([name, value]) => [name, value.trim()]);
+    const typed = [...new FormData(controls)].map(([name, value]) => [name, unspelled(value.trim())]);
     const mine = (filter = Object.fromEntries(typed));
     pin();
     holder.ariaBusy = "true";
     const drawn = await readReport(place()[1], {}, mine).then((report) => ranking(report, mine), problem);
+    await clickDone();
     if (mine === filter) fill(holder, drawn).ariaBusy = "false";
   }
   function clearOnEscape({ key, target }) {

@@ -2,7 +2,7 @@
 
 import { get, lookUp } from "./api.js";
 import { signed } from "./decisions.js";
-import { address, badge, choice, el, form, link, said, section, some, table } from "./dom.js";
+import { address, badge, choice, el, folded, form, link, said, section, some, table, unspelled, visit } from "./dom.js";
 import { count, counted, span } from "./format.js";
 import { keywordLink, outages, userLink } from "./report.js";
 
@@ -12,7 +12,7 @@ export function searchForm() {
   const kind = Object.assign(choice("kind", KINDS), { ariaLabel: "What to look up" });
   const text = el("input", { name: "text", type: "search", required: true, ariaLabel: "Name, keyword or id" });
   return form("Look up", [kind, text], (values) => {
-    location.hash = address("lookup", { [values.kind]: values.text.trim() });
+    visit(address("lookup", { [values.kind]: unspelled(values.text.trim()) }));
   });
 }
 
@@ -20,7 +20,7 @@ export async function lookUpPage(parameters) {
   const kind = KINDS.find((each) => parameters.has(each)) ?? "user";
   const text = parameters.get(kind) ?? "";
   const [found, allowlist] = await Promise.all([lookUp({ [kind]: text }), get("allowlist")]);
-  const people = new Set([kind === "user" && text.toLowerCase(), ...found.matches.map((match) => match.member)]);
+  const people = new Set([kind === "user" && folded(text), ...found.matches.map((match) => match.member)]);
   const listing = (words, entries) =>
     entries.filter((entry) => entry.users.some((user) => people.has(user)))
       .map((entry) => el("p.callout", words, said(entry.reason), signed(entry)));
@@ -44,7 +44,7 @@ function remarks({ superseded_by: version, missing, failure }) {
   ];
 }
 
-export function keptCases({ cases }) {
+export function keptCases({ cases, unreadable_cases: unread = [] }) {
   const source = ({ version, from, to, rooms }) => (version ? { version } : { from, to, room: rooms });
   const columns = [
     ["Case", (each) => link("group", { ...source(each), kept: true, group: each.group }, `Case of ${each.group}`), "id"],
@@ -53,7 +53,8 @@ export function keptCases({ cases }) {
     ["Messages", (each) => (each.messages === null ? "expired" : count(each.messages)), "number"],
     ["Keywords", (each) => some(each.keywords, 5, keywordLink, " "), "wide"],
   ];
-  return cases.length > 0 && section("Kept with verdicts", table(columns, cases));
+  const unknown = unread.length > 0 && el("p.callout.bad", `Unknown: could not search ${counted(unread.length, "kept case")}.`);
+  return [unknown, cases.length > 0 && section("Kept with verdicts", table(columns, cases))];
 }
 
 export function matchesTable({ matches, unreadable, people }, page) {

@@ -9,7 +9,7 @@ import { groupPage } from "./group.js";
 import { groupsPage } from "./groups.js";
 import { lookUpPage, searchForm, versionsPage } from "./history.js";
 import { elsewhere, notices, nowViewing } from "./notices.js";
-import { arrive, leave, restore } from "./places.js";
+import { arrive, leave, restore, restoreDrafts } from "./places.js";
 import { queryPage } from "./query.js";
 import { live, poll, redrawLive } from "./status.js";
 
@@ -50,6 +50,7 @@ async function show() {
   if (mine !== turn) return;
   if ([401, 403].includes(content.status)) return signIn(whyRefused(content));
   fill(main, content instanceof Error ? failed(content) : content);
+  restoreDrafts(main);
   nowViewing((shown = view).version);
   main.ariaBusy = "false";
   document.title = `${main.querySelector("h1").textContent} · Shoal`;
@@ -72,11 +73,16 @@ function drawNav(page) {
     return el(`a.${kind}`, { href: address("coverage"), title: failure?.message ?? summary }, label);
   });
   fill(aside, notices());
-  fill(nav, tabs, searchForm(), health, action("Sign out", () => signIn(), "button.plain")).hidden = false;
+  fill(nav, tabs, searchForm(), health, action("Sign out", signOut, "button.plain")).hidden = false;
+}
+
+function signOut() {
+  signIn();
+  token.forgetAll();
 }
 
 function signIn(reason) {
-  token.forget();
+  token.drop();
   turn += 1;
   fill(aside);
   const input = el("input", { name: "token", type: "password", required: true, autocomplete: "current-password" });
@@ -106,7 +112,8 @@ addEventListener("hashchange", async ({ oldURL }) => {
   const before = arrive();
   if (await show()) restore(main, before);
 });
-addEventListener("leaving", () => signIn());
+addEventListener("again", show);
+addEventListener("leaving", signOut);
 addEventListener("storage", () => token.get() || nav.hidden || signIn()); // she has signed out in another tab
 arrive();
 show();

@@ -41,7 +41,7 @@ function news({ newest, latest_version: latest }) {
   if (!newest) return null;
   if (viewed.version && viewed.askedAt !== newest.version) askIfReissued(viewed, newest.version);
   const [[page, parameters], { version, reissue }] = [place(), viewed];
-  const show = (version) => link("groups", { version, ...filterOf(parameters) }, "Show it");
+  const show = (version) => link("groups", { version, ...(page !== "lookup" && filterOf(parameters)) }, "Show it");
   const again = address(page, { ...Object.fromEntries(parameters), version: reissue });
   const later = version && latest !== version && latest !== reissue && latest;
   const dismiss = action("Dismiss", () => ((announced = newest.version), redrawLive()), "button.plain");

@@ -5,12 +5,12 @@ import { address, place } from "./dom.js";
 const FIELDS = "input:not([type=password]), textarea, select";
 
 const visits = new Map(); // by history entry; and by address, for a link to a page that has been seen
-const touched = new WeakSet(); // the forms, and the lone fields, that have been typed in or sent
+const drafts = new Map(); // by history entry: what has been typed, by field
 let entry = null;
+let onScreen = null; // the entry whose page is shown, which is the last one while the next is loading
 let isRestoring = false;
 
-for (const kind of ["input", "submit"]) addEventListener(kind, ({ target }) => touched.add(target.form ?? target), true);
-addEventListener("forgotten", () => visits.clear());
+addEventListener("forgotten", () => [visits, drafts].forEach((each) => each.clear()));
 
 const all = (main, selector) => [...main.querySelectorAll(selector)];
 
@@ -18,6 +18,35 @@ const nameOf = (field) => `${field.form?.querySelector("button.primary")?.textCo
 
 /** The filters of a list are in its address already. */
 const keptFields = (main) => all(main, FIELDS).filter((field) => !field.closest(".filters"));
+
+/** Each keystroke is noted at once, with the rest of its form, so no way of leaving or drawing a page can lose it. */
+function noteDraft({ target }) {
+  const main = target.closest("main");
+  if (!main) return;
+  const draft = drafts.get(onScreen) ?? drafts.set(onScreen, new Map()).get(onScreen);
+  for (const field of keptFields(main).filter((each) => (each.form ?? each) === (target.form ?? target))) {
+    if (field === target || !draft.has(nameOf(field))) draft.set(nameOf(field), { value: field.value, checked: field.checked });
+  }
+}
+
+for (const kind of ["input", "submit"]) addEventListener(kind, noteDraft, true);
+
+const pause = () => new Promise((done) => setTimeout(done, 20));
+
+/** For a page that has just been drawn. Each field gets its text as soon as it is there. */
+export async function restoreDrafts(main) {
+  const [page, restored] = [main.firstChild, new WeakSet()];
+  onScreen = entry;
+  while (page === main.firstChild) {
+    for (const field of keptFields(main).filter((each) => !restored.has(each))) {
+      const typed = drafts.get(onScreen)?.get(nameOf(field));
+      restored.add(field);
+      if (typed) Object.assign(field, typed).dispatchEvent(new Event("input", { bubbles: true }));
+    }
+    if (!main.querySelector(".loading")) return;
+    await pause();
+  }
+}
 
 export function leave(main, hash, version) {
   if (isRestoring || main.ariaBusy === "true" || main.querySelector(".sign-in")) return;
@@ -29,9 +58,7 @@ export function leave(main, hash, version) {
     lengths: all(main, "tbody").map((body) => body.children.length),
     open: all(main, "details[open] > summary").map((summary) => summary.textContent),
   };
-  const typed = keptFields(main).filter((field) => touched.has(field.form ?? field));
-  const fields = new Map(typed.map((field) => [nameOf(field), { value: field.value, checked: field.checked }]));
-  visits.set(hash, spot).set(entry, { ...spot, fields, version });
+  visits.set(hash, spot).set(entry, { ...spot, version });
 }
 
 /** What is known of the page that is about to be shown. One that had the latest version goes back to that version. */
@@ -51,14 +78,12 @@ export async function restore(main, before) {
   main.focus({ preventScroll: true });
   scrollTo(0, before?.top ?? 0);
   isRestoring = Boolean(before);
-  while (before && mine === entry && main.querySelector(".loading")) await new Promise((done) => setTimeout(done, 20));
+  while (before && mine === entry && main.querySelector(".loading")) await pause();
   if (mine !== entry) return;
   isRestoring = false;
   if (!before) return;
 
-  for (const field of keptFields(main).filter((each) => before.fields?.has(nameOf(each)))) {
-    Object.assign(field, before.fields.get(nameOf(field))).dispatchEvent(new Event("input", { bubbles: true }));
-  }
+  if (document.activeElement.matches(FIELDS)) return; // she has gone on typing
   for (const summary of all(main, "summary")) summary.parentElement.open = before.open.includes(summary.textContent);
   all(main, "tbody").forEach((body, n) => {
     const more = body.closest(".table")?.querySelector(".more");

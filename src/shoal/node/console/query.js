@@ -1,7 +1,7 @@
 // Asks for the groups in any sealed range, or inside some rooms.
 
 import { get } from "./api.js";
-import { address, el, field, form } from "./dom.js";
+import { address, el, field, form, place, unspelled } from "./dom.js";
 import { duration, iso, moment } from "./format.js";
 
 export async function queryPage() {
@@ -21,15 +21,16 @@ export async function queryPage() {
 
 /** A name that holds a comma goes in double quotes. */
 function roomsIn(text) {
-  const pieces = text.match(/[ \t]*"[^"\n]+"|[^,\n]+/g)?.map((piece) => piece.trim()) ?? [];
-  return pieces.flatMap((piece) => (/^".+"$/.test(piece) ? piece.slice(1, -1) : piece.split(/(?<=^#.*\S)\s+(?=#)/)));
+  const pieces = unspelled(text).match(/[ \t]*"[^"\n]+"[ \t]*(?=[,\n]|$)|[^,\n]+/g)?.map((piece) => piece.trim()) ?? [];
+  return pieces.flatMap((piece) => (/^"[^"]+"$/.test(piece) ? piece.slice(1, -1) : piece.split(/(?<=^#.*\S)\s+(?=#)/)));
 }
 
 /** It is asked here first, so that a refusal leaves the form as it was. The node keeps the answer. */
-async function run({ from, to, rooms, missing }) {
+async function run({ from, to, rooms, missing }, entry) {
   const epoch = (text) => Date.parse(`${text}Z`) / 1000;
   const room = roomsIn(rooms);
   const source = { from: epoch(from), to: epoch(to), room, allow_missing: Boolean(missing) };
+  if ([source.from, source.to].some(Number.isNaN)) throw new Error("Give each time with a year of four digits.");
   await get("report", source);
-  location.hash = address("groups", source);
+  if (entry.isConnected && place()[0] === "query") location.hash = address("groups", source);
 }

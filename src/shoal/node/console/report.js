@@ -71,12 +71,19 @@ export function exports(source) {
 export const outages = (stretches) =>
   stretches.map((each) => el("p.callout.bad", `The cluster was down from ${span(each)} UTC, and took nothing in.`));
 
+/** Whether the result lacks anything that it should have read. */
+export function hasGaps(report) {
+  const { windows, alias_gaps: gaps, outages: down } = report.coverage;
+  const isShort = windows.some((window) => window.state !== "sealed") || missingWindows(report).length > 0;
+  return isShort || gaps.length > 0 || down.length > 0 || Boolean(report.failure);
+}
+
 /** Whether the picture is whole. */
 export function wholeness(report, ...more) {
   const { windows, alias_gaps: gaps, outages: down, wrong_clocks: clocks } = report.coverage;
   const [missing, silent, all] = [missingWindows(report), silentRelays(report), counted(windows.length, "window")];
   const sealed = windows.filter((window) => window.state === "sealed").length;
-  const kind = sealed < windows.length || missing.length || gaps.length || report.failure ? "bad" : silent.length ? "warn" : "good";
+  const kind = hasGaps(report) ? "bad" : silent.length ? "warn" : "good";
   const whole = sealed < windows.length ? `${count(sealed)} of ${all} sealed. ` : `All ${all} sealed. `;
   const stale = report.messages > 0 && ". This is what its last version found.";
   const offBy = ([relay, offsets]) => el("span", said(relay), ` (${offsets.map(count).join(", ")} s)`);
