@@ -2,16 +2,16 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Hashable
+from itertools import takewhile
 
 import msgspec
-from msgspec import UnsetType
 from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase, Origin
 from shoal.casework.case_store import CaseStore
-from shoal.casework.decisions import Conflict, Decisions, NewVerdict, Verdicts
+from shoal.casework.decisions import Conflict, Decisions, NewVerdict, Ruling, Verdicts
 from shoal.casework.filters import Filter
 from shoal.casework.history import History
 from shoal.detector.findings import Group
@@ -37,6 +37,7 @@ class Keeping:
 
     def __init__(
         self,
+        calendar: Calendar,
         decisions: Decisions,
         history: History,
         archive: Archive,
@@ -45,8 +46,9 @@ class Keeping:
         query: Callable[[int, int, tuple[str, ...] | None, bool], Awaitable[Result]],
     ) -> None:
         self._decisions, self._history, self._archive, self._store = decisions, history, archive, store
-        self._case_of, self._query = case_of, query
-        self._dealt_with = set[tuple[str, Basis | UnsetType]]()
+        self._calendar, self._case_of, self._query = calendar, case_of, query
+        self._dealt_with = set[Hashable]()
+        self._partial_at: dict[Hashable, int] = {}  # the newest version when a case last lacked windows
 
     async def rule(self, id: str, verdict: NewVerdict, found: Found | None, by: str, seen: int | None) -> Verdicts:
         """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again."""
@@ -86,11 +88,11 @@ class Keeping:
         for each in ids:
             await self._archive.ruled.forget(each)
 
-    async def keep_up(self, name: str, calendar: Calendar, wall: Callable[[], float]) -> None:
+    async def keep_up(self, name: str, wall: Callable[[], float]) -> None:
         """Finishes what a failure left undone, and does the same for the verdicts of earlier releases."""
         await asyncio.sleep(FIRST_LOOK_S)
         while True:
-            crews = calendar.placement().crews
+            crews = self._calendar.placement().crews
             if crews[LANE % len(crews)][0] == name:
                 try:
                     await self._store.give_up_unfinished(wall())
@@ -100,46 +102,72 @@ class Keeping:
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _catch_up(self) -> None:
+        """For every verdict since a group's last withdrawal. A case that lacks windows is tried at each new version."""
         every = [each for each in await self._decisions.verdicts() if each.group == each.current_id]
-        kept = await self.listed() if every else []
         for verdicts in every:
-            if not (standing := verdicts.standing) or (verdicts.group, standing.basis) in self._dealt_with:
-                continue
-            try:
-                await self._complete(verdicts, kept)
-            except (*PASSING, NotSealed) as error:
-                log.warning("Cannot keep the case of %s yet: %s", verdicts.group, error)
-                continue
-            except (NotRetained, CannotAnalyse, TooLarge) as error:
-                log.warning("The case of %s cannot be kept: %s", verdicts.group, error)
-            self._dealt_with.add((verdicts.group, standing.basis))
+            for ruling in takewhile(lambda each: each.verdict, reversed(verdicts.rulings)):
+                key, version = (verdicts.group, ruling.at, ruling.basis), self._archive.head.version
+                if key in self._dealt_with or self._partial_at.get(key) == version:
+                    continue
+                try:
+                    if not await self._complete(verdicts, ruling):
+                        self._partial_at[key] = version
+                        continue
+                except (*PASSING, NotSealed) as error:
+                    log.warning("Cannot keep the case of %s yet: %s", verdicts.group, error)
+                    continue
+                except (NotRetained, CannotAnalyse, TooLarge) as error:
+                    log.warning("The case of %s cannot be kept: %s", verdicts.group, error)
+                self._dealt_with.add(key)
 
-    async def _complete(self, verdicts: Verdicts, kept: list[KeptCase]) -> None:
-        id, standing = verdicts.group, verdicts.standing
-        assert standing
-        if not (basis := standing.basis):
-            if found := await self.newest(id, by=standing.at):
-                await self._decisions.give_basis(id, standing, Basis.of(*found))
-        elif any(each.group == id and each.is_of(basis) for each in kept):
-            return
-        elif basis.version:
-            found = await self._in_version(basis.version, id)
-        else:
-            found = await self._among(await self._query(basis.start, basis.end, basis.rooms or None, True), id)
-        if found:
+    async def _complete(self, verdicts: Verdicts, ruling: Ruling) -> bool:
+        """False while windows are missing that may yet add to the case."""
+        id = verdicts.group
+        if not ruling.basis:
+            if ruling is verdicts.standing and (found := await self.newest(id, by=ruling.at)):
+                await self._decisions.give_basis(id, ruling, Basis.of(*found))
+                await self._keep(*found)
+            return True
+        basis = ruling.basis
+        own = [each for each in await self.listed(id) if each.is_of_range(basis)]
+        if not any(each.is_of(basis) and each.kept_at >= ruling.at for each in own):
+            if own and not self._is_retained(basis):
+                return True
+            if found := await self._seen_in(basis, id):
+                await self._keep(*found)
+        if not self._is_retained(basis):
+            return True
+        case = await self.read(id, lambda each: each.is_of_range(basis))
+        if not (case and case.report.coverage.unread):
+            return True
+        if basis.version:
+            basis = replace(
+                basis, version=(await self._archive.newest_versions(basis.end, basis.end)).get(basis.end, basis.version)
+            )
+        if found := await self._seen_in(basis, id):
             await self._keep(*found)
+        return found is not None and not found[0].coverage.unread
+
+    def _is_retained(self, basis: Basis) -> bool:
+        return self._calendar.settings.slot(basis.start) >= self._calendar.page.readable_from
+
+    async def _seen_in(self, basis: Basis, id: str) -> Found | None:
+        if basis.version:
+            return await self._in_version(basis.version, id)
+        return await self._among(await self._query(basis.start, basis.end, basis.rooms or None, True), id)
 
     async def _keep(self, result: Result, group: Group) -> None:
+        """Unless a case of the same result has all that this one would."""
         erased = self._store.erased_since(result.start)  # the result may have been read before they were
         if not (members := [name for name in group.members if not erased.is_member(name, result.end)]):
             return
         await self._archive.ruled.note(result, replace(group, members=members))
         basis = Basis.of(result, group)
-        if any(each.is_of(basis) for each in await self.listed(group.id)):
-            return
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
         if case := await self._case_of(result, group.id, origin):
-            await self._store.add(case)
+            earlier = await self.read(group.id, lambda each: each.is_of(basis))
+            if earlier is None or case.adds_to(earlier):
+                await self._store.add(case)
 
     async def _in_version(self, version: int, id: str) -> Found | None:
         if (published := await self._archive.read(version)) is None:

@@ -8,7 +8,8 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
-from shoal.casework.case import CaseFile, KeptCase, Origin
+from shoal.casework.case import CaseFile, Origin
+from shoal.casework.case_search import CaseSearch
 from shoal.casework.case_store import CaseCatalog, CaseStore
 from shoal.casework.decisions import AllowlistChange, ChangedAllowlist, Decisions
 from shoal.casework.excerpts import Excerpts
@@ -44,7 +45,10 @@ class Casework:
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
-        self.keeping = Keeping(self.decisions, self.history, refresher.archive, store, self._case_of, self.query)
+        self._case_search = CaseSearch(store)
+        self.keeping = Keeping(
+            keeper.calendar, self.decisions, self.history, refresher.archive, store, self._case_of, self.query
+        )
         self.catalog = CaseCatalog(keeper.ledger)
         keeper.repair.catalogs.append(self.catalog)
         self._name, self._calendar = keeper.name, keeper.calendar
@@ -55,13 +59,14 @@ class Casework:
         self._answers = OrderedDict[Hashable, Result]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        keep_up = self.keeping.keep_up(self._name, self._calendar, self._wall)
+        keep_up = self.keeping.keep_up(self._name, self._wall)
         return [self.sightings.keep_writing(), self._search.keep_ready(), self.nicks.keep_ready(), keep_up]
 
     def forget(self, held: Container[str]) -> None:
         """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""
         self._answers.clear()
         self.inquiry.forget()
+        self._case_search.forget()
         self._search.forget_all_but(held)
 
     async def id_in(self, result: Result, group: str) -> str:
@@ -89,23 +94,18 @@ class Casework:
         return replace(report, groups=groups, filter=Filtered(by, len(report.groups) - len(groups), has_expired))
 
     async def _members_known_as(self, user: str | None, end: int) -> set[str]:
-        people = (await or_none(self._names.people_known_as(as_shown(user))) or ()) if user else ()
+        people = await self._names.people_known_as(as_shown(user)) if user else ()
         return {name for each in people for name in (each.shown, each.name) if each.is_member(name, end)}
 
     async def look_up(self, term: Term, before: int | None, limit: int) -> Matches:
         found = await self.history.look_up(term, before, limit)
-        return found if before else replace(found, cases=await self._kept_cases(term, found.people or []))
-
-    async def _kept_cases(self, term: Term, people: list[str]) -> list[KeptCase]:
+        if before:
+            return found
+        if term.kind == "user":
+            cases, unreadable = await self._case_search.with_any([term.name, *(found.people or ())])
+            return replace(found, cases=cases, unreadable_cases=unreadable)
         cases = await self.keeping.listed(term.text if term.kind == "group" else None)
-        if term.kind == "keyword":
-            return [case for case in cases if term.is_among(case.keywords)]
-        if term.kind == "user" and cases:
-            archive, names = self._refresher.archive, {term.name, *people}
-            same, ruled = await archive.restored.read(), await archive.ruled.read()
-            ids = {id for each in ruled if not names.isdisjoint(each.members) for id in same.ids_of(each.id)}
-            return [case for case in cases if case.group in ids]
-        return cases
+        return replace(found, cases=[case for case in cases if term.kind == "group" or term.is_among(case.keywords)])
 
     async def _case_of(self, result: Result, group: str, origin: Origin) -> CaseFile | None:
         """None for a group that the allowlist hides."""
@@ -163,12 +163,10 @@ class Casework:
         return {name: why(name) for name in names if latest or name in people}
 
     async def query(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
-        """An analyst comes back to a query for each of its groups, so its answer is kept while it cannot change."""
+        """An analyst comes back to a query for each group, so it is analysed again only if its records change."""
         queries, head = self._refresher.queries, await self._refresher.archive.fresh_head()
         key = await queries.scope(start, end), rooms, head.version, self._calendar.page.erasure_step
-        if key in self._answers:
-            return self._answers[key]
-        result = await queries.answer(start, end, rooms, allow_missing)
+        result = await queries.answer(start, end, rooms, allow_missing, self._answers.get(key))
         if not result.coverage.unread:
             self._answers[key] = result
             if len(self._answers) > MOST_QUERIES_KEPT:

@@ -1,0 +1,171 @@
+"""A verdict stays with the people who were ruled on, and keeps all that was seen. Each test runs a real cluster."""
+
+from tests.casework.test_kept_cases import MONTH, case_files
+from tests.casework.test_webhooks import receiver
+from tests.support.cluster import rig, shoal, shoal_json, wait_for
+from tests.support.scripted import END, START, bot_names, bots, chatter, sighting
+from tests.support.shift import alias, group_of, read
+
+BOTS = bot_names(0)
+
+
+def start_of(period):
+    return START + 900 * period
+
+
+def acting(period, names, **more):
+    """Up to 15 people, in the waves of one campaign."""
+    places = dict(zip(BOTS, names, strict=False))
+    acts = (each for each in bots(1, start_of(period)) if each["user"] in places)
+    return [each | {"user": places[each["user"]]} | more for each in acts]
+
+
+def publish(cluster, period, *records):
+    start = start_of(period)
+    cluster.close_through(start)
+    cluster.save([*chatter(100, start, start + 900), *(record for some in records for record in some)])
+    cluster.close_through(start + 900)
+    return cluster.latest(lambda result: result["to"] == start + 900)
+
+
+def rule(cluster, id, verdict, *source):
+    ruled = shoal_json("verdict", id, verdict, "--reason", verdict, *source, "--cluster", cluster.directory)
+    return ruled["rulings"][-1]
+
+
+def verdict_on(cluster, member, **source):
+    report = read(cluster, "/v1/report", **source)
+    return report.get("verdicts", {}).get(group_of(report, member)["id"], {}).get("verdict")
+
+
+def late_line(period):
+    return sighting(f"late{period}", start_of(period) + 5, "passerby")
+
+
+def test_a_verdict_follows_renamed_people_and_not_their_old_names():
+    with rig(3, clock=float(START)) as cluster:
+        rule(cluster, group_of(publish(cluster, 0, acting(0, BOTS)), BOTS[0])["id"], "coordinated")
+        renames = [alias(new, END + 1, name) for name in BOTS for new in (f"new-{name}", name)]
+        second = publish(cluster, 1, renames, acting(1, [f"new-{name}" for name in BOTS]))
+        assert verdict_on(cluster, second["groups"][0]["members"][0]) == "coordinated"
+        assert [(each["joined"], each["left"]) for each in second["tracking"].values()] == [([], [])]
+        third = publish(cluster, 2, acting(2, BOTS))
+        assert verdict_on(cluster, BOTS[0]) is None and third["held_since"] == dict.fromkeys(BOTS, END + 1)
+
+
+def test_a_verdict_inside_a_room_does_not_pass_to_a_larger_group():
+    def in_two_rooms(period, names):
+        return [each | {"room": "#den" if each["user"] in BOTS[:8] else "#hall"} for each in acting(period, names)]
+
+    with rig(3, clock=float(START)) as cluster:
+        ours = [each | {"room": "#den"} for each in chatter(100, seed=1)]
+        publish(cluster, 0, in_two_rooms(0, BOTS), [each | {"id": f"den-{each['id']}"} for each in ours])
+        source = "--from", START, "--to", END, "--rooms", "#den"
+        part = group_of(shoal_json("query", *source, "--cluster", cluster.directory), BOTS[0])
+        assert part["members"] == BOTS[:8]
+        rule(cluster, part["id"], "coordinated", *source)
+        publish(
+            cluster, 1, acting(1, [*BOTS[:8], *(f"stranger{n}" for n in range(7))], text="zork quux frob nitz blat")
+        )
+        assert verdict_on(cluster, "stranger0") is None
+
+
+def test_a_ruled_group_keeps_its_id_in_old_ranges_and_is_known_by_its_last_members():
+    def crew(period):
+        return [f"crew{number:02}" for number in range(period, period + 15)]
+
+    with rig(3, clock=float(START)) as cluster:
+        id = group_of(publish(cluster, 0, acting(0, crew(0))), "crew00")["id"]
+        rule(cluster, id, "coordinated")
+        for period in range(1, 46):
+            publish(cluster, period, acting(period, crew(period)))
+        assert verdict_on(cluster, "crew03", **{"from": start_of(3), "to": start_of(4)}) == "coordinated"
+
+        cluster.save(map(late_line, range(21)))
+        newest = publish(cluster, 46, acting(46, crew(46)))["version"]
+        wait_for(lambda: len(read(cluster, "/v1/results")["versions"]) == 47 + 21, "the reissues")
+        for version in range(newest + 1, newest + 22):
+            reissue = read(cluster, f"/v1/results/{version}")
+            period, track = (reissue["from"] - START) // 900, reissue["tracking"].get(id)
+            assert track and track["joined"] == (crew(period)[-1:] if period else [])
+        assert rule(cluster, id, "watch")["basis"]["version"] == newest
+
+        for period in range(47, 51):
+            publish(cluster, period, acting(period, crew(46 + 4 * (period - 46))))
+        for period in (MONTH // 900, MONTH // 900 + 1):
+            publish(cluster, period)
+        publish(cluster, period + 1, acting(period + 1, crew(62)))
+        assert verdict_on(cluster, "crew62") == "watch"
+
+
+def test_each_verdict_keeps_what_was_seen_and_a_look_up_finds_every_case_of_a_person():
+    def cases_of(user):
+        return sorted((each["version"], each["size"]) for each in read(cluster, "/v1/lookup", user=user)["cases"])
+
+    with rig(3, clock=float(START), retain_s=3600) as cluster:
+        at = "--cluster", cluster.directory
+        nicked = [each | {"nick": f"Nick-{each['user']}"} for each in acting(0, BOTS)]
+        id = group_of(publish(cluster, 0, nicked), BOTS[0])["id"]
+        shoal("allow", *BOTS[:3], "--reason", "ours", *at)
+        rule(cluster, id, "watch")
+        shoal("allow", *BOTS[:3], "--remove", *at)
+        for verdict in ("coordinated", "watch"):
+            rule(cluster, id, verdict)
+        publish(cluster, 1, acting(1, BOTS[1:]))
+        rule(cluster, id, "coordinated")
+        publish(cluster, MONTH // 900)
+        wait_for(lambda: cluster.call("GET", "/v1/results/2").status == 404, "the versions to expire")
+
+        assert len(read(cluster, "/v1/case", group=id, version=1)["messages"]) == len(nicked)
+        assert cases_of(BOTS[0]) == cases_of(f"Nick-{BOTS[5]}") == [(1, 12), (1, 15)] and cases_of("user1") == []
+        assert "15 members" in shoal("group", id, "--from", START, "--to", END, *at).stdout
+
+        for name in case_files(cluster):
+            cluster.kill(name)
+            for copy in (cluster.directory / name).glob("objects/case-*"):
+                copy.unlink()
+        for name in cluster.names:
+            cluster.local.start(name)
+        assert "kept cases could not be searched" in shoal("lookup", "--user", BOTS[0], *at, status=1).stderr
+
+
+def test_a_query_that_is_asked_again_has_the_records_acknowledged_since():
+    with rig(3, clock=float(START)) as cluster:
+        before = publish(cluster, 0)["messages"]
+        cluster.save([sighting("live", END + 3)])
+        first, again = (read(cluster, "/v1/report", **{"from": START, "to": END}) for _ in range(2))
+        assert first == again and first["messages"] == before
+        cluster.save(late := acting(0, BOTS))
+        assert read(cluster, "/v1/report", **{"from": START, "to": END})["messages"] == before + len(late)
+
+
+def test_a_filter_by_user_is_refused_while_aliases_cannot_be_searched():
+    with rig(3, clock=float(START)) as cluster:
+        publish(cluster, 0, acting(0, BOTS))
+        cluster.save([alias("zed", END + 10, BOTS[3])])
+        assert len(read(cluster, "/v1/report", version=1, user="zed")["groups"]) == 1
+        for name in ("n1", "n2"):
+            cluster.kill(name)
+        assert cluster.call("GET", "/v1/report?version=1&user=zed", node="n0").status == 503
+
+
+def test_a_version_that_cannot_be_read_is_reported_and_holds_up_no_later_call():
+    def webhook():
+        return cluster.call("GET", "/v1/webhooks").json()[0]
+
+    with rig(3, clock=float(START)) as cluster, receiver() as server:
+        shoal("webhook", "add", server.url, "--cluster", cluster.directory)
+        server.status = 500
+        publish(cluster, 0, bots(1))
+        wait_for(lambda: webhook()["trouble"], "a call to fail")
+        publish(cluster, 1, bots(2, END)[90:])
+        wait_for(lambda: len(list(cluster.directory.glob("*/objects/result-*"))) == 6, "every copy")
+        for name in cluster.names:
+            cluster.kill(name)
+        for copy in cluster.directory.glob("*/objects/result-*-1-*"):
+            copy.unlink()
+        server.status = 200
+        for name in cluster.names:
+            cluster.local.start(name)
+        assert wait_for(lambda: server.calls, "the later call")[0]["group"]["members"] == bot_names(1)
+        wait_for(lambda: webhook()["trouble"] == "version 1 cannot be read", "the trouble")
