@@ -5,6 +5,8 @@ import fcntl
 import os
 import time
 
+import pytest
+
 from shoal.backup import taking
 from shoal.backup.folder import BackupFolder
 from tests.cluster.test_backup import publish, restored
@@ -94,3 +96,16 @@ def test_open_windows_of_a_replay_come_back_as_down_and_more_nodes_get_lanes(tmp
         result, records = publish(new, END)
         assert result["messages"] == len(records)
         assert {name for window in result["coverage"]["windows"] for name in window["holders"]} == set(new.names)
+
+
+@pytest.mark.parametrize(("settings", "change"), [({}, {"horizon_s": 3600}), ({"horizon_s": 1800}, None)])
+def test_without_messages_no_record_of_a_published_period_is_taken(tmp_path, settings, change):
+    with rig(3, clock=START, **settings) as old:
+        publish(old, START)
+        publish(old, END)
+        if change:
+            old.request("PATCH", "/v1/settings", json=change)
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+    with restored(tmp_path / "backup", tmp_path / "new") as new:
+        receipt = new.save([sighting("late", END + 899), sighting("live", END + 901)])
+        assert [each["line"] for each in receipt["rejected"]] == [1]

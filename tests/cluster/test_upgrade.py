@@ -192,3 +192,16 @@ def test_late_records_of_the_second_release_count_once_beside_newer_ones(tmp_pat
         assert len(listed) == last["messages"]
         evidence = f"/v1/evidence?version={last['version']}&group={last['groups'][0]['id']}"
         assert answer(new, "GET", evidence).json()["samples"]
+
+
+def test_a_backup_from_before_the_upgrade_is_finished_restores_a_cluster_that_can_go_back(tmp_path, second_release):
+    with up(tmp_path / "old", "--nodes", 1, "--clock", START, env=second_release) as (_, old):
+        answer(old, "POST", "/v1/records", json_lines(chatter(20)).encode())
+        answer(old, "POST", "/v1/clock", {"now": END + 2})
+        first = answer(old, "GET", "/v1/results/1").json()
+    with up(tmp_path / "old"):
+        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", tmp_path / "old")
+    shoal("restore", tmp_path / "backup", "--dir", tmp_path / "new")
+    for release in ({}, {"env": second_release}):
+        with up(tmp_path / "new", **release) as (_, new):
+            assert holds(answer(new, "GET", "/v1/results/1").json(), first)

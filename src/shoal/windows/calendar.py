@@ -121,13 +121,18 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         return min((span.roster for span in self.opened), default=self.roster)
 
     def retains(self, end: int) -> bool:
-        """Whether the range that ends then can still be made, with its whole look-back."""
-        return self.settings.slot(end - 2 * self.settings.at(end).horizon_s) >= self.floor
+        """Whether the range that ends then can still be made, with its whole look-back.
+
+        One that had ended before a restore without messages would come out empty.
+        """
+        is_lost = self.lost_before and end <= self.lost_before * self.settings.window_s
+        return not is_lost and self.settings.slot(end - 2 * self.settings.at(end).horizon_s) >= self.floor
 
     def oldest_taken(self, now: float) -> float:
         """The oldest `ts` that can be saved now, and then counted in a range that has its whole look-back."""
         settings = self.settings
         oldest = settings.message_life.oldest_at(max(now, (self.closed + 1) * settings.window_s))
+        oldest = max(oldest, settings.period_of(self.lost_before)) if self.lost_before else oldest
         end, look_back = settings.last_range_with(oldest), oldest - settings.at(settings.end_after(oldest)).horizon_s
         if settings.slot(look_back) < self.floor if end is None else not self.retains(end):
             ends = settings.ends(self.floor * settings.window_s, sys.maxsize)  # after a restore, or release 0.1.0
