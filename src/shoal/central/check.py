@@ -12,7 +12,7 @@ from shoal.central.recount import RecountScope, by_lane, recounted
 from shoal.central.seats import on_seats
 from shoal.collectives.team import Team
 from shoal.detector.agreement import FIT_TOLERANCE, LEAST_F1, Agreement, compare
-from shoal.detector.findings import Findings, Group
+from shoal.detector.findings import Findings, Group, Rejected
 from shoal.detector.long_range import detect_in_range
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result
@@ -32,7 +32,7 @@ class Verification(msgspec.Struct, kw_only=True):
 
     Only the counts are compared if the result is of another `release`, whose detector this one does not have.
     If records have been `erased` since, the central counts may be lower by that many. The fit is then not compared, and
-    nor are the groups that lost a member.
+    nor are the groups that lost a member, their parts, or a group that the other side has as a near miss.
     """
 
     ok: bool
@@ -76,7 +76,9 @@ def report_on(result: Result, central: Central) -> Verification:
     agreement = compare(result.groups, result.fit, groups, fit)
     erased = result.erased.records if result.erased else 0
     same_counts = all(0 <= gap <= erased for gap in (result.messages - central.messages, result.users - central.users))
-    agrees = _others_agree(result.groups, result.erased.groups, agreement) if result.erased else agreement.agrees
+    agrees = agreement.agrees
+    if result.erased:
+        agrees = _others_agree(result, result.erased.groups, central.findings, agreement)
     return Verification(
         ok=same_counts and (agrees or result.release != __version__),
         release=result.release,
@@ -93,6 +95,24 @@ def report_on(result: Result, central: Central) -> Verification:
     )
 
 
-def _others_agree(groups: list[Group], smaller: list[str], agreement: Agreement) -> bool:
-    differing = [*agreement.only_in_result, *(pair.result for pair in agreement.pairs if pair.f1 < LEAST_F1)]
-    return not agreement.only_in_central and all(groups[place].id in smaller for place in differing)
+def _others_agree(result: Result, smaller: list[str], central: Findings, agreement: Agreement) -> bool:
+    """Without the erased members their groups may part, join or go, and a doubtful group may tip in or out.
+
+    So a group may differ only if most of it is from those groups, or the other side has it as a near miss.
+    """
+    touched = {name for group in result.groups if group.id in smaller for name in group.members}
+
+    def is_excused(group: Group, near_misses: list[Rejected]) -> bool:
+        words = set(group.keywords)
+        return 2 * len(touched.intersection(group.members)) >= len(group.members) or any(
+            2 * len(words.intersection(each.keywords)) > max(len(words), len(each.keywords))
+            and max(each.size, len(group.members)) <= 2 * min(each.size, len(group.members))
+            for each in near_misses
+        )
+
+    changed = (result.groups[pair.result] for pair in agreement.pairs if pair.f1 < LEAST_F1)
+    return (
+        all(is_excused(group, []) for group in changed)
+        and all(is_excused(result.groups[place], central.rejected) for place in agreement.only_in_result)
+        and all(is_excused(central.groups[place], result.rejected) for place in agreement.only_in_central)
+    )

@@ -65,7 +65,8 @@ def _conclusion(report: Verification) -> list[str]:
     if report.erased:
         return [
             f"Erasures have taken {counted(report.erased, 'record')} out of its windows since it was made.",
-            "So the counts may differ by that many. The fit and the groups that lost a member are not compared.",
+            "So the counts may differ by that many. The fit is not compared, nor are the groups that lost a member.",
+            "Another group may be on one side only if it is a part of those, or a near miss on the other side.",
             f"{'Within' if report.ok else 'OUTSIDE'} that tolerance: {report.agreement.summary}.",
         ]
     if report.release == __version__:
