@@ -91,9 +91,7 @@ def naming_them(answers):
 
 
 def traces(cluster):
-    """etcd's write-ahead log keeps what was written to it, which is never a message."""
-    with_names = [path for path in files_with(cluster.directory, *SECRETS) if "/member/wal/" not in path]
-    return with_names + files_with(cluster.directory, MARKER)
+    return files_with(cluster.directory, *SECRETS)
 
 
 @pytest.mark.parametrize("etcd", [False, True], ids=["sqlite", "etcd"])
@@ -210,7 +208,7 @@ def test_a_name_that_several_have_had_is_erased_only_for_the_one_who_is_meant():
         assert (erased.messages, erased.names, erased.shared_names) == (2, 2, 1)
         assert client.erase("guest", at=START + 150) == erased
         printed = shoal("erase", NAME, *where).stdout
-        assert "0 retained messages" in printed and "write-ahead log still has" in printed
+        assert "0 retained messages" in printed and "backups and exports still have" in printed
         assert cluster.save([sighting("later", START + 600, NAME), sighting("m21", START + 21, "guest")])["saved"] == 2
         cluster.close_through(END)
         left = {each["id"]: each["user"] for each in cluster.messages(START, END)}

@@ -1,7 +1,11 @@
 """Whom an erasure finds, where only the versions and cases still know them, or know them wrongly."""
 
-import pytest
+import re
 
+import pytest
+import zstandard
+
+from shoal.windows.seal.contents import digest_of
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, bots, chatter, sighting
 from tests.support.traces import files_with
@@ -122,3 +126,63 @@ def test_nothing_is_erased_or_said_to_be_while_a_version_cannot_be_read():
         answer = cluster.call("POST", "/v1/erasures", {"name": "zebulon"})
         assert (answer.status, b"version 1 cannot be read" in answer.body) == (503, True)
         assert "zebulon" in {each["user"] for each in cluster.messages(START, END)}
+
+
+def test_each_listed_time_means_its_own_holder_also_of_a_nick():
+    def listed_time(name, person):
+        said = shoal("erase", name, *where, status=1).stderr
+        return re.search(rf"{person}(?: \(until [^)]*\))? at ([0-9.]+)", said)[1]
+
+    with rig(3, clock=START, lanes=3) as cluster:
+        where = "--cluster", cluster.directory
+        cluster.save([*rename(START + 10, "bob", "guest"), *rename(START + 100.123412, "ann", "guest")])
+        cluster.save([sighting("bob's", START + 20, "guest"), sighting("ann's", START + 1, "ann")])
+        cluster.save(sighting(key, START + ts, key) | {"nick": "Alex"} for key, ts in (("key1", 5), ("key2", 50)))
+        shoal("erase", "guest", "--at", listed_time("guest", "ann"), *where)
+        assert "nobody is known" in shoal("erase", "Alex", "--at", START + 20, *where, status=1).stderr
+        shoal("erase", "Alex", "--at", listed_time("Alex", "key1"), *where)
+        cluster.close_through(END)
+        assert {each["id"] for each in cluster.messages(START, END)} == {"bob's", "key2"}
+
+
+@pytest.fixture(scope="module")
+def after_late_renames():
+    """Who said what, once a lagging relay has sent two renames of an erased person, and then more under the last."""
+    with rig(3, clock=START, lanes=3) as cluster:
+        cluster.save([{"ts": START, "user": "guest", "same_as": "bob"}, sighting("first", START + 1, "zebulon")])
+        cluster.close_through(START + 600)
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        said = [sighting(id, START + ts, user) for id, ts, user in (("bob's", 50, "guest"), ("a", 150, "guest"))]
+        said += [sighting("b", START + 250, "quill"), sighting("stranger's", START + 260, "guest")]
+        cluster.save([*rename(START + 100, "zebulon", "guest"), *rename(START + 200, "guest", "quill"), *said])
+        cluster.save([sighting("later", START + 300, "quill")])
+        cluster.close_through(END)
+        return {each["id"]: each["user"] for each in cluster.messages(START, END)}, files_with(
+            cluster.directory, "zebulon"
+        )
+
+
+def test_a_late_rename_gives_their_backlog_to_nobody_else(after_late_renames):
+    users, traces = after_late_renames
+    assert (users | {"later": "(erased 1)"}, traces) == (
+        {"bob's": "bob", "stranger's": "guest", "later": "(erased 1)"},
+        [],
+    )
+    assert users.get("later") in (None, "(erased 1)")
+
+
+@pytest.mark.xfail(strict=True, reason="only the request that has a late rename is refused the records under it")
+def test_a_later_request_under_a_late_rename_is_refused(after_late_renames):
+    assert "later" not in after_late_renames[0]
+
+
+def test_a_result_that_was_stored_and_never_published_goes_too():
+    with rig(3, clock=START, lanes=3) as cluster:
+        publish(cluster, START, acting(START, user="zebulon"))
+        published = wait_for(lambda: next(cluster.directory.glob("n0/objects/result-*"), None), "the result")
+        cluster.kill("n0")
+        blob = zstandard.compress(zstandard.decompress(published.read_bytes()) + b" ")
+        published.with_name(f"result-2-2-{digest_of(blob)}").write_bytes(blob)
+        cluster.local.start("n0")
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        wait_for(lambda: not files_with(cluster.directory, "zebulon"), "every node to follow")

@@ -74,7 +74,8 @@ def test_their_stamps_go_and_later_records_stay():
         Message("ann", "2", 50.0, "", ""),
         Message("bob", "", 1.0, "", "ann"),
     ]
-    assert erased_as("ann").from_blob(b"".join(map(encode, theirs + kept))) == b"".join(map(encode, kept))
+    left = erased_as("ann").from_blob(b"".join(map(encode, theirs + kept)))
+    assert left == b"".join(map(encode, [*kept, Alias("x", 3.0, "(erased 1)")]))
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from shoal.access import leavers
 from shoal.access.table import TABLE, AccessTable
 from shoal.backup.folder import Backup
+from shoal.ledger.etcd.dropping import HISTORY_KEY
 from shoal.refresh.archive.entries import HEAD, Head
 from shoal.windows.calendar import KEY, Outage, Page, Span, encode_page, roster_key
 from shoal.windows.erasures import number_at
@@ -23,7 +24,7 @@ def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
 
 def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
     old, page = backup.snapshot.entries, _page(backup).with_lanes(len(placement.crews))
-    entries = {key: value for key, value in old.items() if not key.startswith(("roster/", leavers.PREFIX))}
+    entries = {key: value for key, value in old.items() if not key.startswith(("roster/", leavers.PREFIX, HISTORY_KEY))}
     lacking = set(backup.lacking)
     for holding in backup.snapshot.holdings:
         value = old[holding.key]

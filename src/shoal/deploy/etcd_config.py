@@ -96,7 +96,7 @@ def etcd_argv(
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": HISTORY,
         "quota-backend-bytes": quota_bytes,
-        "snapshot-count": 10_000,
+        "snapshot-count": 250,  # an erasure waits for the next snapshot, which holds only the list of members
         "pre-vote": "true",  # a member that was cut off does not unseat the leader when it returns
         "strict-reconfig-check": "false",  # it refuses to take a member back while any other is down
         _current_name("peer-skip-client-san-verification"): "true",  # a host may dial out from another address

@@ -8,9 +8,10 @@ import shutil
 import subprocess
 import time
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NoReturn
 
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, etcd_argv, etcd_program
+from shoal.deploy.etcd_history import keep_dropping_history
 from shoal.deploy.etcd_peers import TROUBLE, Peers, reporting
 from shoal.deploy.etcd_revocations import EtcdRevocations
 from shoal.deploy.etcd_space import Space
@@ -20,7 +21,7 @@ from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS
-from shoal.runtime.tasks import first_done
+from shoal.runtime.tasks import first_done, first_value
 
 POLL_S = 0.1
 RESTART_S = 1.0
@@ -67,7 +68,7 @@ class Supervisor:
         self._children = children
         self._trust_disk = trust_disk
         self._state = Waiting(None)
-        self._said = ""
+        self._said, self._has_served = "", asyncio.Event()
         self._stalls, self._serve_by = 0, 0.0
         self._space = Space(config, peers)
         self._revocations = EtcdRevocations(config, peers)
@@ -84,7 +85,8 @@ class Supervisor:
                 while not (argv := await self._prepare()):
                     await asyncio.sleep(POLL_S)
             self._trust_disk = False
-            process, served = await self._run(argv)
+            self._has_served.clear()
+            process, served = await first_value(self._run(argv), self._drop_history())
             failures = 0 if served else failures + (process.returncode >= 0)  # a signal says nothing of the disk
             self._say(f"etcd stopped with status {process.returncode}")
             await asyncio.sleep(RESTART_S)
@@ -95,6 +97,7 @@ class Supervisor:
         while process not in self._children.reap():
             if not served and await self._peers.has_quorum(self._config.me):
                 served, self._stalls = True, 0
+                self._has_served.set()
                 self._say(f"serving at {self._config.me.client_url}")
             if not served and await self._has_stalled():
                 self._say("starting again, because etcd does not serve although the others have a quorum")
@@ -110,6 +113,10 @@ class Supervisor:
                 process, served = self._start(argv), False
             await asyncio.sleep(POLL_S)
         return process, served
+
+    async def _drop_history(self) -> NoReturn:
+        await self._has_served.wait()
+        await keep_dropping_history(self._config, self._peers)
 
     def _start(self, argv: list[str]) -> subprocess.Popen[bytes]:
         self._revocations.starting()

@@ -10,7 +10,10 @@ from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.case_store import packed_case
 from shoal.casework.erasing import case_without
 from shoal.native import blobs
+from shoal.refresh.archive.entries import Published
 from shoal.refresh.archive.erasing import ResealedWindows, published_without
+from shoal.refresh.archive.memory import Memory
+from shoal.refresh.result import Result
 from shoal.windows.erasures import Erased
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, rows_of, tags_of
 from shoal.windows.seal.contents import records_in, stored
@@ -40,6 +43,16 @@ def _counted(records: bytes) -> int:
 def of_result(blob: bytes, erased: Erased, resealed: ResealedWindows) -> bytes | None:
     left = published_without(value := zstandard.decompress(blob), erased, resealed)
     return None if left is value else zstandard.compress(left, 1)
+
+
+def predates(blob: bytes, erased: Erased) -> bool:
+    """Whether a result names them for a range that had ended when they were erased, as no later one can."""
+    published = msgspec.json.decode(zstandard.decompress(blob), type=Published)
+    result = msgspec.json.decode(published.result, type=Result)
+    named = [(each.user, result.end) for each in result.capped.loudest]
+    for known in msgspec.json.decode(published.memory, type=Memory).groups:
+        named += [(name, seen.end) for seen in known.appearances for name in known.roster(seen)]
+    return any(end <= each.until and each.is_member(name, end) for each in erased.each for name, end in named)
 
 
 def of_audit(blob: bytes, erased: Erased) -> bytes | None:

@@ -1,7 +1,6 @@
 """Works out whom a name means, and all that is theirs. It changes nothing."""
 
 import asyncio
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -15,12 +14,11 @@ from shoal.erasure.survey import Survey, retained_since
 from shoal.identity.names import as_shown, founding_name, held_until
 from shoal.records.record import Alias, stable_hash, stable_hashes
 from shoal.refresh.archive.versions import Archive
-from shoal.runtime.terminal import some
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import FAR, Erasure
+from shoal.windows.erasures import FAR, Erasure, Stretch
 
 MOST_SIGHTED = 50_000  # of their newest records; 530 kB of the ledger's entry
-MOST_NAMED = 5
+MOST_NAMED = 50
 
 
 class InDoubt(Exception):
@@ -100,16 +98,21 @@ class Finder:
         """A name with no record may be a nick. If an erasure has taken its records, this is a repeat of that."""
         name, at = asked
         people = await search.about({name})
-        named = await asyncio.to_thread(people.named, name)
-        nobody, showing = people.holders.at(name, FAR if at is None else at), dict[Identity, float]()
+        named, showing = await asyncio.to_thread(people.named, name), dict[Identity, Stretch]()
         if not people.holders.of(name):
             people = await search.about({name, *await self._casework.nicks.names_showing(name)})
             showing = await asyncio.to_thread(people.showing, name)
-            if any(each.messages and stable_hash(name) in each.own for each in self._calendar.erased.each):
-                return _only(named, people) or nobody, len(showing.keys() - named)
-        if at is not None and named:
-            return _only(dict.fromkeys(people.at(name, at), at), people, by_name=True) or nobody, 0
-        return _only(showing | named, people, by_name=bool(showing)) or nobody, 0
+        is_repeat = any(each.messages and stable_hash(name) in each.own for each in self._calendar.erased.each)
+        spared, showing = (len(showing.keys() - named), {}) if is_repeat else (0, showing)
+        candidates = {who: first for who, (first, _) in showing.items()} | named
+        meant = set(candidates)
+        if at is not None:
+            meant = people.at(name, at) & named.keys() | {who for who, (a, b) in showing.items() if a <= at <= b}
+        if len(meant) == 1:
+            return meant.pop(), spared
+        if not candidates:
+            return people.holders.at(name, FAR if at is None else at), spared
+        raise InDoubt(_listing(candidates, people, name, is_time_wrong=not meant))
 
     def earlier_erasure(self, asked: Request, after: int) -> Erasure | None:
         """One that this request would only repeat, as any since number `after` with the same words would.
@@ -141,13 +144,11 @@ class Finder:
         return None
 
 
-def _only(candidates: dict[Identity, float], people: People, by_name: bool = False) -> Identity | None:
-    if len(candidates) < 2:
-        return next(iter(candidates), None)
-    described: Iterable[str] = (
-        people.holders.shown(who) if by_name else f"{people.holders.shown(who)} at {ts:.3f}"
-        for who, ts in sorted(candidates.items(), key=lambda each: each[1])
-    )
-    advice = "give the name of the one to erase" if by_name else "give a time at which it was the one's to erase"
-    listed = some(list(described), MOST_NAMED)
-    raise InDoubt(f"nothing was erased: {len(candidates)} people have had that name ({listed}); {advice}")
+def _listing(candidates: dict[Identity, float], people: People, name: str, is_time_wrong: bool) -> str:
+    """Each name and time can be typed back as it is shown, so a time is never rounded."""
+    newest = sorted(candidates, key=candidates.__getitem__)[-MOST_NAMED:]
+    listed = [f"{people.holders.shown(who)} at {candidates[who]!r}" for who in newest]
+    listed = [f"{more:,} earlier", *listed] if (more := len(candidates) - len(newest)) else listed
+    doubt = f"{len(candidates)} people have had that name"
+    doubt = f"nobody is known to have had {name} at that time, but at these" if is_time_wrong else doubt
+    return f"nothing was erased: {doubt} ({'; '.join(listed)}); give the time or the name of the one to erase"

@@ -97,13 +97,13 @@ class NameHolders:
                 found[who] = times[place]
         for alias in self._touching.get(name, ()):
             if alias in self._in_effect and alias.user != alias.same_as and not is_stand_in(alias.same_as):
-                ts = alias.ts if name == alias.user else alias.ts - 0.001  # it may have been freed just then
+                ts = alias.ts if name == alias.user else math.nextafter(alias.ts, 0)  # it may be freed just then
                 found.setdefault(self._identity(self._holders[alias]), ts)
         return found
 
-    def showing(self, nick: str) -> dict[Identity, float]:
-        """The same for a folded nick."""
-        return {self.at(each.name, each.ts): each.ts for each in self._said if each.nick == nick}
+    def showing(self, nick: str) -> list[tuple[Identity, float]]:
+        """Who showed a folded nick, and when."""
+        return [(self.at(each.name, each.ts), each.ts) for each in self._said if each.nick == nick]
 
     def names_of(self, who: Identity) -> set[str]:
         return {who.name, *(alias.user for alias in self._aliases_of(who))}
@@ -144,7 +144,7 @@ class NameHolders:
         times = [each.ts for each in said] + [each.ts for each in (*aliases, *self._aliases) if each.user in names]
         shown = {self.shown(who), *([former_holder(who.name, who.until)] if who.until < math.inf else [])} - {who.name}
         words = names | also | {each.nick for each in said if each.nick}
-        between_shared = (each for each in aliases if each.user not in own and each.same_as not in own)
+        of_shared = (each for each in aliases if each.user not in own)
         return Erasure(
             number=number,
             until=max(now, math.nextafter(max(times, default=0), math.inf)),
@@ -152,7 +152,7 @@ class NameHolders:
             own=frozenset(map(stable_hash, own)),
             left={stable_hash(name): ts for name in own if (ts := self._left(name, who))},
             shared={stable_hash(name): self._held(name, who) for name in names - own},
-            aliases=frozenset((stable_hash(each.user), each.ts, stable_hash(each.same_as)) for each in between_shared),
+            aliases=frozenset((stable_hash(each.user), each.ts, stable_hash(each.same_as)) for each in of_shared),
             founder=stable_hash(who.name),
             tenures=[_finite((who.since, who.until)), *self._held(who.name, who)],
             shown=frozenset(map(stable_hash, shown)),

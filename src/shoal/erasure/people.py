@@ -14,9 +14,9 @@ from shoal.erasure.holders import Identity, NameHolders
 from shoal.erasure.mentions import Mention, Mentions
 from shoal.identity.names import held_until
 from shoal.records.record import stable_hash
-from shoal.windows.erasures import FAR, Erasure, Run, is_stand_in
+from shoal.windows.erasures import FAR, Erasure, Run, Stretch, is_stand_in
 
-JUST_BEFORE_S = 0.001  # times are shown to the millisecond
+JUST_BEFORE_S = 0.001
 
 
 class People:
@@ -85,9 +85,16 @@ class People:
                 in_results[self.behind(mention)[0]] = _time_in(mention, name)
         return in_results | in_windows
 
-    def showing(self, nick: str) -> dict[Identity, float]:
-        mentions = (each for each in self._mentions.under([nick]) if nick in each.member.nicks)
-        return {self.behind(each)[0]: _time_in(each, nick) for each in mentions} | self.holders.showing(nick)
+    def showing(self, nick: str) -> dict[Identity, Stretch]:
+        """Everyone who has shown the nick, with the first and the last time."""
+        times = self.holders.showing(nick)
+        for each in self._mentions.under([nick]):
+            if nick in each.member.nicks and each.place.start < self._since:
+                times += [(self.behind(each)[0], ts) for ts in (each.place.start, _time_in(each, nick))]
+        spans = dict[Identity, Stretch]()
+        for who, ts in sorted(times):
+            spans[who] = spans.get(who, (ts, ts))[0], ts
+        return spans
 
     def at(self, name: str, ts: float) -> set[Identity]:
         """Who had the name then. Where the messages have expired, a result may know better than the aliases."""

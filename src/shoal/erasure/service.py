@@ -10,15 +10,16 @@ import msgspec
 
 from shoal.access.audit import Audit
 from shoal.casework.service import Casework
+from shoal.erasure.contents import predates
 from shoal.erasure.finding import Finder, Found, InDoubt, Request
 from shoal.erasure.following import ErasureFollower
 from shoal.erasure.rewriting import Rewriter
-from shoal.erasure.steps import Steps
+from shoal.erasure.steps import POLL_S, Steps
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers, RetryLater
-from shoal.runtime.tasks import Once, spawn
-from shoal.windows.erasures import ERASURE_LEVEL, STEPS, Erased, number_at
+from shoal.runtime.tasks import Once, or_none, spawn
+from shoal.windows.erasures import ERASURE_LEVEL, PURGE_LEVEL, STEPS, Erased, number_at
 from shoal.windows.keeper import Keeper
 from shoal.windows.store.disk import Store
 
@@ -36,6 +37,7 @@ class ErasedPerson(msgspec.Struct):
     Others have also held `shared_names` of those, and keep what they said under them. Records from before `until` are
     refused from now on. The nodes that are `away` erase their disks when they return, before they answer any call.
     If the name had been erased already, `spared` counts the people who show it as a nick, and were left alone.
+    If it `awaits_upgrade`, etcd's write-ahead log may keep a name until the upgrade is finished.
     """
 
     erasure: int
@@ -45,6 +47,7 @@ class ErasedPerson(msgspec.Struct):
     shared_names: int
     away: list[str]
     spared: int = 0
+    awaits_upgrade: bool = True  # a node of release 0.3.0 does not say
 
 
 class Eraser:
@@ -86,7 +89,17 @@ class Eraser:
         if left := await self._finder.what_is_left(found):
             raise CannotErase(f"erasure {erasure.number} has left {left}; see `shoal upgrade`, then erase them again")
         names = len(erasure.names), len(erasure.shared)
-        return ErasedPerson(erasure.number, erasure.until, erasure.messages, *names, away, found.spared)
+        awaits_upgrade = self._calendar.page.level < PURGE_LEVEL and bool(await self._keeper.ledger.members())
+        return ErasedPerson(erasure.number, erasure.until, erasure.messages, *names, away, found.spared, awaits_upgrade)
+
+    async def until_purged(self) -> None:
+        """Raises RetryLater if it takes long. It goes on all the same."""
+        try:
+            async with asyncio.timeout(ANSWER_WITHIN_S):
+                while await self._steps.is_unpurged():
+                    await asyncio.sleep(POLL_S)
+        except TimeoutError:
+            raise RetryLater("earlier erasures are still being taken out of the ledger's log; ask again") from None
 
     async def _begin(self, asked: Request) -> Found | CannotErase:
         """Erasures take turns, since each is worked out from what the last has left.
@@ -134,12 +147,22 @@ class Eraser:
         self._audit.count_repeats()
         await self._audit.flush()
 
+    async def _drop_unpublished(self, erased: Erased) -> None:
+        """A result that still has them is from a lead that has been replaced, and will never be published."""
+        newest = (await self._refresher.archive.fresh_head()).version
+        for copy in list(self._store.copies().values()):
+            if copy.kind == "result" and copy.serial > newest:
+                blob = await or_none(self._keeper.objects.read(copy.digest))
+                is_theirs = blob is not None and await asyncio.to_thread(partial(predates, blob, erased))
+                if is_theirs:
+                    await self._store.remove(copy.digest)
+
     async def _clear_disk(self, erased: Erased) -> None:
         await self._store.rewrite_batches(erased.from_batch)
-        await self._refresher.archive.fresh_head()
+        await self._drop_unpublished(erased)
         await self._keeper.repair.drop_replaced()
         self._casework.forget(self._store.copies())
         for erasure in erased.each:
             await self._casework.sightings.erase(erasure.sightings)
         if await self._audit.erase(erased, only_own=True):  # it was cut off, and wrote them before it knew
-            await self._keeper.ledger.drop_history()
+            await self._keeper.ledger.drop_history(may_be_older=self._calendar.page.level < PURGE_LEVEL)

@@ -14,9 +14,10 @@ from shoal.refresh.everyone import Route
 from shoal.runtime.network import Call, Messenger
 from shoal.runtime.tasks import PASSING, first_answer, together
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import STEPS, Erased, erasure_key, number_at
+from shoal.windows.erasures import PURGE_LEVEL, STEPS, Erased, erasure_key, number_at
 
 LANE = 3  # its crew's first member does this; the audit log, the webhooks and the cases have the lanes before it
+PURGED = "purged"  # is there once no erasure of release 0.3.0 has names left in etcd's write-ahead log
 LANES_AT_ONCE = 16
 CREW_PATIENCE_S = 600.0
 POLL_S, RETRY_S = 0.25, 1.0
@@ -46,14 +47,14 @@ class Steps:
     ) -> None:
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
-        self._settled_step = 0
+        self._settled_step, self._is_purged = 0, False
 
     async def run(self) -> None:
         while True:
             seen, crews = self._calendar.changed.count, self._calendar.placement().crews
             try:
                 if crews[LANE % len(crews)][0] == self._name:
-                    await (self._take_step() if self._calendar.page.is_erasing else self._expire())
+                    await (self._take_step() if self._calendar.page.is_erasing else self._tidy())
                 await self._calendar.changed.after(seen)
             except (*PASSING, Replaced) as error:
                 log.warning("An erasure cannot go on yet: %s", str(error) or "a lead has just begun")
@@ -78,10 +79,28 @@ class Steps:
         if step % STEPS == 2:
             await self._rewrite_ledger(erased)
             await self._on_every_lane(partial(RewriteRest, step=step, resealed=resealed))
-            await self._until_between_refreshes()
-            await self._ledger.drop_history()
+            await self._purge()
         await self._calendar.update(lambda page: replace(page, erasure_step=max(page.erasure_step, step + 1)))
         log.info("Erasure %d has %s.", number_at(step), "left the windows" if step % STEPS == 1 else "ended")
+
+    async def is_unpurged(self) -> bool:
+        """Whether an erasure from before the upgrade was finished is still to leave the ledger's log."""
+        if self._is_purged or not (page := self._calendar.page).erasure_step or page.level < PURGE_LEVEL:
+            return False
+        self._is_purged = await self._ledger.get(PURGED) is not None
+        return not self._is_purged
+
+    async def _purge(self) -> None:
+        await self._until_between_refreshes()
+        is_upgraded = self._calendar.page.level >= PURGE_LEVEL
+        await self._ledger.drop_history(may_be_older=not is_upgraded)
+        if is_upgraded:
+            await self._ledger.swap(PURGED, 0, b"1")
+
+    async def _tidy(self) -> None:
+        if await self.is_unpurged():
+            await self._purge()
+        await self._expire()
 
     async def _on_every_lane(self, call_for: Callable[[int], Call[list[WindowNow]]]) -> list[WindowNow]:
         room = asyncio.Semaphore(LANES_AT_ONCE)

@@ -11,6 +11,7 @@ from functools import cache, cached_property
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.identity.names import founding_name
@@ -21,6 +22,7 @@ from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 
 ERASURES = "erasure/"
 ERASURE_LEVEL = 3
+PURGE_LEVEL = 4  # from which every etcd member can clear its write-ahead log
 STEPS = 3
 FAR = 1e18  # seconds; JSON has no infinity
 MASK = "[erased]"
@@ -92,13 +94,29 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
         is_theirs = self._owned(user, ts) or self._owned(same_as, ts) or (user, ts, same_as) in self.aliases
         return is_theirs and ts < self.until
 
+    def is_news(self, alias: Alias) -> bool:
+        """Whether it gave them a name before the erasure, and came after it."""
+        user, ts, same_as = stable_hash(alias.user), alias.ts, stable_hash(alias.same_as)
+        is_unknown = user not in self.own and not self.held(user, ts) and (user, ts, same_as) not in self.aliases
+        return is_unknown and self.held(same_as, math.nextafter(ts, 0))
+
+    def with_late(self, aliases: Iterable[Alias]) -> "Erasure":
+        """With the names that these give them, each until its next alias."""
+        late, by_time = self, sorted(aliases, key=lambda each: each.ts)
+        for alias in by_time:
+            if alias.user != alias.same_as and late.is_news(alias):
+                ends = (each.ts for each in by_time if each.user == alias.user and each.ts > alias.ts)
+                stretches = [*late.shared.get(user := stable_hash(alias.user), ()), (alias.ts, next(ends, FAR))]
+                late = replace(late, shared=late.shared | {user: stretches})
+        return late
+
     def stand_in_for(self, alias: Alias) -> Alias | None:
         """What takes the place of their alias of a shared name. Without it, the holder before would get the name back.
 
         Its person sorts before ordinary names, so it wins any tie that theirs did.
         """
         user = stable_hash(alias.user)
-        is_needed = user in self.shared and self.held(user, alias.ts) and self.made(alias)
+        is_needed = self.made(alias) and user not in self.own and (self.held(user, alias.ts) or self.is_news(alias))
         return Alias(alias.user, alias.ts, f"(erased {self.number})") if is_needed else None
 
     def is_member(self, member: str, end: float) -> bool:
@@ -163,7 +181,19 @@ class Erased:
         return any(ts >= erasure.since and erasure.held(stable_hash(name), ts) for erasure in self.each)
 
     def among(self, blob: bytes, rows: NDArray[np.void]) -> list[int]:
-        """The places of the rows that are erased."""
+        """The places of the rows that a sender is to be refused.
+
+        A late alias may give an erased person a further name. It is saved, as a stand-in's, and what comes with it
+        under that name is refused. Nothing that was saved goes by it, or any relay could erase anybody.
+        """
+        if not (self.each and len(rows)):
+            return []
+        aliases = _aliases_in(blob, rows)
+        news = {place for place, alias in aliases.items() if any(each.is_news(alias) for each in self.each)}
+        wider = Erased(each.with_late(aliases.values()) for each in self.each) if news else self
+        return [place for place in wider._erased(blob, rows) if place not in news]
+
+    def _erased(self, blob: bytes, rows: NDArray[np.void]) -> list[int]:
         if not (self.each and len(rows)):
             return []
         tags, names = tags_of(blob, rows), rows["name_hash"]
@@ -187,11 +217,9 @@ class Erased:
 
     def from_blob(self, blob: bytes) -> bytes:
         """The other records, in their order, and then any stand-ins."""
-        if not (self.each and (places := self.among(blob, rows := rows_of(blob)))):
+        if not (self.each and (places := self._erased(blob, rows := rows_of(blob)))):
             return blob
-        gone = rows[places]
-        spans = gone[tags_of(blob, gone) == ALIAS_TAG][["start", "size"]].tolist()
-        aliases = (each for start, size in spans if isinstance(each := decode(blob[start : start + size]), Alias))
+        aliases = _aliases_in(blob, rows[places]).values()
         stand_ins = (next(filter(None, (each.stand_in_for(alias) for each in self.each)), None) for alias in aliases)
         kept = joined(blob, np.delete(rows, places)) if len(places) < len(rows) else b""
         return b"".join([kept, *map(encode, dict.fromkeys(filter(None, stand_ins)))])
@@ -227,6 +255,13 @@ class Erased:
                 pieces += source[done:start], MASK
                 done = end
         return "".join([*pieces, source[done:]]) if pieces else text
+
+
+def _aliases_in(blob: bytes, rows: NDArray[np.void]) -> dict[int, Alias]:
+    """By their places."""
+    places = np.flatnonzero(tags_of(blob, rows) == ALIAS_TAG)
+    spans = zip(places.tolist(), rows[["start", "size"]][places].tolist(), strict=True)
+    return {at: each for at, (start, size) in spans if isinstance(each := decode(blob[start : start + size]), Alias)}
 
 
 @cache

@@ -11,11 +11,7 @@ from shoal.erasure.service import ErasedPerson
 from shoal.runtime.terminal import counted, harmless, moment, some
 
 MOST_NAMED = 5
-WHAT_STAYS = (
-    "Earlier backups and exports still have the person.",
-    "If the ledger is etcd, its write-ahead log still has any name of theirs that was in a look-up, a verdict or the "
-    "allowlist. docs/erasing.md says how to clear it, and what else stays.",
-)
+WHAT_STAYS = "Earlier backups and exports still have the person. docs/erasing.md says what else stays."
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -50,4 +46,6 @@ def _text(erased: ErasedPerson) -> str:
         lines.append(f"That name had been erased already. It left alone {people}; give their own names to erase them.")
     if erased.away:
         lines.append(harmless(f"Still to erase its disk, when it is back: {some(erased.away, MOST_NAMED)}."))
-    return "\n".join([*lines, *WHAT_STAYS])
+    if erased.awaits_upgrade:
+        lines.append("With etcd, its write-ahead log may keep their names until you run `shoal upgrade --finish`.")
+    return "\n".join([*lines, WHAT_STAYS])

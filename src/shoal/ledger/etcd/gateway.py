@@ -151,7 +151,7 @@ class Gateway:
                 self._surveyed_at = time.monotonic()
             return self._serving
 
-    async def maintain(self, member: str, path: str, request: Json) -> None:
+    async def maintain(self, member: str, path: str, request: Json) -> bytes:
         """For slow calls that change no entry. A compaction that has been made already is no error."""
         url, timeout = f"{member}/v3/{path}", aiohttp.ClientTimeout(total=DROP_HISTORY_S)
         try:
@@ -161,6 +161,7 @@ class Gateway:
             raise LedgerUnavailable(f"{member}: {str(error) or 'no answer in time'}") from error
         if response.status != 200 and b"has been compacted" not in body:
             raise LedgerUnavailable(f"{member} answered {response.status}: {body[:200].decode(errors='replace')}")
+        return body
 
     async def stream(self, path: str, request: Json) -> AsyncGenerator[bytes, None]:
         """The lines of a streamed answer, until it ends, breaks or falls silent. aiohttp's reader refuses long ones."""

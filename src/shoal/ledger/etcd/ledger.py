@@ -13,17 +13,30 @@ from typing import NamedTuple
 
 import msgspec
 
-from shoal.ledger.calls import MOST_KEYS, writes_of
+from shoal.ledger.calls import DROP_HISTORY_S, MOST_KEYS, writes_of
 from shoal.ledger.etcd.batching import CallBatcher
-from shoal.ledger.etcd.gateway import MOST_CALLS_A_MEMBER, RETRY_S, Answer, Gateway, Json, KeyValue, RangeAnswer
+from shoal.ledger.etcd.dropping import HISTORY_KEY, MEMBER_STATUS, HistoryDrop, MemberStatus
+from shoal.ledger.etcd.gateway import (
+    MOST_CALLS_A_MEMBER,
+    RETRY_S,
+    SURVEY_LASTS_S,
+    Answer,
+    Gateway,
+    Json,
+    KeyValue,
+    RangeAnswer,
+)
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Entry
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
+from shoal.runtime.tasks import first_done
 
 PAGE = 5_000  # entries in one answer, however many reads share it
 READS_AT_ONCE = 2
 QUIET_S = 2.5  # a node's check of its tokens comes sooner, and serves for this too
 UNWANTED_S = 60.0
+DROP_POLL_S = 0.25
+OLDER_PATIENCE_S = 30.0  # a member takes 5 to 12 s to clear its log
 
 
 class _KeyRange(NamedTuple):
@@ -86,13 +99,56 @@ class EtcdLedger:
             self._followers[key] = Follower(key, self._gateway, self._guard)
         return await self._followers[key].above(seen)
 
-    async def drop_history(self) -> None:
-        """etcd's write-ahead log keeps them until it has rotated, and no call shortens that."""
+    async def drop_history(self, may_be_older: bool = False) -> None:
+        """Waits for each member that is serving. Any other drops its own when it is back."""
         revision = (await self._gateway.read({"key": b"\0"})).header.revision
-        await self._gateway.maintain(self._gateway.member, "kv/compaction", {"revision": revision, "physical": True})
+        compaction = {"revision": revision, "physical": True}
+        await self._gateway.maintain(first := self._gateway.member, "kv/compaction", compaction)
+        index, serving = (await self.status(first)).index, await self._serving_ids()
+        for member in serving:  # one at a time, since a member answers nothing meanwhile
+            await self.defragment(member)
+        dropping = self._until_dropped(HistoryDrop(index, frozenset(serving.values())))
+        await first_done(dropping, timeout_s=OLDER_PATIENCE_S if may_be_older else None)
+
+    async def _until_dropped(self, asked: HistoryDrop) -> None:
+        """A later request, from another node, serves for this one too."""
+        deadline, ours = time.monotonic() + DROP_HISTORY_S, msgspec.json.encode(asked)
+        while True:
+            entry = await self.get(HISTORY_KEY)
+            if not entry or (now := msgspec.json.decode(entry.value, type=HistoryDrop)).index < asked.index:
+                await self.swap(HISTORY_KEY, entry.revision if entry else 0, ours)
+                continue
+            if not (behind := [member for member, id in (await self._serving_ids()).items() if id not in now.done]):
+                return
+            if time.monotonic() > deadline:
+                raise LedgerUnavailable(f"{behind[0]} has not cleared its log, which needs release 0.4.0 or later")
+            await asyncio.sleep(DROP_POLL_S)
+
+    async def _serving_ids(self) -> dict[str, int]:
+        """By address. The survey may be a few seconds old, so a member that has stopped since is left out here."""
+        ids = dict[str, int]()
         for member, is_up in (await self.members()).items():
-            if is_up:  # one at a time, since a member answers nothing meanwhile
-                await self._gateway.maintain(member, "maintenance/defragment", {})
+            with suppress(LedgerUnavailable, TimeoutError):
+                if is_up:
+                    ids[member] = (await asyncio.wait_for(self.status(member), SURVEY_LASTS_S)).header.member_id
+        if not ids:
+            raise LedgerUnavailable("etcd: no member is serving")
+        return ids
+
+    async def status(self, member: str) -> MemberStatus:
+        return MEMBER_STATUS.decode(await self._gateway.maintain(member, "maintenance/status", {}))
+
+    async def defragment(self, member: str) -> None:
+        """Writes its database anew, without the pages that have been freed.
+
+        Each member compacts in its own time. A compaction that has nothing to do waits for those before it.
+        """
+        await self._gateway.maintain(member, "kv/compaction", {"revision": 1, "physical": True})
+        await self._gateway.maintain(member, "maintenance/defragment", {})
+
+    async def log_only(self, value: bytes) -> None:
+        """A write that goes into every member's log, and no further: no entry has revision 1."""
+        await self.swap(HISTORY_KEY, 1, value)
 
     async def members(self) -> dict[str, bool]:
         return await self._gateway.serving()
