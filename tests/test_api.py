@@ -8,7 +8,7 @@ import pytest
 
 import shoal
 from tests.support.cluster import json_lines, rig
-from tests.support.scripted import START, bots, chatter
+from tests.support.scripted import START, bots, chatter, sighting
 
 BOTS = bots(1)
 RECORDS = [*chatter(300), *BOTS]
@@ -49,6 +49,7 @@ async def test_a_client_sends_reads_and_gives_the_factors_inside_a_running_loop(
         (group,) = result.groups
         assert group.members == BOTNET
         assert client.query(datetime.fromtimestamp(START, UTC), START + 900, wait_s=120).messages == len(RECORDS)
+        assert client.query(np.float64(START), np.int64(START + 900)).messages == len(RECORDS)
         assert len(client.evidence(group.id).members) == len(BOTNET)
         assert len(client.status().nodes) == 3
         model = client.factors()
@@ -64,3 +65,15 @@ async def test_a_client_sends_reads_and_gives_the_factors_inside_a_running_loop(
         and 0 <= each["ts"] - model.bins[bin_] < model.bin_s
         for each in BOTS
     )
+
+
+def test_an_odd_value_costs_at_most_its_own_record():
+    unused = {"tags": np.array(["a", "b"]), "picture": b"\xff\xd8", "score": np.nan, "half": "\ud83d", (1, 2): {3}}
+    good = [sighting("a", START) | unused, sighting("b", START) | {"ts": np.datetime64(int(START), "s")}]
+    with pytest.warns(UserWarning, match="2 lines rejected\nrecords:1: .*\nrecords:4: .*surrogate"):
+        assert shoal.analyze([None, *good, sighting("c", START) | {"text": "nice \ud83d"}]).messages == 2
+
+
+def test_a_text_given_as_bytes_is_read_as_it_is():
+    as_bytes = [each | {"text": each["text"].encode()} for each in RECORDS]
+    assert shoal.analyze(as_bytes) == shoal.analyze(RECORDS)

@@ -8,10 +8,12 @@ import warnings
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import datetime
+from json import JSONEncoder
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
 
 from shoal.casework.evidence import Evidence
 from shoal.casework.report import Report
@@ -143,22 +145,38 @@ def _as_files(source: Source) -> Iterator[list[str]]:
         source = source.to_dict("records")  # a pandas DataFrame
     items: Iterator[Any] = iter([source] if isinstance(source, str | os.PathLike | Mapping) else source)
     first = list(itertools.islice(items, 1))
-    if not first or not isinstance(first[0], Mapping):
+    if not first or isinstance(first[0], str | os.PathLike):
         yield [os.fspath(path) for path in itertools.chain(first, items)]
         return
-    encode = msgspec.json.Encoder(enc_hook=_plain).encode
     with scratch_folder() as folder:
         with (folder / "records").open("wb") as file:
-            file.writelines(encode(record) + b"\n" for record in itertools.chain(first, items))
+            file.writelines(map(_line, itertools.chain(first, items)))
         yield [str(folder / "records")]
 
 
+def _line(record: object) -> bytes:
+    """One that cannot be written is left for the reader to reject, by its number."""
+    try:
+        return f"{_encode(record)}\n".encode(errors="backslashreplace")  # which escapes a surrogate as JSON does
+    except (TypeError, ValueError, RecursionError):
+        return b"null\n"
+
+
 def _plain(value: Any) -> object:
-    """What JSON has no type for: other mappings, numpy's scalars and pandas' times."""
+    """What JSON has no type for. Bytes are read as those of a file are."""
     if isinstance(value, Mapping):
         return dict(value)
-    return value.item() if hasattr(value, "item") else str(value)
+    if isinstance(value, bytes | bytearray | memoryview):
+        return bytes(value).decode(errors="surrogateescape")
+    if type(value).__name__ in ("NAType", "NaTType"):  # pandas' empty cells
+        return None
+    if isinstance(value, np.datetime64 | np.longdouble):
+        return str(value)
+    return value.tolist() if hasattr(value, "tolist") else msgspec.to_builtins(value, enc_hook=str)
+
+
+_encode = JSONEncoder(skipkeys=True, ensure_ascii=False, default=_plain).encode
 
 
 def _epoch(time: Time) -> float:
-    return epoch_seconds(time if isinstance(time, float) else str(time))
+    return epoch_seconds(float(time) if isinstance(time, float | np.floating) else str(time))

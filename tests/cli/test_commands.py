@@ -66,7 +66,7 @@ def test_send_reports_rejected_lines_by_their_number_in_the_file(tmp_path):
     path.write_text(json_lines(chatter(4000)) + ONE_BAD_LINE)  # several requests long
     with rig(3, clock=START) as cluster:
         where = "--cluster", cluster.directory
-        done = shoal("send", path, *where)
+        done = shoal("send", path, *where, status=1)
         assert done.stdout == "20,002 saved (0 late), 1 rejected\n"
         assert done.stderr.startswith(f"{path}:20003: the line is not a JSON object")
         shoal("send", "-", *where, "--strict", stdin=ONE_BAD_LINE, status=1)

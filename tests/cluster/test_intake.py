@@ -105,7 +105,7 @@ def test_a_body_of_which_nothing_can_be_saved_is_refused(live, body, status):
 
 def test_send_takes_an_array_among_lines_for_one_bad_line(live, tmp_path):
     (path := tmp_path / "chat.jsonl").write_text(json_lines([sighting("a", time.time()), [1, 2, 3]]))
-    assert "chat.jsonl:2: " in shoal("send", path, "--cluster", live.directory).stderr
+    assert "chat.jsonl:2: " in shoal("send", path, "--cluster", live.directory, status=1).stderr
 
 
 def test_lines_refused_for_their_time_fail_send_and_status_names_their_relay(live, tmp_path):

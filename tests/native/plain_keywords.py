@@ -66,7 +66,7 @@ _TOKEN = re.compile(
       (?P<link> (?: (?i:https?|ftp|ircs?):// | (?i:www)\.
                   | (?:[{_LATIN}0-9\-]{{1,63}}+\.){{1,5}} [{_LATIN}]{{2,24}}+ (?= / | \?\w{{1,64}}= ) )
                 # A script without spaces is part of a link where it starts a segment or a value.
-                (?: [^\ <>"{PICTURE}{STOP}{_UNSPACED}]++ | (?<=[/=_\-]) [{_UNSPACED}{MARK}]++ )*+ )
+                (?: [^\ <>"|{PICTURE}{STOP}{_UNSPACED}]++ | (?<=[/=_\-]) [{_UNSPACED}{MARK}]++ )*+ )
     | (?P<spaced> [{_LATIN}] (?P<gap>[\ .,_/+\-{SYMBOL}]) [{_LATIN}] (?:(?P=gap)[{_LATIN}])+ (?![.']?[{_SPACED}]) )
     | (?P<word> \#?[{_SPACED}][{_SPACED}{MARK}]*+
                 (?: (?: (?:[*~`]|__|\|\|){{1,8}}+ | [.'_@$] ) [{_SPACED}][{_SPACED}{MARK}]*+ )*+
@@ -150,8 +150,8 @@ def _overlapping(characters: list[str], length: int) -> Iterator[str]:
 def _link(link: str) -> str:
     """Host, path and the parameters that choose the page. A path keeps its case, as shortened links need."""
     link = _ESCAPE.sub(lambda match: plain if (plain := chr(int(match[1], 16))) in _UNRESERVED else match[0], link)
-    address, _, query = link.partition("#")[0].rstrip(".,;:!?')]}*~`|").partition("?")
+    address, _, query = link.partition("#")[0].rstrip(".,;:!?')]}*~`").partition("?")
     host, _, path = address.split("://", 1)[-1].partition("/")
     page = f"{host.translate(_LOWER).removeprefix('www.')}/{path}".rstrip("/")
-    kept = sorted(pair for pair in query.split("&") if pair.partition("=")[0] in _PAGE_PARAMETERS)
+    kept = sorted(pair for pair in re.split("&(?:amp;)?", query) if pair.partition("=")[0] in _PAGE_PARAMETERS)
     return f"{page}?{'&'.join(kept)}" if kept else page

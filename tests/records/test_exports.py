@@ -1,15 +1,20 @@
 """Files in the shapes that chat exporters, pandas and spreadsheets give them."""
 
 import gzip
+import io
 import json
+import os
 import random
 import tracemalloc
+from unittest import mock
 
 import pytest
 
 from shoal.records.parse import parse
 from shoal.records.pool import pooled
+from shoal.records.readers import files
 from shoal.records.readers.files import BadFile, chunks
+from shoal.records.readers.jsontext import JsonText
 from shoal.records.readers.layout import Layout
 from shoal.records.record import decode
 from shoal.records.workers import Workers
@@ -66,7 +71,7 @@ DOCUMENTS = {
             ],
             "messageCount": 1,
         },
-        ("general", "7", "Ann"),
+        ("8", "7", "Ann"),
     ),
     "Twitch": (
         {
@@ -76,7 +81,7 @@ DOCUMENTS = {
                 {"_id": "1", "created_at": ISO, "commenter": {"_id": "7", "name": "ann"}, "message": {"body": "hi you"}}
             ],
         },
-        ("lamp", "7", "ann"),
+        ("5", "7", "ann"),
     ),
     "YouTube": (
         [
@@ -145,10 +150,10 @@ def test_made_ids_keep_repeats_apart_and_match_between_exports_and_relays(read):
     assert ids("r2,b", "r3,b", "r2,b") == [first[1], first[1], first[2]]
 
 
-@pytest.mark.parametrize("field", ["id", "room", "text"])
-def test_in_a_file_that_has_a_field_a_row_without_it_is_rejected(read, field):
-    rows = [OWN, {name: value for name, value in OWN.items() if name != field}]
-    assert len(read(json_lines(rows), rejected=[f'"{field}" is missing'])) == 1
+def test_a_row_is_given_an_id_or_a_room_whatever_the_others_have_but_never_a_text(read):
+    rows = [{name: value for name, value in OWN.items() if name != field} for field in (None, "id", "room", "text")]
+    messages = read(json_lines(rows), rejected=['"text" is missing'])
+    assert messages == [read(json_lines([each]))[0] for each in rows[:3]]
 
 
 @pytest.mark.parametrize("write", [json_lines, json.dumps])
@@ -277,3 +282,126 @@ def test_chat_with_no_words_is_counted_and_has_no_group(text):
     rows = [f"{TS + rng.uniform(0, 899):.2f},u{rng.randrange(300)},r{n % 8},{text}\n" for n in range(3000)]
     result = shoal_json("analyze", "-", "--central", stdin="ts,user,room,text\n" + "".join(rows))
     assert (result["messages"], result["groups"]) == (3000, [])
+
+
+def row(number, **more):
+    return {"ts": TS + number, "user": f"u{number}", "text": f"line {number}"} | more
+
+
+def test_a_greeting_that_arrives_alone_does_not_swallow_a_pipe():
+    for greeting, inside in (({"rooms": [{"name": "#a"}]}, 0), ({"event": "ready", "messages": [row(9)]}, 1)):
+        arrivals = iter([json_lines([greeting]), json_lines([row(0)]), "oops\n" + json_lines([row(1)])])
+        reading, writing = os.pipe()
+
+        def arrived(stream, most, arrivals=arrivals):
+            return next(arrivals, "").encode()
+
+        os.write(writing, b"{}")
+        with mock.patch.object(files, "_arrived", arrived):
+            read = list(chunks(f"/dev/fd/{reading}", 1 << 20, on_note=lambda _: None))
+        for end in (reading, writing):
+            os.close(end)
+        assert sum(len(parse(each.body).records) for each in read) == 2 + inside
+        assert [each.file_line(bad.line) for each in read for bad in parse(each.body).rejected] == [3]
+
+
+def test_a_pipe_may_start_with_many_other_lines():
+    chatter = "starting up, please wait for a moment\n" * 5000  # more than a pipe holds
+    assert shoal_json("analyze", "-", "--central", stdin=chatter + json_lines([OWN]))["messages"] == 1
+
+
+def test_replies_inside_their_thread_count_once_and_quotations_are_named(read, notes):
+    quoted = {"ts": TS, "author_id": "u7", "text": "quoted"}
+    thread = row(0, channel="C1", replies=[row(0), row(1, replies=[row(2)])], attachments=[quoted])
+    messages = set(read(json.dumps({"messages": [thread, row(1, channel="C1")]})))
+    assert sorted((each.room, each.text) for each in messages) == [("C1", f"line {n}") for n in range(3)]
+    assert 'left out 1 item of "attachments"' in notes[-1]
+
+
+def test_pages_of_messages_are_read_wherever_they_are(read):
+    pages = [{"messages": []}, {"messages": [row(0), row(1)]}, row(2), {"messages": [row(3)]}]
+    assert len(read(json_lines(pages))) == len(read(json.dumps(pages))) == 4
+
+
+def test_a_document_may_open_on_its_first_line(read):
+    lines = ",\n".join(json.dumps(row(number)) for number in range(3))
+    assert [each.room for each in read(f'{{"name": "a",\n"messages": [\n{lines}\n]}}\n')] == ["a"] * 3
+
+
+@pytest.mark.parametrize("size", [1, 7])
+def test_a_document_is_read_the_same_in_pieces_of_any_size(size):
+    expected = [1.5e10, -12345, True, None, "é😀\n", {"a": [{}]}]
+    source = io.BytesIO(" ".join([*map(json.dumps, expected), '"é😀"']).encode())
+    text, values = JsonText(b"", lambda _: source.read(size)), []
+    while text.peek():
+        values.append(text.peek_value())
+        text.pass_value()
+    assert values == [*expected, "é😀"]
+
+
+def test_a_room_is_known_by_its_id_where_the_export_gives_one(read, notes):
+    def room(**beside):
+        return read(json.dumps({"messages": [row(0)], **beside}))[0].room
+
+    assert room(channel={"id": "8", "name": "general"}) == room(channel={"name": "lobby", "id": 8}) == "8"
+    assert "8 is general" in notes[0]
+    assert [room(name="general", id=9), room(name="general", channel_id="C1"), room(id=9)] == ["9", "C1", ""]
+    assert read("ts,user,text,channel_name,channel_id\n5,u,x,general,8\n")[0].room == "8"
+
+
+def test_joined_columns_lose_no_part_and_gain_none(read):
+    names = {"text": "text+urls"}
+    rows = [row(0, text="see:", urls="a.example/x"), row(1, urls=None), row(2, urls=["a.example/x", "b.example/y"])]
+    texts = ["see: a.example/x", "line 1", "line 2 a.example/x b.example/y"]
+    assert [each.text for each in read(json_lines(rows), names=names)] == texts
+    assert read("ts,user,text,urls\n5,u,see:,a.example/x\n", names=names)[0].text == texts[0]
+
+
+@pytest.mark.parametrize(
+    "date", ["2026-01-15 00:00:00", "1/15/2026 12:00:00 AM", "2026-01-15T00:00:00.000Z", "2026-01-15 10:00"]
+)
+def test_a_date_at_midnight_does_not_hide_the_time_beside_it(read, date):
+    assert read(f"date,time,user,text\n{date},10:00,u,x\n")[0].ts == TS
+
+
+def test_what_an_exporter_could_not_decrypt_is_nobodys_text(read, notes):
+    event = {"type": "m.room.message", "sender": "@a:x", "origin_server_ts": TS * 1000}
+    contents = [{"msgtype": "m.bad.encrypted", "body": "** Unable to decrypt **"}, {"msgtype": "m.text", "body": "hi"}]
+    assert [each.text for each in read(json.dumps([event | {"content": each} for each in contents]))] == ["hi"]
+    assert "1 item that the exporter could not decrypt" in notes[-1]
+
+
+def test_dates_with_dots_or_a_short_year_follow_the_day_order_or_are_rejected(read):
+    def days(date, **more):
+        return [(each.ts - TS) / 86400 + 15 for each in read(f"ts,user,text\n{date} 10:00,u,x\n", **more)]
+
+    assert days("01.12.2026", day_order="mdy") == days("12.01.2026") == days("12-01-26", day_order="dmy") == [12]
+    assert days("26-01-15", rejected=["may start with the year"]) == days("01.13.2026", rejected=["mdy"]) == []
+
+
+def test_two_stray_quotes_cost_one_row(read):
+    lines = [f"{TS + n}\tu\t{text}" for n, text in enumerate(['"as she said', "one", "two", 'it is 27"'])]
+    assert [each.text for each in read("\n".join(["ts\tuser\ttext", *lines]), rejected=["quote"])] == [
+        "one",
+        "two",
+        'it is 27"',
+    ]
+    assert [each.text for each in read(f'ts,user,text\n{TS},u,"count:\n1, 2, 3"\n')] == ["count:\n1, 2, 3"]
+
+
+def test_each_of_two_joined_files_is_read_by_its_own_header(read):
+    joined = f"ts,user,room,text\n{TS},ann,#a,hi\n\ufeffroom;user;ts;text\n#a;ann;{TS};hi\n"
+    joined += f"ts,room,user,text\n{TS},#a,ann,hi\n"
+    assert said(read(joined)) == [(TS, "#a", "ann", "", "hi")] * 3
+    with pytest.raises(BadFile, match=r"no further than line 3, .* no column named user"):
+        read("ts,user,text\n5,ann,hi\nts,text,who\n5,hi,ann\n")
+
+
+def test_a_column_may_be_there_both_flattened_and_plain(read):
+    content = "ts,author_id,author.id,text\n5,7,8,hi\n"
+    assert [read(content, names={"user": name})[0].user for name in ("author_id", "author.id")] == ["7", "8"]
+
+
+@pytest.mark.xfail(strict=True, reason="a name is folded before it is saved, and its spelling is not kept")
+def test_an_id_keeps_its_case(read):
+    assert len({each.user for each in read(json_lines([row(0, user="UCab"), row(1, user="UCAB")]))}) == 2

@@ -46,7 +46,7 @@ def talk(room, seconds):
     ("path", "room"),
     [
         ("slack/general/2026-01-15.json", "general"),
-        ("Guild - Text - general [123456789012345678] [part 2].csv.gz", "general"),
+        ("Guild - Text - general [123456789012345678] [part 2].csv.gz", "123456789012345678"),
         ("messages/c123456789012345678/messages.csv", "c123456789012345678"),
         ("logs/#docks_20260115.csv", "#docks"),
         ("logs/#docks/2026-01-15.csv", "#docks"),
@@ -157,3 +157,49 @@ def test_spaces_around_a_name_count_in_no_format(tmp_path):
 def test_what_is_nearly_json_is_told_why_not(tmp_path, before, after, cause):
     with pytest.raises(BadFile, match=cause):
         read(write(tmp_path, {"a.json": before + json.dumps({"ts": TS, "user": "a", "text": "b"}) + after}))
+
+
+@pytest.mark.parametrize("where", [["--central"], []])
+def test_a_cut_file_keeps_no_other_from_being_read(tmp_path, where):
+    write(tmp_path, {"a.json": '[{"ts": 1, ', "b.csv": table(talk("b", range(9)))})
+    done = shoal("analyze", tmp_path, "--json", *where, status=1)
+    assert json.loads(done.stdout)["messages"] == 9
+    assert done.stderr.count("a.json is not valid JSON") == 1
+
+
+def test_a_cut_file_is_raised_after_the_others(tmp_path):
+    paths, lines = write(tmp_path, {"a.json": '[{"ts": 1, ', "b.csv": table(talk("b", range(9)))}), []
+    with pytest.raises(BadFile, match=r"a\.json"):
+        lines.extend(line for chunk in Inputs(paths, 1 << 16) for line in chunk.lines)
+    assert len(lines) == 9
+
+
+def test_uploads_that_are_no_chat_are_passed_over_and_broken_chat_is_not(tmp_path):
+    uploads = {
+        "u/a.json": '// ours\n{\n "theme": 1\n}',
+        "u/b.json": '{\n "a": 1,\n}',
+        "u/c.jsonl": "x\n",
+        "u/d.json": "<html>",
+    }
+    write(tmp_path, {"chat.csv": table(talk("b", range(9))), **uploads})
+    messages, notes = read([tmp_path])
+    assert len(messages) == 9 and "and 3 other files" in notes[0]
+    write(tmp_path, {"u/e.json": '// ours\n[{"ts": 1, "user": "a", "text": "b"}]'})
+    with pytest.raises(BadFile, match="a comment"):
+        read([tmp_path])
+
+
+def test_linked_folders_are_read_once_and_a_broken_link_is_named(tmp_path):
+    write(tmp_path, {"export/#a/x.csv": table(talk("a", range(3))), "disk/x.csv": table(talk("b", range(3)))})
+    for name, target in {"#b": "../disk", "#c": "#a", "#d": "../disk", "up": ".."}.items():
+        (tmp_path / "export" / name).symlink_to(target)
+    assert sorted(each.room for each in read([tmp_path / "export"])[0]) == ["#a"] * 3 + ["#b"] * 3
+    (tmp_path / "export" / "#e").symlink_to("../unmounted")
+    with pytest.raises(BadFile, match=r"cannot read .*#e"):
+        read([tmp_path / "export"])
+
+
+@pytest.mark.xfail(strict=True, reason="two rooms that hold only the same flood look like one room exported twice")
+def test_a_flood_that_fills_two_rooms_counts_in_each(tmp_path):
+    spam = table([(50, f"bot{n}", "free coins") for n in range(5)])
+    assert len(read(write(tmp_path, {"docks.csv": spam, "inn.csv": spam}))[0]) == 10

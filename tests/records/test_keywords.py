@@ -68,6 +68,10 @@ def test_a_link_is_one_keyword_whatever_its_tail(link):
     assert keywords(f"see {link} now") == ["see", "example.com/Win-big", "now"]
 
 
+def test_a_link_as_slack_writes_it_has_its_parameters_and_not_its_label():
+    assert keywords("<https://tube.tv/watch?si=x&amp;v=A1|open it>") == ["tube.tv/watch?v=A1", "open", "it"]
+
+
 def test_links_to_different_pages_differ():
     assert keywords("https://tube.tv/watch?si=x&v=A1 tube.tv/watch?v=B2&t=9") == [
         "tube.tv/watch?v=A1",

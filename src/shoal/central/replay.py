@@ -16,7 +16,7 @@ from shoal.client.sender import CHUNK_BYTES, send_chunks
 from shoal.deploy.local import cluster as local
 from shoal.deploy.local.replay import drive, is_one_refresh, whole_result
 from shoal.deploy.settings import DEFAULT_NODES
-from shoal.records.readers.files import Inputs
+from shoal.records.readers.files import Inputs, OnUnread
 from shoal.records.readers.layout import Layout
 from shoal.records.readers.remarks import OnNote
 from shoal.records.workers import usable_cores
@@ -27,10 +27,12 @@ from shoal.windows.settings import LEAST_LANES
 SIGHTINGS_WORTH_A_NODE = 100_000
 
 
-def replayed_result(paths: Sequence[str], layout: Layout, nodes: int | None) -> tuple[Result, int]:
+def replayed_result(
+    paths: Sequence[str], layout: Layout, nodes: int | None, on_unread: OnUnread | None = None
+) -> tuple[Result, int]:
     """The result, and how many lines were rejected."""
     with contextlib.ExitStack() as stack:
-        return _on_cluster([stack.enter_context(_rereadable(path)) for path in paths], layout, nodes)
+        return _on_cluster([stack.enter_context(_rereadable(path)) for path in paths], layout, nodes, on_unread)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,19 +44,24 @@ class _Input:
     copy: IO[bytes] | None = None
 
 
-def _chunks(inputs: Sequence[_Input], layout: Layout, on_note: OnNote) -> Inputs:
+def _chunks(inputs: Sequence[_Input], layout: Layout, on_note: OnNote, on_unread: OnUnread | None) -> Inputs:
     for each in inputs:
         if each.copy:
             os.lseek(each.copy.fileno(), 0, os.SEEK_SET)  # outside Linux, opening /dev/fd shares this position
     return Inputs(
-        [each.path for each in inputs], CHUNK_BYTES, layout, on_note, {each.path: each.name for each in inputs}
+        [each.path for each in inputs],
+        CHUNK_BYTES,
+        layout,
+        on_note,
+        {each.path: each.name for each in inputs},
+        on_unread,
     )
 
 
 @contextlib.contextmanager
 def _rereadable(path: str) -> Iterator[_Input]:
     """The cluster's settings depend on the records' times, so a pipe is copied to a file and read twice."""
-    if path != "-" and (os.path.isfile(path) or not os.path.exists(path)):
+    if path != "-" and (os.path.isfile(path) or os.path.isdir(path) or not os.path.exists(path)):
         yield _Input(path, path)
         return
     name = "standard input" if path == "-" else path
@@ -71,9 +78,11 @@ def fitting_nodes(sightings: int, cores: int) -> int:
     return max(useful, DEFAULT_NODES)
 
 
-def _on_cluster(inputs: Sequence[_Input], layout: Layout, nodes: int | None) -> tuple[Result, int]:
+def _on_cluster(
+    inputs: Sequence[_Input], layout: Layout, nodes: int | None, on_unread: OnUnread | None
+) -> tuple[Result, int]:
     with progress("finding the files' first and last times"):
-        counts = survey(_chunks(inputs, layout, lambda _: None))
+        counts = survey(_chunks(inputs, layout, lambda _: None, on_unread and (lambda _: None)))
     settings, start, end = plan_for(counts)
     nodes = nodes or fitting_nodes(counts.total(), usable_cores())
     settings = msgspec.structs.replace(settings, lanes=max(settings.lanes, nodes))
@@ -82,7 +91,7 @@ def _on_cluster(inputs: Sequence[_Input], layout: Layout, nodes: int | None) -> 
         settings = msgspec.structs.replace(settings, every_s=2 * end)
 
     async def replay(cluster: Cluster) -> tuple[Result, int]:
-        sent = await send_chunks(cluster, _chunks(inputs, layout, note))
+        sent = await send_chunks(cluster, _chunks(inputs, layout, note, on_unread))
         return await whole_result(cluster, settings, start, end), sent.rejected
 
     with local.temporary(nodes, **msgspec.structs.asdict(settings)) as running:

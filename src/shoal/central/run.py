@@ -13,6 +13,7 @@ from shoal.collectives.team import Team
 from shoal.identity.nearby import Nearby
 from shoal.records.pool import Lane, OnProgress, OnRejected, pooled
 from shoal.records.question import Question
+from shoal.records.readers.files import OnUnread
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.record import Alias, Heard, Stamp, stable_hashes
 from shoal.records.table import Table
@@ -31,12 +32,15 @@ def central_result(
     on_progress: OnProgress = lambda _: None,
     layout: Layout = OWN_LAYOUT,
     processes: int = MOST_WORKERS,
+    on_unread: OnUnread | None = None,
 ) -> Result:
     """Reads each file once. `on_rejected` gets (file, line, reason), and `on_progress` each further count of bytes."""
     with scratch_folder() as folder, Workers(folder, processes, frugal=False) as workers:
         # As many for each seat, and enough that one lane's copies fit in memory.
         lanes = -(-USUAL.lanes // workers.count) * workers.count
-        pool = pooled(workers, paths, lanes, USUAL.window_s, USUAL.horizon_s, on_rejected, on_progress, layout)
+        pool = pooled(
+            workers, paths, lanes, USUAL.window_s, USUAL.horizon_s, on_rejected, on_progress, layout, on_unread
+        )
         settings, start, end = plan_for(sum((Counter(lane.periods) for lane in pool.lanes), Counter[int]()))
         heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
         work = partial(_examine, Question(start, end), settings, list(heard), pool.stamps)

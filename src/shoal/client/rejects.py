@@ -1,8 +1,9 @@
-"""Tells the user which lines were rejected, and why."""
+"""Tells the user which lines were rejected and which files were not read, and why."""
 
 import sys
 
-from shoal.runtime.terminal import note
+from shoal.records.readers.chunk import BadFile
+from shoal.runtime.terminal import counted, note
 
 MOST_ON_A_TERMINAL = 20
 
@@ -19,3 +20,19 @@ class Rejects:
             note(f"{source}:{line}: {reason}")
         elif self.count == MOST_ON_A_TERMINAL + 1:
             note("more lines are rejected; add 2>FILE to list them all")
+
+
+class UnreadFiles:
+    def __init__(self) -> None:
+        self.count = 0
+
+    def report(self, error: BadFile) -> None:
+        self.count += 1
+        note(str(error))
+
+    def sum_up(self, files: int) -> None:
+        if self.count:
+            others = (
+                f"; the {counted(files - self.count, 'other file')} had no such fault" if files > self.count else ""
+            )
+            note(f"{counted(self.count, 'file')} could not be read to the end{others}")

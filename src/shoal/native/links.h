@@ -86,7 +86,7 @@ static inline Point *write_points(Point *out, Points text) {
 static Point *write_link(Point *out, Points link, Points *pairs) {
     link = unescaped(link);
     cut_at(&link, '#');
-    while (link.end > link.at && is_among(link.end[-1], ".,;:!?')]}*~`|")) link.end--;
+    while (link.end > link.at && is_among(link.end[-1], ".,;:!?')]}*~`")) link.end--;
     Points query = cut_at(&link, '?'), host = link;
     while (host.at < host.end && !starts_with(host, "://")) host.at++;
     host.at = host.at < host.end ? host.at + strlen("://") : link.at;
@@ -102,6 +102,7 @@ static Point *write_link(Point *out, Points link, Points *pairs) {
     size_t kept = 0;
     for (Points pair = query; pair.at < pair.end; pair = query) {
         query = cut_at(&pair, '&');
+        if (starts_with(query, "amp;")) query.at += strlen("amp;"); /* as Slack and HTML write an ampersand */
         if (chooses_page(pair)) pairs[kept++] = pair;
     }
     qsort(pairs, kept, sizeof *pairs, compare_points);

@@ -41,7 +41,7 @@ static void add_kinds(const char *kinds, uint16_t sets) {
 static void fill_sets(void) {
     for (int kind = 0; kind < 256; kind++)
         sets_of[kind] = (kind ? IN_LINK : 0) | (kind >= 0x80 || character(kind)->spelling_size != ITSELF ? RESPELT : 0);
-    for (const char *kind = (char[]){' ', '<', '>', '"', PICTURE, STOP, IDEOGRAPH, KATAKANA, SYLLABLE, END}; *kind; kind++)
+    for (const char *kind = (char[]){' ', '<', '>', '"', '|', PICTURE, STOP, IDEOGRAPH, KATAKANA, SYLLABLE, END}; *kind; kind++)
         sets_of[(uint8_t)*kind] &= ~IN_LINK;
     add_kinds("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ", LATIN | SPACED | LABEL | PARAMETER);
     add_kinds("0123456789", DIGIT | HEX | SPACED | LABEL | PARAMETER | COLOUR);

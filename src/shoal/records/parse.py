@@ -19,6 +19,7 @@ LONGEST_TEXT = 1 << 17
 LONGEST_NAME = 1024  # also of an id, a room, a relay and a nick
 
 LINE_TOO_LONG = f"the line is longer than {LONGEST_LINE_BYTES:,} bytes"
+HALF_A_PAIR = r"a string holds half of a surrogate pair (\ud800 to \udfff), which is not a character"
 NOT_UTF8 = "the line is not valid UTF-8; save or send it as UTF-8"
 
 # As in native/row.h. A record is `size` bytes of the blob from `start`, and `relay` is a place in `relay_names`.
@@ -132,7 +133,7 @@ def _malformed(line: bytes) -> str:
     else:
         return "the line is not valid JSON"
     if "surrogate" in detail or ("truncated" in detail and line.rstrip().endswith(b'"}') and _SURROGATE.search(line)):
-        return r"a string holds half of a surrogate pair (\ud800 to \udfff), which is not a character"
+        return HALF_A_PAIR
     if "trailing characters" in detail:
         return "the line goes on after its record; end each record with a line feed and nothing else"
     return f"the line is not valid JSON: {detail.removeprefix('JSON is malformed: ').lower()}"

@@ -18,7 +18,7 @@ from shoal.native import blobs
 from shoal.native.copies import distinct
 from shoal.records.parse import parse
 from shoal.records.periods import by_period
-from shoal.records.readers.files import Chunk, Inputs, converted
+from shoal.records.readers.files import Chunk, Inputs, OnUnread
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.receipt import RejectedLine
@@ -67,13 +67,15 @@ def pooled(
     on_rejected: OnRejected,
     on_progress: OnProgress,
     layout: Layout = OWN_LAYOUT,
+    on_unread: OnUnread | None = None,
 ) -> Pooled:
     """Reads each file once. A relay is heard at the start of each `window_s` in which it sighted something."""
     pool = Pooled()
     piles = [workers.folder / f"{lane}.records" for lane in range(lanes)]
     with ExitStack() as stack:
         files = [stack.enter_context(pile.open("wb")) for pile in piles]
-        for dealt in _every_chunk_dealt(workers, paths, layout, partial(_deal, lanes, window_s)):
+        inputs = Inputs(paths, CHUNK_BYTES, layout, on_unread=on_unread)
+        for dealt in _every_chunk_dealt(workers, inputs, partial(_deal, lanes, window_s)):
             for file, hand in zip(files, dealt.hands, strict=True):
                 if hand:
                     file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
@@ -102,13 +104,11 @@ class _Dealt:
 
 
 def _every_chunk_dealt(
-    workers: Workers, paths: Sequence[str], layout: Layout, deal: Callable[[tuple[int, Chunk]], _Dealt]
+    workers: Workers, inputs: Inputs, deal: Callable[[tuple[int, Chunk]], _Dealt]
 ) -> Iterator[_Dealt]:
     """Parsing is left to the workers, so a rare line that needs converting comes back from one."""
-    inputs = Inputs(paths, CHUNK_BYTES, layout)
     by_source, numbers = {each.source: each for _, each in inputs.converters}, itertools.count()
-    every_chunk = (chunk for pair in inputs.converters for chunk in converted(*pair, samples=True))
-    for dealt in workers.map(deal, enumerate(every_chunk), lambda each: len(each[1].body)):
+    for dealt in workers.map(deal, enumerate(inputs.own_chunks(samples=True)), lambda each: len(each[1].body)):
         yield dealt
         if dealt.unconverted:
             again = JsonLines(by_source[dealt.source]).converted(dealt.unconverted)

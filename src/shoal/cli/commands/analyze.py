@@ -6,8 +6,9 @@ from collections.abc import Sequence
 import msgspec
 
 from shoal.cli import files, options, render
-from shoal.client.rejects import Rejects
+from shoal.client.rejects import Rejects, UnreadFiles
 from shoal.deploy.settings import DEFAULT_NODES
+from shoal.records.readers.files import OnUnread
 from shoal.records.readers.folders import files_in
 from shoal.records.readers.layout import Layout
 from shoal.refresh.result import Result
@@ -34,23 +35,26 @@ def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
     layout = files.layout(arguments)
     paths = files_in(arguments.files, layout)
+    unread = UnreadFiles()
+    on_unread = unread.report if len(paths) > 1 else None
     if arguments.central:
-        result, rejected = _centrally(paths, layout)
+        result, rejected = _centrally(paths, layout, on_unread)
     else:
         from shoal.central.replay import replayed_result  # as below, but for HTTP and certificates
 
-        result, rejected = replayed_result(paths, layout, arguments.nodes)
+        result, rejected = replayed_result(paths, layout, arguments.nodes, on_unread)
+    unread.sum_up(len(paths))
     if rejected:
         note(f"{counted(rejected, 'line')} rejected")
     if not result.messages:
         note("the input holds no messages")
     render.print_result(msgspec.json.encode(result), arguments)
-    return int(rejected > 0 and result.messages == 0)
+    return int(unread.count > 0 or (rejected > 0 and result.messages == 0))
 
 
-def _centrally(paths: Sequence[str], layout: Layout) -> tuple[Result, int]:
+def _centrally(paths: Sequence[str], layout: Layout, on_unread: OnUnread | None) -> tuple[Result, int]:
     from shoal.central.run import central_result  # slow to load, and a cluster's client has no use for it
 
     rejects = Rejects()
     with progress("reading and analysing", unit="B") as bar:
-        return central_result(paths, rejects.report, bar.update, layout), rejects.count
+        return central_result(paths, rejects.report, bar.update, layout, on_unread=on_unread), rejects.count

@@ -12,6 +12,7 @@ from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster
 from shoal.client.feeds.delivery import run_feed, usual_spool
 from shoal.client.feeds.follow import follow
+from shoal.client.rejects import UnreadFiles
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.records.readers.files import Inputs
 from shoal.records.readers.folders import files_in
@@ -34,14 +35,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="S",
         help="give up when a batch cannot be saved for this long (default: keep trying)",
     )
-    parser.add_argument("--strict", action="store_true", help="exit with 1 if any line is rejected")
+    parser.add_argument("--strict", action="store_true", help="with --follow too, exit with 1 if any line was rejected")
     options.add_json(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    sent = asyncio.run(_follow(arguments) if arguments.follow else _send(arguments))
+    unread = UnreadFiles()
+    sent = asyncio.run(_follow(arguments) if arguments.follow else _send(arguments, unread))
     print_sent(sent, arguments)
-    return int(sent.untimely + sent.over_quota > 0 or (sent.rejected > 0 and (arguments.strict or sent.saved == 0)))
+    if arguments.follow and not arguments.strict:  # it was asked to stop, and has kept what was rejected
+        return int(sent.untimely + sent.over_quota > 0 or (sent.rejected > 0 and sent.saved == 0))
+    return int(unread.count + sent.rejected > 0)
 
 
 def print_sent(sent: Sent, arguments: argparse.Namespace) -> None:
@@ -51,15 +55,18 @@ def print_sent(sent: Sent, arguments: argparse.Namespace) -> None:
         print(f"{sent.saved:,} saved ({sent.late:,} late), {sent.rejected:,} rejected")
 
 
-async def _send(arguments: argparse.Namespace) -> Sent:
+async def _send(arguments: argparse.Namespace, unread: UnreadFiles) -> Sent:
     layout = files.layout(arguments)
     paths = files_in(arguments.files, layout)
-    for path in paths:
+    for path in arguments.files:
         if path != "-" and not os.access(path, os.R_OK):
             raise CommandError(f"{path} is not a file that can be read; nothing was sent")
     async with Cluster.open(arguments.cluster) as cluster:
         await cluster.save(b"", timeout_s=min(arguments.timeout, FIRST_CONTACT_S))
-        return await send_chunks(cluster, Inputs(paths, CHUNK_BYTES, layout), arguments.timeout)
+        inputs = Inputs(paths, CHUNK_BYTES, layout, on_unread=unread.report if len(paths) > 1 else None)
+        sent = await send_chunks(cluster, inputs, arguments.timeout)
+    unread.sum_up(len(paths))
+    return sent
 
 
 async def _follow(arguments: argparse.Namespace) -> Sent:

@@ -19,6 +19,7 @@ _CLOCK = re.compile(
     r"\s*(?:Z|UTC|GMT)?\s*(?:(?P<sign>[+-])(?P<hours>[0-9]{1,2}):?(?P<minutes>[0-9]{2})?\b)?"
 )
 _FILLER = re.compile(r"\b(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*|AT|OF|UTC)\b|(?<=[0-9])(?:ST|ND|RD|TH)\b")
+_SHORT_DASHED = re.compile(r"(?<![0-9])[0-9]{2}-[0-9]{2}-[0-9]{2}(?![0-9])")
 _YEARS = ("%Y", "%y")
 _PLAIN_FORMS = (
     "%Y %m %d",
@@ -33,7 +34,7 @@ def name_cell(column: str, cell: str) -> str:
     return cell.partition(".")[0] if _WHOLE.fullmatch(cell) else cell
 
 
-def time_cell(cell: str) -> str | dict[DayOrder, str]:
+def time_cell(cell: str, day_order: DayOrder | None = None) -> str | dict[DayOrder, str]:
     """A number or ISO 8601. A date such as 01/02/2026 gives one for each day order in which it can be read.
 
     Any other cell is left for the parser to reject.
@@ -51,7 +52,10 @@ def time_cell(cell: str) -> str | dict[DayOrder, str]:
         return f"{grouped[1].replace(grouped[2], '')}.{grouped[3] or 0}"
     if len(cell) > 80 or not (clock := _CLOCK.search(text := cell.upper())):
         return cell
-    dates = _iso_dates(f"{text[: clock.start()]} {text[clock.end() :]}")
+    try:
+        dates = _iso_dates(f"{text[: clock.start()]} {text[clock.end() :]}", day_order is not None)
+    except ValueError as error:
+        raise ValueError(f'"ts" {cell:.40} {error}') from None
     hour = int(clock["hour"])
     if clock["half"] and hour <= 12:
         hour = hour % 12 + 12 * (clock["half"] == "P")
@@ -66,12 +70,21 @@ def _refuse_rounded(column: str, cell: str) -> None:
 
 
 @functools.lru_cache(maxsize=4096)
-def _iso_dates(text: str) -> str | dict[DayOrder, str]:
+def _iso_dates(text: str, is_order_given: bool) -> str | dict[DayOrder, str]:
     words = " ".join(re.findall(r"[0-9]+|[^\W\d_]+", _FILLER.sub(" ", text))).replace("SEPT ", "SEP ")
     if date := _read(words, *_PLAIN_FORMS):
         return date
     dates = {order: _read(words, *(f"{form} {year}" for year in _YEARS)) for order, form in _ORDERED_FORMS.items()}
-    if dates["dmy"] and ("." in text or dates["dmy"] == dates["mdy"]):  # where dots are used, the day comes first
+    if not is_order_given:
+        if (
+            _SHORT_DASHED.search(text)
+            and (year_first := _read(words, "%y %m %d"))
+            and {*dates.values()} - {None, year_first}
+        ):
+            raise ValueError("may start with the year or end with it; write the year in full, or give --day-order")
+        if "." in text and not dates["dmy"] and dates["mdy"]:
+            raise ValueError("has dots, where the day usually comes first; give --day-order mdy")
+    if dates["dmy"] and (dates["dmy"] == dates["mdy"] or ("." in text and not is_order_given)):
         return dates["dmy"]
     return {order: date for order, date in dates.items() if date}
 

@@ -14,6 +14,10 @@ class NoMessages(BadFile):
     """A sound file whose rows lack the fields of a message."""
 
 
+class Unreadable(BadFile):
+    """A file that is cut short, packed or closed, so that there is no telling what it holds."""
+
+
 @dataclass(frozen=True)
 class Chunk:
     """Whole JSON Lines, perhaps none, and the lines of the file near them that could not become one.

@@ -1,5 +1,6 @@
 """Speaks once for a whole file that has no readable line, or no text, in place of once for each line."""
 
+import time
 from collections.abc import Iterator
 
 from shoal.records.parse import parse
@@ -10,12 +11,14 @@ from shoal.records.receipt import RejectedLine
 from shoal.records.record import Message, decode
 
 NAMED_SINGLY = 3  # so few bad lines are reported as in any other file
-HOPELESS_FILE, HOPELESS_PIPE = 100_000, 100  # bad lines before the first good one; a pipe may never end
+HOPELESS = 100_000  # bad lines before the first good one; a pipe may never end
+SUSPECT, SUSPECT_S = 100, 2.0  # so many of them, from a pipe that has gone on for this long, earn a warning
 
 
-def diagnosed(source: str, chunks: Iterator[Chunk], hopeless: int, remarks: Remarks) -> Iterator[Chunk]:
+def diagnosed(source: str, chunks: Iterator[Chunk], is_pipe: bool, remarks: Remarks) -> Iterator[Chunk]:
     """The same chunks. From the first message with a text on, they cost nothing."""
     bad, held, readable, blank = list[RejectedLine](), list[Chunk](), False, False
+    warn_at = time.monotonic() + SUSPECT_S if is_pipe else None
     for chunk in chunks:
         if _has_text(parse(sample(chunk.body)).records) or _has_text((parsed := parse(chunk.body)).records):
             yield from (*held, chunk)
@@ -33,11 +36,16 @@ def diagnosed(source: str, chunks: Iterator[Chunk], hopeless: int, remarks: Rema
         if readable or len(bad) <= NAMED_SINGLY:
             yield from held
             held.clear()
-        elif len(bad) >= hopeless:
+        elif len(bad) >= HOPELESS:
             break
+        elif warn_at and len(bad) >= SUSPECT and time.monotonic() > warn_at:
+            warn_at = None
+            remarks.on_note(
+                f"warning: {source} has had no line that can be read so far. Line {bad[0].line}: {bad[0].reason}"
+            )
     if held:
         first = min(bad, key=lambda each: each.line)
-        if all("not a JSON object; write" in each.reason or "UTF-8" in each.reason for each in bad[:HOPELESS_PIPE]):
+        if all("not a JSON object; write" in each.reason or "UTF-8" in each.reason for each in bad[:SUSPECT]):
             raise BadFile(f"{source} is not JSON Lines, JSON, or CSV with a header row, in UTF-8")
         raise (NoMessages if all(map(is_no_message, bad)) else BadFile)(
             f"{source} has no line that can be read, of {len(bad):,} tried. Line {first.line}: {first.reason}"

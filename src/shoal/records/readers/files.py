@@ -12,21 +12,25 @@ import numpy as np
 
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
 from shoal.records.readers import documents, spreadsheet
-from shoal.records.readers.chunk import BadFile, Chunk
-from shoal.records.readers.diagnosis import HOPELESS_FILE, HOPELESS_PIPE, diagnosed
+from shoal.records.readers.chunk import BadFile, Chunk, Unreadable
+from shoal.records.readers.diagnosis import diagnosed
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
+from shoal.records.readers.objects import ObjectReader
 from shoal.records.readers.overlaps import FileOverlaps
 from shoal.records.readers.remarks import OnNote, Remarks
 from shoal.records.readers.rows import Converter
 from shoal.records.receipt import RejectedLine
 from shoal.runtime.terminal import counted, note
 
-__all__ = ["GZIP_MARK", "BadFile", "Chunk", "Inputs", "chunks", "converted"]
+__all__ = ["GZIP_MARK", "BadFile", "Chunk", "Inputs", "OnUnread", "chunks"]
+
+OnUnread = Callable[[BadFile], object]
 
 GZIP_MARK = b"\x1f\x8b"
 _GZIP_FORMAT = 16 + zlib.MAX_WBITS
 _LEAST_READ = 4096
+_TEXT_MARKS = (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE, b"<")
 _OTHER_FORMATS = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "is UTF-16; save it as UTF-8",
     (b"PK\x03\x04", b"\xd0\xcf\x11\xe0"): "is a workbook or a zip archive; save it as CSV UTF-8, or unpack it",
@@ -39,7 +43,8 @@ _OTHER_FORMATS = {
 class Inputs:
     """Files that are read together. A chunk is at most `size_bytes`, but for a longer single line.
 
-    `names` says what to call a file that the user knows by another name than its path.
+    `names` says what to call a file that the user knows by another name than its path. A file that cannot be read
+    to its end keeps no other from being read. It is given to `on_unread`, or else raised after them.
     """
 
     def __init__(
@@ -49,9 +54,11 @@ class Inputs:
         layout: Layout = OWN_LAYOUT,
         on_note: OnNote = note,
         names: Mapping[str, str] | None = None,
+        on_unread: OnUnread | None = None,
     ) -> None:
         names = {"-": "standard input", **(names or {})}
         self._remarks, self._size_bytes = Remarks(on_note), size_bytes
+        self._on_unread, self._unread = on_unread, list[BadFile]()
         self._overlaps = FileOverlaps() if len(set(paths)) > 1 else None
         self.converters = list[tuple[str, Converter]]()
         unread = set(paths)
@@ -63,9 +70,16 @@ class Inputs:
             )
 
     def __iter__(self) -> Generator[Chunk, None, None]:
-        for path, converter in self.converters:
-            yield from converted(path, converter)
+        yield from self.own_chunks()
         yield from self.finish()
+
+    def own_chunks(self, samples: bool = False) -> Iterator[Chunk]:
+        """`samples` is as in `JsonLines`."""
+        for path, converter in self.converters:
+            try:
+                yield from _converted(path, converter, samples)
+            except BadFile as error:
+                (self._on_unread or self._unread.append)(error)
 
     def finish(self) -> Iterator[Chunk]:
         """What had to wait until every file had been read."""
@@ -78,6 +92,10 @@ class Inputs:
                 if count:
                     rows = f"equal rows in several files {outcome} ({counted(count, 'row')})"
                     self._remarks.on_note(f"{rows}; if each file is one room, give --room-from file")
+        if self._unread:
+            for error in self._unread[:-1]:
+                self._remarks.on_note(str(error))
+            raise self._unread[-1]
 
 
 def chunks(
@@ -87,21 +105,20 @@ def chunks(
     return Inputs([path], size_bytes, layout, on_note).__iter__()
 
 
-def converted(path: str, converter: Converter, samples: bool = False) -> Iterator[Chunk]:
-    """The file's own chunks. `samples` is as in `JsonLines`."""
+def _converted(path: str, converter: Converter, samples: bool) -> Iterator[Chunk]:
     source, remarks = converter.source, converter.remarks
     try:
         with open(0 if path == "-" else path, "rb", closefd=path != "-") as stream:
             os.set_blocking(stream.fileno(), True)  # or a quiet pipe would read as one that has ended
             read = _Unzipped(stream).read if stream.peek(2).startswith(GZIP_MARK) else partial(_arrived, stream)
             read_chunks = _as_json_lines(converter, read, samples)
-            yield from diagnosed(source, read_chunks, HOPELESS_FILE if stream.seekable() else HOPELESS_PIPE, remarks)
+            yield from diagnosed(source, read_chunks, not stream.seekable(), remarks)
     except BadFile:
         raise
     except (EOFError, zlib.error) as error:
-        raise BadFile(f"{source} is a damaged or unfinished gzip file: {error}") from error
+        raise Unreadable(f"{source} is a damaged or unfinished gzip file: {error}") from error
     except OSError as error:
-        raise BadFile(f"cannot read {source}: {error.strerror or error}") from error
+        raise Unreadable(f"cannot read {source}: {error.strerror or error}") from error
 
 
 def _arrived(stream: io.BufferedReader, most: int) -> bytes:
@@ -149,26 +166,25 @@ class _Unzipped:
 
 
 def _as_json_lines(converter: Converter, read: Callable[[int], bytes], samples: bool) -> Iterator[Chunk]:
-    source, size_bytes, head = converter.source, converter.size_bytes, b""
-    while b"\n" not in head and len(head) < LONGEST_LINE_BYTES and (more := read(max(size_bytes, _LEAST_READ))):
-        head += more
+    source, size_bytes, objects = converter.source, converter.size_bytes, ObjectReader(converter)
+    head, is_whole = b"", False
+    while len(head) < LONGEST_LINE_BYTES and not is_whole and not documents.is_telling(head, objects):
+        more = read(max(size_bytes, _LEAST_READ))
+        head, is_whole = (head + more).removeprefix(codecs.BOM_UTF8), not more
     for marks, problem in _OTHER_FORMATS.items():
-        if head.startswith(marks):
-            raise BadFile(f"{source} {problem}")
-    head = head.removeprefix(codecs.BOM_UTF8)
-    if not head:
-        return
-    if wrapping := documents.wrapping_of(head, converter.layout):
+        if head.startswith(marks) and not documents.has_record(head, objects):
+            raise (BadFile if head.startswith(_TEXT_MARKS) else Unreadable)(f"{source} {problem}")
+    if wrapping := documents.wrapping_of(head, objects):
         raise BadFile(f"{source} starts with {wrapping}, which JSON does not allow; remove it")
-    named_csv = source.lower().removesuffix(".gz").endswith((".csv", ".tsv"))
-    if documents.is_document(head, converter.layout):
-        yield from documents.chunks(converter, head, read)
-    elif (named_csv and not head.startswith(b'{"')) or spreadsheet.has_header(head, converter.layout):
+    named_csv, first_line = source.lower().removesuffix(".gz").endswith((".csv", ".tsv")), 1
+    if documents.is_document(head, objects, is_whole):
+        head, first_line = yield from documents.chunks(converter, head, read)
+    elif head and ((named_csv and not head.startswith(b'{"')) or spreadsheet.has_header(head, converter.layout)):
         yield from spreadsheet.chunks(converter, _whole_lines(head, read, size_bytes, or_return=True))
-    else:
-        json_lines = JsonLines(converter, samples)
-        for chunk in _numbered(source, _whole_lines(head, read, size_bytes, or_return=False), size_bytes):
-            yield from json_lines.converted(chunk)
+        head = b""
+    json_lines = JsonLines(converter, samples)
+    for chunk in _numbered(source, _whole_lines(head, read, size_bytes, or_return=False), size_bytes, first_line):
+        yield from json_lines.converted(chunk)
     yield from converter.finish()
 
 
@@ -187,8 +203,7 @@ def _whole_lines(block: bytes, read: Callable[[int], bytes], size_bytes: int, or
         yield rest
 
 
-def _numbered(source: str, blocks: Iterable[bytes], size_bytes: int) -> Iterator[Chunk]:
-    line = 1
+def _numbered(source: str, blocks: Iterable[bytes], size_bytes: int, line: int) -> Iterator[Chunk]:
     for block in blocks:
         for body in _cut(block, size_bytes):
             lines = range(line, line + _line_feeds(body) + (not body.endswith(b"\n")))

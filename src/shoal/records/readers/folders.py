@@ -1,14 +1,17 @@
 """An export's folder, taken as it is: its files of messages, without its lists of users, its pictures and the like."""
 
 import contextlib
+import gzip
 import os
+import re
+import zlib
 from collections.abc import Iterable, Iterator
 
 from shoal.records.parse import parse
-from shoal.records.readers.chunk import BadFile, NoMessages
+from shoal.records.readers.chunk import BadFile, NoMessages, Unreadable
 from shoal.records.readers.diagnosis import is_no_message
-from shoal.records.readers.files import chunks
-from shoal.records.readers.layout import Layout
+from shoal.records.readers.files import GZIP_MARK, chunks
+from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.readers.paths import ENDINGS
 from shoal.records.readers.remarks import OnNote, some_files
 from shoal.runtime.terminal import note
@@ -22,7 +25,7 @@ def files_in(paths: Iterable[str], layout: Layout, on_note: OnNote = note) -> li
 
 
 def _of_folder(folder: str, layout: Layout, on_note: OnNote) -> list[str]:
-    problems = {path: _why_no_messages(path, layout) for path in _data_files(folder)}
+    problems = {path: _why_no_messages(path, layout) for path in _data_files(folder, on_note)}
     if not problems:
         raise BadFile(f"the folder {folder} has no file that ends in {', '.join(ENDINGS)}, gzipped or not")
     passed_over = {path: why for path, why in problems.items() if why}
@@ -35,26 +38,55 @@ def _of_folder(folder: str, layout: Layout, on_note: OnNote) -> list[str]:
     return [path for path in problems if path not in passed_over]
 
 
-def _data_files(folder: str) -> Iterator[str]:
-    def refuse(error: OSError) -> None:
-        raise BadFile(f"cannot read {error.filename}: {error.strerror}")
-
-    for parent, folders, names in os.walk(folder, onerror=refuse):
+def _data_files(folder: str, on_note: OnNote) -> Iterator[str]:
+    """Links are followed, to each folder once. What cannot be listed or followed is given too, so that it is named."""
+    root, unlisted = os.path.realpath(folder), list[OSError]()
+    walked = [root]
+    for parent, folders, names in os.walk(folder, onerror=unlisted.append, followlinks=True):
         folders[:] = sorted(name for name in folders if not name.startswith((".", "__MACOSX")))
-        wanted = (name for name in names if name.lower().removesuffix(".gz").endswith(ENDINGS) and name[0] != ".")
-        yield from filter(os.path.isfile, (os.path.join(parent, name) for name in sorted(wanted)))
+        for name in [name for name in folders if os.path.islink(os.path.join(parent, name))]:
+            target = os.path.realpath(link := os.path.join(parent, name))
+            if any(os.path.commonpath([target, each]) in (target, each) for each in walked):
+                folders.remove(name)
+                if not any(os.path.commonpath([target, each]) == each for each in walked):
+                    on_note(f"passed over {link}, a link to a folder around one that is being read")
+            else:
+                walked.append(target)
+        for name in sorted(name for name in names if name[0] != "."):
+            path = os.path.join(parent, name)
+            is_wanted = name.lower().removesuffix(".gz").endswith(ENDINGS)
+            if (is_wanted and os.path.isfile(path)) or ((is_wanted or "." not in name) and not os.path.exists(path)):
+                yield path
+    yield from (error.filename for error in unlisted)
 
 
 def _why_no_messages(path: str, layout: Layout) -> str | None:
-    """Only rows that lack a message's fields count. A damaged file, or one with bad times, is left to say so."""
+    """A damaged file of chat, or one with bad times, is left to say so when it is read."""
     reason = None
     try:
         with contextlib.closing(chunks(path, LOOK_BYTES, layout, lambda _: None)) as read:
             for chunk in read:
                 parsed = parse(chunk.body)
-                if parsed.records or not all(map(is_no_message, (*parsed.rejected, *chunk.rejected))):
+                rejected = chunk.rejected + parsed.rejected
+                if parsed.records or (not all(map(is_no_message, rejected)) and _may_be_chat(path, layout)):
                     return None
-                reason = reason or next((f"{path}: {each.reason}" for each in chunk.rejected + parsed.rejected), None)
-    except NoMessages as error:
-        return str(error)
+                reason = reason or next((f"{path}: {each.reason}" for each in rejected), None)
+    except Unreadable:
+        return None
+    except BadFile as error:
+        return str(error) if isinstance(error, NoMessages) or not _may_be_chat(path, layout) else None
     return reason
+
+
+def _may_be_chat(path: str, layout: Layout) -> bool:
+    """Of a file that cannot be parsed: whether it starts by naming a time, and a user or a text, as any chat does."""
+    try:
+        with open(path, "rb") as file:
+            head = (gzip.GzipFile(fileobj=file) if file.peek(2).startswith(GZIP_MARK) else file).read(LOOK_BYTES)
+    except (OSError, EOFError, zlib.error):
+        return True
+    words = set(re.findall(r"[\w.]+", head.replace(b"\0", b"").decode(errors="replace")))
+    found = OWN_LAYOUT.places(words).keys() | {
+        field for field, name in layout.names.items() if words.intersection(re.findall(r"\w+", name))
+    }
+    return "ts" in found and not found.isdisjoint({"user", "text"})

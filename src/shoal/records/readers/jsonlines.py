@@ -2,20 +2,17 @@
 
 from collections.abc import Iterator
 from dataclasses import replace
-from decimal import Decimal
-
-import msgspec
+from itertools import repeat
 
 from shoal.records.parse import LONGEST_LINE_BYTES, parse
 from shoal.records.readers.chunk import Chunk
+from shoal.records.readers.jsontext import UNDECODED, JsonText, decoded
 from shoal.records.readers.objects import ObjectReader
-from shoal.records.readers.rows import Converter
+from shoal.records.readers.rows import Converter, Row
+from shoal.records.readers.traversal import Traversal, holds_chat
 
 SAMPLED_LINES = 4  # an exporter writes a whole column in one way
 SMALL_BYTES = 1 << 14  # a chunk up to this size is looked at whole
-
-decode = msgspec.json.Decoder(float_hook=Decimal).decode
-UNDECODABLE = (ValueError, msgspec.DecodeError, RecursionError)
 
 
 class JsonLines:
@@ -31,19 +28,27 @@ class JsonLines:
             parsed = parse(sample(chunk.body), refuses_padding=True) if self._samples else None
             if parsed is None or parsed.rejected or not len(parsed.rows):
                 parsed = parse(chunk.body, refuses_padding=True)
-            if len(parsed.rows):
-                converter.has_ids = converter.has_rooms = True
             if not parsed.rejected:
                 yield replace(chunk, is_sampled=self._samples)
                 return
             sound = set(parsed.lines)
         lines = enumerate(chunk.body.removesuffix(b"\n").split(b"\n"), 1)
-        values = [(chunk.file_line(at), line + b"\n" if at in sound else _object(line)) for at, line in lines if line]
+        rows = (row for at, line in lines if line for row in self._rows(chunk.file_line(at), line, at in sound))
         if chunk.rejected:
             yield Chunk(chunk.source, b"", [], chunk.rejected)
-        yield from converter.chunks(self._objects.rows(values), last)
+        yield from converter.chunks(rows, last)
         if last:
             converter.remarks.sum_up()
+
+    def _rows(self, number: int, line: bytes, is_sound: bool) -> list[Row]:
+        """A line may be a page of messages. One that is no object is left for the parser to name its fault."""
+        value = UNDECODED if is_sound or len(line) > LONGEST_LINE_BYTES else decoded(line)
+        if holds_chat(value, self._objects):
+            traversal = Traversal(self._objects, JsonText(line), repeat(number))
+            return [*traversal.next_value(), *traversal.leftovers()]
+        if isinstance(value, dict):
+            return self._objects.numbered(number, self._objects.outcomes(value))
+        return [(number, line + b"\n")]
 
 
 def sample(body: bytes) -> bytes:
@@ -52,12 +57,3 @@ def sample(body: bytes) -> bytes:
         return body
     inside = [(len(body) - 1) * step // (SAMPLED_LINES - 1) for step in range(SAMPLED_LINES)]
     return b"".join(body[body.rfind(b"\n", 0, at) + 1 : body.find(b"\n", at) + 1 or None] for at in inside)
-
-
-def _object(line: bytes) -> object:
-    """A line that is no object is left for the parser to name its fault."""
-    try:
-        value = decode(line) if len(line) <= LONGEST_LINE_BYTES else None
-    except UNDECODABLE:
-        value = None
-    return value if isinstance(value, dict) else line + b"\n"

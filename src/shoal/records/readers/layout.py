@@ -19,12 +19,16 @@ _USUAL_NAMES = {
     "datetime date time",
     "user": f"user user_id author.id author_channel_id commenter.id from_id sender_id {_SHOWN_NAMES} bot_id",
     "text": "text content content.body message.body message body comment",
-    "room": "room channel channel_name channel_id room_id chat_id recipient_name",
+    "room": "room channel_id room_id chat_id channel channel_name recipient_name",
     "nick": f"nick {_SHOWN_NAMES} author.username",
     "relay": "relay",
     "same_as": "same_as",
 }
 FIELDS = tuple(_USUAL_NAMES)
+_MIDNIGHT = re.compile(
+    r"[T ](?:0?0:00(?::00(?:[.,]0+)?)?|12:00(?::00)?\s?AM)(?=\s*(?:Z|UTC|GMT|[+-]|$))", re.IGNORECASE
+)
+_TIME_OF_DAY = re.compile(r"[0-9]{1,2}:[0-9]{2}")
 
 
 @dataclass(frozen=True)
@@ -89,6 +93,12 @@ def plain(name: str) -> str:
     return re.sub(r"[\W_]+", "", name).lower()
 
 
-def joined(parts: list[str]) -> str:
-    """A date and a time of day, unless the date has its own."""
-    return parts[0] if ":" in parts[0] else " ".join(parts)
+def joined(field_name: str, parts: list[str]) -> str:
+    """A date keeps a time of day that it has itself, but for the midnight that a spreadsheet adds to a bare date."""
+    parts = [part for part in parts if part.strip()]
+    if field_name != "ts" or len(parts) < 2 or ":" not in parts[0]:
+        return " ".join(parts)
+    date, time = parts[0], " ".join(parts[1:]).strip()
+    if not _TIME_OF_DAY.match(time) or not (midnight := _MIDNIGHT.search(date)):
+        return date
+    return f"{date[: midnight.start()]} {time}{date[midnight.end() :]}"

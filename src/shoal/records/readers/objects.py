@@ -1,65 +1,116 @@
-"""The fields of a JSON object, wherever an exporter has put them."""
+"""The fields of a JSON object, wherever an exporter has put them. Each object is read by itself alone."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from decimal import Decimal
 from typing import Any
 
-from shoal.records.readers.layout import Layout, Places, joined
-from shoal.records.readers.rows import Converter, Fields, Row
+from shoal.records.readers.layout import Places, joined
+from shoal.records.readers.rows import NESTED, Converter, Fields, Row
 from shoal.records.receipt import RejectedLine
+
+Outcome = Fields | str  # or why there are none
 
 MOST_SHAPES = 1000
 _USUAL_DEPTH = 2  # as in author.id; deeper fields are found only by --map
+_DEEPEST_REPLY = 100
 _NOT_AN_OBJECT = 'the item is not a JSON object; in pandas, save with orient="records"'
+_NEEDED = ("ts", "user", "text")
+_SCALARS = (str, int, Decimal, type(None))
 # What Telegram, Discord and Slack write under a user's name when they join, leave or pin.
 _NOTICES = {
     "type": ("service", "GuildMemberJoin", "ChannelPinnedMessage", "ThreadCreated", "RecipientAdd", "RecipientRemove"),
     "subtype": ("channel_join", "channel_leave", "group_join", "group_leave", "pinned_item"),
 }
-_MATRIX_MESSAGES = ("m.room.message", "m.sticker", "m.room.encrypted")
+_MATRIX_MESSAGES = ("m.room.message", "m.sticker")
 
 
 class ObjectReader:
-    """Finds the places once for each set of keys."""
+    """Finds the places once for each set of names."""
 
     def __init__(self, converter: Converter) -> None:
-        self._converter, self._layout = converter, converter.layout
-        self._places: dict[tuple[str, ...], Places] = {}
+        self._converter, self.layout = converter, converter.layout
+        self._mapped = [part for name in self.layout.names.values() for part in name.split("+")]
+        self._shapes: dict[tuple[str, ...], tuple[Places, bool]] = {}
+        self._last: tuple[object, tuple[Places, bool]] = None, ({}, False)
 
-    def rows(self, numbered: list[tuple[int, Any]], room: str | None = None) -> list[Row]:
-        """Values that are bytes pass through. `room` is that of the document around the objects."""
-        rows = [(number, self._row(number, value, room)) for number, value in numbered]
-        self._converter.has_ids |= any(isinstance(row, dict) and row.get("id") is not None for _, row in rows)
-        if not room:
-            self._converter.has_rooms |= any(isinstance(row, dict) and row.get("room") is not None for _, row in rows)
-        return rows
+    def is_chat(self, value: object) -> bool:
+        return isinstance(value, dict) and (self._shape(value)[1] or _is_notice(value) or _is_undecrypted(value))
 
-    def _row(self, number: int, value: Any, room: str | None) -> Fields | RejectedLine | bytes:
+    def is_nearly_chat(self, value: object) -> bool:
+        """Whether it lacks no more than one of a message's fields."""
+        return isinstance(value, dict) and (self.is_chat(value) or len(self._shape(value)[0].keys() & _NEEDED) >= 2)
+
+    def advice_on(self, value: dict[str, Any]) -> str:
+        return self.layout.advice(self._shape(value)[0], self._names(value), "field")
+
+    def rejection(self, value: object) -> Outcome:
+        """Of a value that is not chat. The parser has the better words for a row that has Shoal's own names."""
         if not isinstance(value, dict):
-            return value if isinstance(value, bytes) else RejectedLine(number, _NOT_AN_OBJECT)
+            return _NOT_AN_OBJECT
+        if not self.layout.names and "id" in value and len(value.keys() & {*_NEEDED, "same_as"}) >= 2:
+            return {name: _plain(value[name]) for name in value.keys() & {*self._shape(value)[0], *_NEEDED}}
+        return f"the record has {self.advice_on(value)}"
+
+    def outcomes(self, value: object) -> list[Outcome]:
+        """The value's own, unless it is left out, and those of any replies inside it."""
+        if not isinstance(value, dict):
+            return [_NOT_AN_OBJECT]
+        own = self._own(value)
+        room = own[0].get("room") if own and isinstance(own[0], dict) else None
+        return [*own, *self._replies(value, room, _DEEPEST_REPLY)]
+
+    def numbered(self, number: int, outcomes: Iterable[Outcome]) -> list[Row]:
+        return [(number, RejectedLine(number, each) if isinstance(each, str) else each) for each in outcomes]
+
+    def put_in_room(self, row: Row, room_id: str | None, name: str | None) -> None:
+        assert isinstance(row[1], dict)
+        row[1]["room"] = room_id or name
+        if room_id and name:
+            self._converter.remarks.room_is(room_id, name)
+
+    def leave_out(self, what: str, count: int = 1) -> None:
+        self._converter.remarks.left_out[what][self._converter.source] += count
+
+    def _own(self, value: dict[str, Any]) -> list[Outcome]:
+        if _is_undecrypted(value):
+            self.leave_out("that the exporter could not decrypt")
+            return []
         if _is_notice(value):
             self._converter.remarks.notices[self._converter.source] += 1
-            return b""
-        places = self._places.get(shape := tuple(value), {})
-        fields = _fields(value, places)
-        if not places or fields.get("user") is None or isinstance(fields["user"], dict):
-            names = list(_names(value, self._layout))
-            if self._layout.lacking(places := self._layout.places(names)):
-                return self._lacking(number, value, places, names)
-            if len(self._places) < MOST_SHAPES:
-                self._places[shape] = places
-            self._converter.tell(places)
-            fields = _fields(value, places)
-        if room and not self._layout.names_room and fields.get("room") is None:
-            fields["room"] = room
-        return fields
+            return []
+        places, is_message = self._shape(value)
+        if not is_message:
+            return [self.rejection(value)]
+        self._converter.tell(places)
+        return [{each: _field(each, [at(value, name) for name in names]) for each, names in places.items()}]
 
-    def _lacking(self, number: int, value: dict[str, Any], places: Places, names: list[str]) -> Fields | RejectedLine:
-        """The parser has the better words for a row that has Shoal's own names."""
-        if not self._layout.names and len(value.keys() & {"ts", "user", "text", "same_as"}) >= 2:
-            fields = {name: value[name] for name in value.keys() & {*places, "ts", "user", "text"}}
-            if self._converter.has_ids or "id" in value:
-                return fields
-        return RejectedLine(number, f"the record has {self._layout.advice(places, names, 'field')}")
+    def _replies(self, value: dict[str, Any], room: object, depth: int) -> Iterator[Outcome]:
+        """Those that have their fields where it has. Others may be quotations or previews, and are only named."""
+        for key, items in _arrays_of_objects(value, _USUAL_DEPTH):
+            if not (inner := [item for item in items if self.is_chat(item)]):
+                continue
+            places = self._shape(value)[0]
+            if not depth or not (key == "messages" or any(_alike(places, self._shape(item)[0]) for item in inner)):
+                self.leave_out(f'of "{key:.40}" inside other messages', len(inner))
+                continue
+            for item in filter(lambda item: isinstance(item, dict), items):
+                for outcome in self._own(item):
+                    yield outcome if isinstance(outcome, str) else {"room": room, **outcome, NESTED: True}
+                yield from self._replies(item, room, depth - 1)
+
+    def _shape(self, value: dict[str, Any]) -> tuple[Places, bool]:
+        """Its places, and whether they make a message."""
+        if value is not self._last[0]:
+            if (shape := self._shapes.get(names := self._names(value))) is None:
+                places = self.layout.places(names)
+                if len(self._shapes) >= MOST_SHAPES:
+                    self._shapes.clear()
+                shape = self._shapes[names] = places, not self.layout.lacking(places)
+            self._last = value, shape
+        return self._last[1]
+
+    def _names(self, value: dict[str, Any]) -> tuple[str, ...]:
+        return *_leaves(value), *(part for part in self._mapped if at(value, part) is not None)
 
 
 def _is_notice(value: dict[str, Any]) -> bool:
@@ -69,47 +120,62 @@ def _is_notice(value: dict[str, Any]) -> bool:
     return any(value.get(key) in kinds for key, kinds in _NOTICES.items())
 
 
-def is_chat(value: object, layout: Layout) -> bool:
-    return isinstance(value, dict) and (_is_notice(value) or is_message(value, layout))
+def _is_undecrypted(value: dict[str, Any]) -> bool:
+    """Element puts its own error in place of the text."""
+    return "origin_server_ts" in value and (
+        value.get("type") == "m.room.encrypted" or at(value, "content.msgtype") == "m.bad.encrypted"
+    )
 
 
-def has_room(value: object, layout: Layout) -> bool:
-    return isinstance(value, dict) and "room" in layout.places(list(_names(value, layout)))
+def _alike(one: Places, other: Places) -> bool:
+    """A bot's message has its user in another place than a person's, so two of the three will do."""
+    shared = [name for name in _NEEDED if name in one and one[name] == other.get(name)]
+    return len(shared) == len(one.keys() & _NEEDED) or (len(shared) == 2 and other.get("user") == ("user",))
 
 
-def advice_on(value: dict[str, Any], layout: Layout) -> str:
-    names = list(_names(value, layout))
-    return layout.advice(layout.places(names), names, "field")
-
-
-def is_message(value: object, layout: Layout) -> bool:
-    return isinstance(value, dict) and not layout.lacking(layout.places(list(_names(value, layout))))
-
-
-def _names(value: dict[str, Any], layout: Layout) -> Iterator[str]:
-    yield from _leaves(value, _USUAL_DEPTH)
-    yield from (part for name in layout.names.values() for part in name.split("+") if _at(value, part) is not None)
-
-
-def _leaves(value: dict[str, Any], depth: int) -> Iterator[str]:
+def _leaves(value: dict[str, Any]) -> list[str]:
+    names = list[str]()
     for key, inner in value.items():
-        if not isinstance(inner, dict):
-            yield key
-        elif depth > 1:
-            yield from (f"{key}.{leaf}" for leaf in _leaves(inner, depth - 1))
+        if type(inner) is dict:
+            names += [f"{key}.{name}" for name, leaf in inner.items() if type(leaf) is not dict]
+        else:
+            names.append(key)
+    return names
 
 
-def _fields(value: dict[str, Any], places: Places) -> Fields:
-    fields = {
-        each: _at(value, names[0]) if len(names) == 1 else joined([str(_at(value, name)) for name in names])
-        for each, names in places.items()
-    }
-    if fields.get("text", "") is None:
-        fields["text"] = ""  # a picture or a sticker
-    return fields
+def _arrays_of_objects(value: dict[str, Any], depth: int) -> Iterator[tuple[str, list[Any]]]:
+    for key, inner in value.items():
+        if type(inner) is list and inner:
+            yield key, inner
+        elif type(inner) is dict and depth > 1:
+            yield from _arrays_of_objects(inner, depth - 1)
 
 
-def _at(value: Any, name: str) -> Any:
+def _field(name: str, values: list[Any]) -> object:
+    if len(values) == 1:
+        return _flat_text(values[0], "") if name == "text" else _plain(values[0])
+    parts = [_flat_text(value, " ") for value in values]
+    return joined(name, list(map(str, parts))) if all(isinstance(part, str) for part in parts) else []
+
+
+def _plain(value: object) -> object:
+    """Nothing but a scalar can be a field, and an empty array is rejected as well as a deep one."""
+    return value if isinstance(value, _SCALARS) else []
+
+
+def _flat_text(text: object, between_strings: str) -> object:
+    """Telegram and YouTube give a text with links as a list of pieces, and pandas one of digits as a number.
+
+    A picture or a sticker has none.
+    """
+    if isinstance(text, list):
+        pieces = [piece.get("text", "") if isinstance(piece, dict) else piece for piece in text]
+        between = between_strings if pieces == text else ""
+        return between.join(pieces) if all(isinstance(piece, str) for piece in pieces) else []
+    return "" if text is None else str(text) if type(text) in (int, Decimal) else _plain(text)
+
+
+def at(value: Any, name: str) -> Any:
     if name in value:
         return value[name]
     for step in name.split("."):

@@ -10,8 +10,8 @@ RoomFrom = Literal["file", "folder"]
 ENDINGS = (".json", ".jsonl", ".ndjson", ".csv", ".tsv")
 _DAY = r"\d{4}-\d\d-\d\d"
 # DiscordChatExporter's "Server - Category - room [id]", which a range of dates or a part's number may follow.
-_DISCORD = re.compile(r".* - (.+?) \[\d{15,}\].*")
-_IRC = re.compile(rf"(#.+?)([-_. ]({_DAY}|\d{{8}}))?( \(\d+\))?")
+_DISCORD = re.compile(r".* - (?P<name>.+?) \[(?P<room>\d{15,})\].*")
+_IRC = re.compile(rf"(?P<room>#.+?)([-_. ]({_DAY}|\d{{8}}))?( \(\d+\))?")
 
 
 def stem_of(path: str) -> str:
@@ -29,4 +29,9 @@ def room_in(path: str, wanted: RoomFrom | None) -> str:
     is_discord_package = stem == "messages" and re.fullmatch(r"c?\d{15,}", folder)
     if is_slack or is_discord_package or (folder.startswith("#") and not stem.startswith("#")):
         return folder
-    return named[1] if (named := _DISCORD.fullmatch(stem) or _IRC.fullmatch(stem)) else ""
+    return named["room"] if (named := _DISCORD.fullmatch(stem) or _IRC.fullmatch(stem)) else ""
+
+
+def room_name_in(path: str) -> str | None:
+    """What people call the room, where the path gives its id too."""
+    return named["name"] if (named := _DISCORD.fullmatch(stem_of(path))) else None

@@ -1,22 +1,21 @@
 """One file's rows, of CSV or JSON, as Shoal's own JSON Lines."""
 
-import pickle
-import tempfile
 from collections.abc import Iterable, Iterator, Mapping
 from decimal import Decimal
-from typing import IO, Any
+from typing import Any
 
 import msgspec
 import xxhash
 
-from shoal.records.parse import NOT_UTF8
+from shoal.records.parse import HALF_A_PAIR, LINE_TOO_LONG, LONGEST_LINE_BYTES, NOT_UTF8
 from shoal.records.readers.cells import name_cell, time_cell
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.layout import DayOrder, Layout, Places, plain
 from shoal.records.readers.overlaps import FileOverlaps, made_id
-from shoal.records.readers.paths import room_in
+from shoal.records.readers.paths import room_in, room_name_in
 from shoal.records.readers.remarks import Remarks
 from shoal.records.readers.repeats import Repeats
+from shoal.records.readers.waiting import Waiting
 from shoal.records.receipt import RejectedLine
 from shoal.records.times import epoch_seconds
 
@@ -24,13 +23,14 @@ Fields = dict[str, Any]
 Row = tuple[int, Fields | RejectedLine | bytes]  # its number in the file; bytes are a line that needs no change
 
 PADDING = " \t\n\v\f\r\u00a0"  # around a name, an id or a room, in any format; the parser looks for the same
+NESTED = "nested"  # a key in the fields of a reply that was inside its thread, and may be beside it too
 _NAMES = ("id", "user", "same_as", "room", "relay", "nick")
 
 
 class Converter:
     """Holds what the rows so far have shown: their day order, and which of them were equal.
 
-    Ids and rooms are supplied only for a file that has none, so in any other a row that lacks one is still rejected.
+    A row that lacks an id or a room is given one, whatever the other rows have.
     """
 
     def __init__(
@@ -43,19 +43,21 @@ class Converter:
         repeats: Repeats | None = None,
     ) -> None:
         self.source, self.layout, self.remarks, self._overlaps = source, layout, remarks, overlaps
-        self.has_ids = self.has_rooms = False
         self._room = room_in(source, layout.room_from) if layout.room is None else layout.room
+        self._room_name = None if layout.names_room else room_name_in(source)
         self.size_bytes = size_bytes
         self._orders: set[DayOrder] = set()
-        self._undecided: IO[bytes] | None = None
+        self._undecided = Waiting[Row]()
         self._repeats = repeats or Repeats()
         self._told = False
 
     def tell(self, places: Places) -> None:
         """Says once which columns were taken for which fields, where the user did not."""
+        if self._told:
+            return
         guessed = {each: names for each, names in places.items() if each not in self.layout.names}
         said = [f"{each} from {'+'.join(names)}" for each, names in guessed.items() if plain(names[0]) != plain(each)]
-        if said and not self._told:
+        if said:
             self._told = True
             self.remarks.reading(self.source, ", ".join(said))
 
@@ -66,7 +68,9 @@ class Converter:
             try:
                 line = self._line(number, row, last) if isinstance(row, dict) else row
             except ValueError as error:
-                line = RejectedLine(number, NOT_UTF8 if isinstance(error, UnicodeError) else str(error))
+                line = RejectedLine(number, _reason(error))
+            if isinstance(line, bytes) and len(line) > LONGEST_LINE_BYTES + 1:
+                line = RejectedLine(number, LINE_TOO_LONG)
             if isinstance(line, RejectedLine):
                 rejected.append(line)
             elif line:
@@ -80,20 +84,15 @@ class Converter:
 
     def finish(self) -> Iterator[Chunk]:
         """The rows that waited for the whole file's day order."""
-        if file := self._undecided:
-            self._undecided = None
-            with file:
-                end, _ = file.tell(), file.seek(0)
-                yield from self.chunks(iter(lambda: pickle.load(file) if file.tell() < end else None, None), last=True)
+        return self.chunks(self._undecided.taken(), last=True)
 
     def _line(self, number: int, fields: Fields, last: bool) -> bytes:
         if type(ts := fields.get("ts")) in (str, int, Decimal):
-            if not isinstance(time := time_cell(str(ts).strip()), str):
+            if not isinstance(time := time_cell(str(ts).strip(), self.layout.day_order), str):
                 if len(time) == 1:
                     self._orders.update(time)
                 elif not last and not self.layout.day_order:
-                    self._undecided = self._undecided or tempfile.TemporaryFile()  # noqa: SIM115
-                    pickle.dump((number, fields), self._undecided)
+                    self._undecided.add((number, fields))
                     return b""
                 time = self._in_order(time, str(ts))
             fields["ts"] = time
@@ -104,13 +103,14 @@ class Converter:
             if isinstance(value := fields.get(name), Decimal):
                 digits = name_cell(name, str(value))
                 fields[name] = int(digits) if digits.isdecimal() else value
+        is_nested = fields.pop(NESTED, False)
         if not fields.get("same_as") and "text" in fields:
-            if not isinstance(fields["text"], str):
-                fields["text"] = _flat_text(fields["text"])
-            if fields.get("room") in (None, "") and (self.layout.names_room or not self.has_rooms):
+            if fields.get("room") is None or (fields["room"] == "" and self.layout.names_room):
                 fields["room"] = self._room
-            if fields.get("id") in (None, "") and not self.has_ids and "ts" in fields:
-                return self._with_made_id(number, fields)
+                if self._room_name:
+                    self.remarks.room_is(self._room, self._room_name)
+            if fields.get("id") in (None, "") and "ts" in fields:
+                return self._with_made_id(number, fields, is_nested)
         return _encode(fields) + b"\n"
 
     def _in_order(self, readings: Mapping[DayOrder, str], cell: str) -> str:
@@ -126,11 +126,14 @@ class Converter:
             raise ValueError(f'"ts" {cell:.40} is not a date in the order {order}')
         return readings[order]
 
-    def _with_made_id(self, number: int, fields: Fields) -> bytes:
+    def _with_made_id(self, number: int, fields: Fields, is_nested: bool) -> bytes:
         """It is the same in any export that holds the row, and from any relay. A repeat of the row gets its own."""
         ts = epoch_seconds(str(fields.get("ts")))
         digest = xxhash.xxh3_64_intdigest(_encode([ts, *(str(fields.get(name)) for name in ("room", "user", "text"))]))
-        fields["id"] = made_id(digest, self._repeats.count(digest, str(fields.get("relay"))))
+        fields["id"] = made_id(
+            digest,
+            self._repeats.count(digest, f"nested {fields.get('relay')}" if is_nested else str(fields.get("relay"))),
+        )
         line = _encode(fields) + b"\n"
         if self._overlaps and not fields.get("room") and not fields.get("relay"):
             self._overlaps.note(self.source, number, digest, ts, str(fields["text"]), line)
@@ -140,9 +143,8 @@ class Converter:
 _encode = msgspec.json.Encoder(decimal_format="number").encode
 
 
-def _flat_text(text: object) -> object:
-    """Telegram and YouTube give a text with links as a list of pieces, and pandas one of digits as a number."""
-    if isinstance(text, list):
-        pieces = [piece.get("text", "") if isinstance(piece, dict) else piece for piece in text]
-        return "".join(pieces) if all(isinstance(piece, str) for piece in pieces) else text
-    return str(text) if type(text) in (int, Decimal) else text
+def _reason(error: ValueError) -> str:
+    """A byte that is not UTF-8 has been read as one of the surrogates from U+DC80 to U+DCFF."""
+    if not isinstance(error, UnicodeEncodeError):
+        return str(error)
+    return NOT_UTF8 if "\udc80" <= error.object[error.start] <= "\udcff" else HALF_A_PAIR

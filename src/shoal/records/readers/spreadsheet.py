@@ -1,21 +1,27 @@
 """CSV as spreadsheets save it, read by column name and turned into JSON Lines."""
 
 import csv
+import re
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
 
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
-from shoal.records.readers.cells import name_cell
+from shoal.records.readers.cells import name_cell, time_cell
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
-from shoal.records.readers.layout import Layout, Places, joined, plain
+from shoal.records.readers.layout import Layout, Places, joined
 from shoal.records.readers.rows import PADDING, Converter, Fields, Row
 from shoal.records.receipt import RejectedLine
+from shoal.records.times import epoch_seconds
 
 _DELIMITERS = ",;\t|"
 _LEAST_COLUMNS = 3  # a time, a user and a text
 _HEADER_WITHIN = 30  # lines; a title and notes may stand above it
 _MOST_REREAD = 200_000  # lines, beyond four for each line of the file
+_NEAR_S = 10 * 366 * 86_400  # a number further than this from a row's time is no time of the same chat
+_MAY_BE_TIME = re.compile(r"(?:^|\W)[0-9]")
+_STRAY_QUOTE = "a quote is misplaced or never closed"
 
 
 @dataclass(frozen=True)
@@ -33,6 +39,27 @@ class _Header:
             for cells in csv.reader([line[: csv.field_size_limit()].strip("\r\n")], delimiter=delimiter)
         ]
         return max(readings, key=cls.likeness)
+
+    @cached_property
+    def columns(self) -> dict[str, list[int]]:
+        return {field: list(map(self.names.index, names)) for field, names in self.places.items()}
+
+    def checked(self, source: str, layout: Layout) -> "_Header":
+        """Names that differ only in case leave a doubt, unless --map spells one exactly."""
+        for field, names in self.places.items():
+            for name in names:
+                is_exact = name in layout.names.get(field, "").split("+")
+                if sum(each == name if is_exact else each.lower() == name.lower() for each in self.names) > 1:
+                    raise BadFile(f'{source} has two columns named "{name.lower()}"; rename or remove one')
+        return self
+
+    def time_in(self, cells: list[str]) -> float | None:
+        """In either day order."""
+        try:
+            time = time_cell(_cell("ts", cells, self.columns["ts"]).strip())
+            return epoch_seconds(time if isinstance(time, str) else next(iter(time.values())))
+        except ValueError:
+            return None
 
     def likeness(self) -> tuple[int, int]:
         return len(self.places), len(self.names) if self.places else min(len(self.names), _LEAST_COLUMNS)
@@ -65,6 +92,9 @@ class _Lines:
         self._taken.clear()
         self._taken_bytes = 0
 
+    def of_row(self) -> list[bytes]:
+        return self._taken
+
     def put_back_all_but_first(self) -> None:
         self._reread += len(self._taken) - 1
         if self._reread > _MOST_REREAD + 4 * self.row_line:
@@ -75,10 +105,15 @@ class _Lines:
 
 def has_header(block: bytes, layout: Layout) -> bool:
     """Whether a file that starts like this is CSV, whatever it is called."""
-    lines = block[: 1 << 14].splitlines()[:_HEADER_WITHIN]
-    if any(line.lstrip().startswith(b"{") for line in lines):
-        return False
-    return any(len(_Header.best_reading(line.decode(errors="replace"), layout).places) >= 2 for line in lines)
+    is_likely = False
+    for line in block[: 1 << 14].splitlines()[:_HEADER_WITHIN]:
+        if line.lstrip().startswith(b"{"):
+            return False
+        places = _Header.best_reading(line.decode(errors="replace"), layout).places
+        if not layout.lacking(places):
+            return True
+        is_likely |= len(places) >= 2
+    return is_likely
 
 
 def chunks(converter: Converter, blocks: Iterator[bytes]) -> Iterator[Chunk]:
@@ -86,8 +121,7 @@ def chunks(converter: Converter, blocks: Iterator[bytes]) -> Iterator[Chunk]:
     lines = _Lines(converter.source, blocks)
     header = _find_header(converter.source, lines, converter.layout)
     converter.tell(header.places)
-    converter.has_ids, converter.has_rooms = "id" in header.places, "room" in header.places
-    rows = ((lines.row_line, row) for row in _rows(lines, header))
+    rows = ((lines.row_line, row) for row in _rows(converter, lines, header))
 
     def arrived(first: Row) -> Iterator[Row]:
         yield first
@@ -105,49 +139,90 @@ def _find_header(source: str, lines: _Lines, layout: Layout) -> _Header:
             lines.start_row()
             header = _Header.best_reading(line, layout)
             if not layout.lacking(header.places):
-                every = list(map(plain, header.names))
-                if twice := [name for name, *_ in header.places.values() if every.count(plain(name)) > 1]:
-                    raise BadFile(f'{source} has two columns named "{twice[0].lower()}"; rename or remove one')
-                return header
+                return header.checked(source, layout)
             nearest = max(nearest, header, key=_Header.likeness)
     except csv.Error as error:
         raise BadFile(f"{source} has no header row: {error}") from error
     raise NoMessages(f"{source} has {layout.advice(nearest.places, nearest.names, 'column')}")
 
 
-def _rows(lines: _Lines, header: _Header) -> Iterator[Fields | RejectedLine | bytes]:
+def _rows(converter: Converter, lines: _Lines, header: _Header) -> Iterator[Fields | RejectedLine | bytes]:
     """For each row, its fields, its rejection, or no bytes if it holds no record."""
     reader = csv.reader(lines, delimiter=header.delimiter, strict=True, skipinitialspace=True)
-    columns = {field: list(map(header.names.index, names)) for field, names in header.places.items()}
     while True:
         lines.start_row()
         try:
-            yield _fields(next(reader), columns, header.names) or b""
+            cells, fault = next(reader), None
         except StopIteration:
             return
         except csv.Error as error:
+            cells, fault = [], str(error)
+        has_time = _MAY_BE_TIME.search(_cell("ts", cells, header.columns["ts"]))
+        if not has_time and (later := _later_header(converter, lines, header)):
+            header = later
+            reader = csv.reader(lines, delimiter=header.delimiter, strict=True, skipinitialspace=True)
+            yield b""
+            continue
+        if fault or _swallows_rows(lines.of_row(), cells, header):
             lines.put_back_all_but_first()
-            yield RejectedLine(
-                lines.row_line, f"a quote is misplaced or never closed, or the row is too long ({error})"
-            )
+            cause = f", or the row is too long ({fault})" if fault else ", and takes in other rows"
+            yield RejectedLine(lines.row_line, _STRAY_QUOTE + cause)
+            continue
+        try:
+            yield _fields(cells, header) or b""
         except ValueError as error:
             yield RejectedLine(lines.row_line, str(error))
 
 
-def _fields(cells: list[str], columns: dict[str, list[int]], names: list[str]) -> Fields | None:
+def _later_header(converter: Converter, lines: _Lines, header: _Header) -> _Header | None:
+    """Files that are joined end to end each bring their own."""
+    if len(taken := lines.of_row()) != 1 or not taken[0].strip():
+        return None
+    later = _Header.best_reading(taken[0].decode("utf-8-sig", "replace"), converter.layout)
+    if not converter.layout.lacking(later.places):
+        converter.tell(later.places)
+        return later.checked(converter.source, converter.layout)
+    if len(later.places) >= 2 and later.places.get("ts") == header.places["ts"]:
+        advice = converter.layout.advice(later.places, later.names, "column")
+        raise BadFile(f"{converter.source} is read no further than line {lines.row_line:,}, a header with {advice}")
+    return None
+
+
+def _swallows_rows(taken: list[bytes], cells: list[str], header: _Header) -> bool:
+    """Whether most lines of a quoted cell are whole rows by themselves, as when two stray quotes have paired up."""
+    if len(taken) < 2 or not (inner := [line.decode(errors="replace") for line in taken[1:] if line.strip()]):
+        return False
+    own_time, rows = header.time_in(cells), 0
+    for line in inner:
+        alone = next(
+            csv.reader(
+                [line[: csv.field_size_limit()].rstrip("\r\n")], delimiter=header.delimiter, skipinitialspace=True
+            )
+        )
+        if len(alone) >= len(header.names) and (time := header.time_in(alone)) is not None:
+            rows += own_time is None or abs(time - own_time) < _NEAR_S
+    return 2 * rows > len(inner)
+
+
+def _cell(field: str, cells: list[str], places: list[int]) -> str:
+    if len(places) == 1 and places[0] < len(cells):
+        return cells[places[0]]
+    return joined(field, [cells[at] for at in places if at < len(cells)])
+
+
+def _fields(cells: list[str], header: _Header) -> Fields | None:
+    names = header.names
     if len(cells) > len(names) and any(map(str.strip, cells[len(names) :])):
         raise ValueError(
             f"the row has {len(cells)} cells and the header {len(names)}; quote any cell with a delimiter in it"
         )
     fields = {}
-    for field, places in columns.items():
+    for field, places in header.columns.items():
         if places[0] < len(cells):
-            cell = cells[places[0]] if len(places) == 1 else joined([cells[at] for at in places if at < len(cells)])
+            cell = _cell(field, cells, places)
             fields[field] = cell if field == "text" else cell.strip(PADDING)
     if not any(map(str.strip, fields.values())):
         return None
-    if "ts" in fields and cells[at := columns["ts"][0]].strip().lower() == names[at].lower():
-        return None  # the header again
     for field in ("id", "user", "same_as"):
         if fields.get(field, "")[:1].isdigit():
             fields[field] = name_cell(field, fields[field])

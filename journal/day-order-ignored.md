@@ -1,0 +1,12 @@
+# Some dates were guessed against the day order
+
+The tester of files, a model, found it. `01.12.2026` was December despite `--day-order mdy`, and `26-01-15` was in 2015.
+
+**Cause.** Dots always meant that the day came first, and a short year always came last.
+
+**Fix.** `--day-order` decides both. Without it, a dashed date that could start with its year is rejected. So is a dotted date
+that reads only with the month first, since its neighbours would be misread in silence.
+
+**Test.** `test_dates_with_dots_or_a_short_year_follow_the_day_order_or_are_rejected` in tests/records/test_exports.py.
+
+**Cost and limits.** A file with dates such as `15-01-26` now needs `--day-order`.

@@ -1,0 +1,11 @@
+# `--map a+b` dropped `b` after a colon
+
+The tester of files, a model, found it. Links in a column of their own were lost whenever the text had a colon, and a null part
+became the word None.
+
+**Cause.** A rule for a date that has its own time of day applied to every field. It also let the midnight that a spreadsheet adds
+hide the real time.
+
+**Fix.** Only times have that rule, midnight gives way to the time beside it, and empty parts are dropped.
+
+**Test.** `test_joined_columns_lose_no_part_and_gain_none` and the test after it, in tests/records/test_exports.py.

@@ -1,0 +1,176 @@
+"""Finds the messages in a JSON value, and the room of each.
+
+An array holds messages if it has a usual name, or if any of its items is one. Its other items are then rejected.
+"""
+
+from collections.abc import Generator, Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from shoal.records.readers.jsontext import UNDECODED, JsonText, NotJson
+from shoal.records.readers.objects import ObjectReader, Outcome, at
+from shoal.records.readers.rows import PADDING, Row
+from shoal.records.readers.waiting import Waiting
+
+USUAL_ARRAYS = ("messages", "comments", "data", "items", "records", "rows", "results")
+# Beside the array, in Discord, Twitch, Slack, Telegram and Element exports.
+# An id outlasts a name, and no two rooms share one.
+_ROOM_IDS = ("channel.id", "streamer.id", "channel_id", "room_id", "chat_id")
+_ROOM_NAMES = ("channel.name", "streamer.name", "name", "room_name", "channel_name", "channel", "room")
+_DEEPEST = 12  # containers around a message
+_MOST_MEMBERS = 1000  # of an object, that are kept to be read as its own fields
+
+
+@dataclass
+class _Holder:
+    """An object that is being read. Its room may come after its messages, as it does when keys are sorted."""
+
+    members: dict[str, Any] = field(default_factory=dict)
+    roomless: Waiting[Row] = field(default_factory=Waiting)
+
+    def room(self) -> tuple[str | None, str | None]:
+        """Its id and its name. A bare `id` is a room's only beside a bare `name`."""
+        return self._first(*_ROOM_IDS, *["id"] * ("name" in self.members)), self._first(*_ROOM_NAMES)
+
+    def _first(self, *places: str) -> str | None:
+        values = (at(self.members, place) for place in places)
+        return next(filter(None, (str(each).strip(PADDING) for each in values if type(each) in (str, int))), None)
+
+
+@dataclass
+class _Array:
+    """`others` are its items that are no messages, until it is known to hold some."""
+
+    name: str
+    holder: _Holder | None
+    holds_messages: bool
+    others: Waiting[Outcome] = field(default_factory=Waiting)
+    near_misses: int = 0
+
+
+def holds_chat(value: object, objects: ObjectReader) -> bool:
+    """Whether this is no row, but has some inside it. What is attached to a row, such as a quotation, makes no room."""
+    if isinstance(value, dict) and objects.is_nearly_chat(value):
+        if objects.is_chat(value):
+            return False
+        value = {key: inner for key, inner in value.items() if key in USUAL_ARRAYS}
+    return _has_chat(value, objects, _DEEPEST)
+
+
+def _has_chat(value: object, objects: ObjectReader, depth: int) -> bool:
+    if depth and isinstance(value, list):
+        return any(objects.is_chat(item) or _has_chat(item, objects, depth - 1) for item in value)
+    if depth and isinstance(value, dict):
+        is_room = isinstance(value.get("messages"), list)
+        return is_room or any(_has_chat(inner, objects, depth - 1) for inner in value.values())
+    return False
+
+
+class Traversal:
+    """`numbers` gives each item its own. `advice` says what the likeliest array lacked, for when none is `found`."""
+
+    def __init__(self, objects: ObjectReader, text: JsonText, numbers: Iterator[int]) -> None:
+        self._objects, self._text, self._numbers = objects, text, numbers
+        self._outermost = _Array("", None, holds_messages=False)
+        self.found, self.advice = 0, ""
+
+    def next_value(self) -> Iterator[Row]:
+        """The rows of one outermost value. It may be a message itself, as in what jq prints."""
+        if self._text.peek() == "[":
+            yield from self._array(_Array("", None, holds_messages=True), 1)
+        else:
+            yield from self._item(self._outermost, 0)
+
+    def leftovers(self) -> Iterator[Row]:
+        """The outermost values that held no messages."""
+        return self._others(self._outermost)
+
+    def _array(self, array: _Array, depth: int) -> Iterator[Row]:
+        self.found += array.holds_messages
+        self._text.take("[")
+        is_first = True
+        try:
+            while self._text.goes_on("]", is_first):
+                is_first = False
+                yield from self._item(array, depth)
+        finally:
+            array.others.drop()
+        if array.near_misses and not array.holds_messages:
+            self._objects.leave_out(f'of "{array.name:.40}", which lack a time, a user or a text', array.near_misses)
+
+    def _item(self, array: _Array, depth: int) -> Iterator[Row]:
+        value, found = self._text.peek_value(), self.found
+        is_document = not depth and isinstance(value, dict) and not self._objects.is_nearly_chat(value)
+        if value is UNDECODED or is_document or holds_chat(value, self._objects):
+            value = yield from self._container(array.name, array.holder, depth + 1)
+        else:
+            self._text.pass_value()
+        if self._objects.is_chat(value):
+            array.holds_messages, self.found = True, self.found + 1
+        elif self.found > found:
+            return
+        if array.holds_messages:
+            yield from self._others(array)
+            yield from self._placed(next(self._numbers), self._objects.outcomes(value), array.holder)
+            return
+        array.others.add(self._objects.rejection(value))
+        array.near_misses += self._objects.is_nearly_chat(value)
+        if isinstance(value, dict) and array.name:
+            advice = f'"{array.name:.40}" has {self._objects.advice_on(value)}'
+            self.advice = max(self.advice, advice, key=lambda each: (each != "", "named ts, user" not in each))
+
+    def _others(self, array: _Array) -> Iterator[Row]:
+        for outcome in array.others.taken():
+            yield from self._objects.numbered(next(self._numbers), [outcome])
+
+    def _container(self, name: str, holder: _Holder | None, depth: int) -> Generator[Row, None, object]:
+        """Returns an object's members, but for any that are too large."""
+        if depth > _DEEPEST:
+            self._text.skip_container()
+        elif self._text.peek() == "[":
+            yield from self._array(_Array(name, holder, holds_messages=False), depth)
+        else:
+            return (yield from self._object(depth))
+        return None
+
+    def _object(self, depth: int) -> Generator[Row, None, object]:
+        holder, is_first = _Holder(), True
+        self._text.take("{")
+        try:
+            while self._text.goes_on("}", is_first):
+                is_first, key, value = False, self._text.take_key(), self._text.peek_value()
+                if key in USUAL_ARRAYS and self._text.peek() == "[":
+                    yield from self._array(_Array(key, holder, holds_messages=True), depth + 1)
+                    continue
+                if value is UNDECODED or isinstance(value, list | dict):
+                    members = yield from self._container(key, holder, depth + 1)
+                    value = members if value is UNDECODED else value
+                else:
+                    self._text.pass_value()
+                if len(holder.members) < _MOST_MEMBERS:
+                    holder.members[key] = value
+        except (NotJson, EOFError):
+            yield from self._released(holder)
+            raise
+        yield from self._released(holder)
+        return holder.members
+
+    def _placed(self, number: int, outcomes: list[Outcome], holder: _Holder | None) -> Iterator[Row]:
+        for row in self._objects.numbered(number, outcomes):
+            if (
+                holder
+                and isinstance(row[1], dict)
+                and row[1].get("room") is None
+                and not self._objects.layout.names_room
+            ):
+                if not (room := holder.room())[0]:
+                    holder.roomless.add(row)
+                    continue
+                self._objects.put_in_room(row, *room)
+            yield row
+
+    def _released(self, holder: _Holder) -> Iterator[Row]:
+        room = holder.room()
+        for row in holder.roomless.taken():
+            self._objects.put_in_room(row, *room)
+            yield row
