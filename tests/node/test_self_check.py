@@ -50,6 +50,7 @@ class Cluster:
         self.regions = {member.name: region_of(seat) for seat, member in enumerate(members)}
         self.delays_s, self.losses, self.shares, self.lists = {}, {}, {}, []
         self.chance, self.nodes = random.Random(0), {}
+        self.has_backlog = False
 
     def placement(self):
         return self.layout
@@ -71,7 +72,7 @@ class Cluster:
         async def run():
             clock = SimpleNamespace(now=asyncio.get_running_loop().time)
             for name in self.urls:
-                self.nodes[name] = SelfCheck(name, self, self._network_of(name), clock)
+                self.nodes[name] = SelfCheck(name, self, self._network_of(name), clock, lambda: self.has_backlog)
                 self.nodes[name]._core_share = self._core_of(name)
             duties = [asyncio.create_task(duty) for node in self.nodes.values() for duty in node.duties()]
             await story()
@@ -163,6 +164,20 @@ def test_a_starved_node_stays_aside_when_its_peers_are_busy_too():
         for peers_share in (1.0, 0.4):
             cluster.shares = dict.fromkeys(cluster.urls, peers_share) | {"n1": 0.25}
             await asyncio.sleep(150)
+
+    cluster.play(story)
+    assert cluster.lists == [("n1",)]
+
+
+def test_late_answers_count_only_once_a_backlog_is_over():
+    cluster = Cluster(9)
+
+    async def story():
+        cluster.losses, cluster.has_backlog = {"n1": 0.3}, True
+        await asyncio.sleep(300)
+        assert not cluster.lists
+        cluster.has_backlog = False
+        await asyncio.sleep(90)
 
     cluster.play(story)
     assert cluster.lists == [("n1",)]

@@ -5,9 +5,9 @@ import json
 
 import pytest
 
-from shoal.node.http.records import _newest_time
+from shoal.node.http.records import _first_records
 from shoal.runtime.network import RetryLater
-from shoal.windows.save import backlog
+from shoal.windows.save import backlog, waiting
 from tests.support.cluster import json_lines
 from tests.support.scripted import START, sighting
 
@@ -30,7 +30,7 @@ async def test_backlog_goes_in_turn_and_gives_way_without_stopping(monkeypatch):
     finish[0].set()
     await asyncio.sleep(0.01)
     assert started == [0, 2, 3, 4]
-    monkeypatch.setattr(backlog, "LONGEST_WAIT_S", 0.01)
+    monkeypatch.setattr(waiting, "LONGEST_WAIT_S", 0.01)
     with pytest.raises(RetryLater, match="again shortly"):
         await send(0)
     for each in finish:
@@ -45,10 +45,10 @@ async def test_a_turn_that_is_ended_early_lets_the_next_in_once():
         async with queue.turn(8 << 20) as end:
             end()
             await stack.enter_async_context(queue.turn(8 << 20))
-        waiting = asyncio.create_task(stack.enter_async_context(queue.turn(8 << 20)))
+        queued = asyncio.create_task(stack.enter_async_context(queue.turn(8 << 20)))
         await asyncio.sleep(0.01)
         assert queue.is_slowing
-        waiting.cancel()
+        queued.cancel()
 
 
 @pytest.mark.parametrize(
@@ -59,4 +59,34 @@ async def test_a_turn_that_is_ended_early_lets_the_next_in_once():
 @pytest.mark.parametrize("wrap", [bytes, gzip.compress])
 def test_a_body_is_dated_by_its_first_records(encode, wrap):
     records = [sighting(str(n), START + (n == 3) * 50 + (n > 200) * 900) for n in range(1000)]
-    assert _newest_time(wrap(encode(records).encode())[:4000]) == START + 50
+    assert _first_records(wrap(encode(records).encode())[:4000]).ts.max() == START + 50
+
+
+async def served(queue, requests):
+    """The senders in the order of their turns, and those that were turned away. All ask while the queue is busy."""
+    order, refused = [], []
+
+    async def send(sender, size):
+        try:
+            async with queue.turn(size, sender):
+                order.append(sender)
+                await asyncio.sleep(0)
+        except waiting.TurnedAway:
+            refused.append(sender)
+
+    async with queue.turn(1):
+        sending = [asyncio.create_task(send(*each)) for each in requests]
+        await asyncio.sleep(0)
+    await asyncio.gather(*sending)
+    return order, refused
+
+
+async def test_senders_get_equal_bytes_however_many_requests_each_has_waiting():
+    order, refused = await served(waiting.FairQueue(lambda: 1, "batches"), [("big", 400)] * 50 + [("small", 100)] * 20)
+    assert abs(order[:25].count("big") - 5) <= 1 and len(order) == 70 and not refused
+
+
+async def test_a_full_queue_turns_away_the_sender_that_has_most_waiting():
+    requests = [("loud", 100)] * (2 * waiting.MOST_WAITING) + [("quiet", 100)] * 3
+    order, refused = await served(waiting.FairQueue(lambda: 1, "batches"), requests)
+    assert len(order) == waiting.MOST_WAITING and set(refused) == {"loud"} and order[:6].count("quiet") == 3

@@ -23,7 +23,7 @@ class Gauges:
     """Counts start at zero when the node does. `lag_s` is how long after its end the newest range became readable."""
 
     def __init__(self) -> None:
-        self.saved = self.late = self.bytes_in_flight = 0
+        self.saved = self.late = 0
         self.rejections = Counter[str]()
         self._untimely: dict[str, tuple[int, float]] = {}  # each relay's lines, and when the last came
         self.lag_s: float | None = None

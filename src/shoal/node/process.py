@@ -21,7 +21,7 @@ from shoal.casework.webhooks import Webhooks
 from shoal.erasure.service import Eraser
 from shoal.ledger.interface import Ledger
 from shoal.ledger.opening import open_ledger
-from shoal.node import metrics, seed, survey, upgrade
+from shoal.node import hung_disk, metrics, seed, survey, upgrade
 from shoal.node.config import NodeConfig
 from shoal.node.gauges import Gauges
 from shoal.node.http import access as api_access
@@ -36,6 +36,8 @@ from shoal.node.http import results as api_results
 from shoal.node.http import settings as api_settings
 from shoal.node.http import webhooks as api_webhooks
 from shoal.node.http.auditing import audit_answer
+from shoal.node.http.connections import Connections
+from shoal.node.http.rooms import ROOMS, Rooms
 from shoal.node.http.web import errors_as_json, runner_of
 from shoal.node.locks import sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
@@ -73,12 +75,12 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
         context = refusing(client_context(ledger_tls), barred) if ledger_tls else None
         ledger = open_ledger(config.ledger, context, folder / "ledger-revision")
         stack.push_async_callback(ledger.close)
-        readiness = Readiness()
-        runner = runner_of(_application(config, readiness))
+        readiness, connections = Readiness(), Connections(server_context(config.tls) if config.tls else None)
+        runner = runner_of(_application(config, readiness, connections))
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        tls = server_context(config.tls) if config.tls else None
-        await web.TCPSite(runner, config.host, config.port, ssl_context=tls, backlog=2048).start()
+        assert runner.server
+        stack.enter_context(connections.listening(runner.server, config.host, config.port))
         async with Audit(ledger).writing() as audit:
             await first_done(
                 stop.wait(), _live(config, me, ledger, Gate(ledger, barred), store, audit, forker, readiness)
@@ -86,8 +88,9 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
     return stop.is_set()
 
 
-def _application(config: NodeConfig, readiness: Readiness) -> web.Application:
-    app = web.Application(middlewares=[errors_as_json])
+def _application(config: NodeConfig, readiness: Readiness, connections: Connections) -> web.Application:
+    app = web.Application(middlewares=[connections.in_use, errors_as_json])
+    app[ROOMS] = Rooms()
     app[READINESS] = readiness
     app[api_peers.PEER_TOKEN] = config.peer_token
     for api in (
@@ -142,7 +145,9 @@ async def _live(
     refresher = Refresher(keeper, forker)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
     webhooks = Webhooks(ledger, refresher.archive, casework.report)
-    self_check = SelfCheck(me.name, calendar, links, keeper.liveness)
+    self_check = SelfCheck(
+        me.name, calendar, links, keeper.liveness, lambda: keeper.is_shedding or keeper.backlog_queue.is_in_use
+    )
     access, relays = Access(keeper, gate, audit), RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.now)
     eraser = Eraser(keeper, store, refresher, casework, audit, Path(config.dir))
     parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, access, webhooks, self_check, relays, eraser)
@@ -159,6 +164,7 @@ async def _live(
     log.info("%s is ready at %s.", me.name, me.url)
     own_duties = (
         links.watch(),
+        hung_disk.watch(store.scratch),
         relays.keep_saving(),
         metrics.time_refreshes(parts),
         webhooks.keep_sending(me.name, calendar),

@@ -12,7 +12,7 @@ import random
 import statistics
 import time
 from collections import deque
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
 
@@ -56,9 +56,15 @@ class AskCoreShare(Call[float]):
 
 
 class SelfCheck:
-    """`reason` says why this node was last found slow."""
+    """`reason` says why this node was last found slow.
 
-    def __init__(self, name: str, calendar: Calendar, network: Links, liveness: Liveness) -> None:
+    A node that `is_loaded` is busy whatever CPU it uses, since its senders and its children may share its core.
+    """
+
+    def __init__(
+        self, name: str, calendar: Calendar, network: Links, liveness: Liveness, is_loaded: Callable[[], bool]
+    ) -> None:
+        self._is_loaded = is_loaded
         self.reason = "slowness before a restart"
         self.handlers: Handlers = {AskMeasures: self._tell_measures, AskCoreShare: lambda _: self._core_share()}
         self._name, self._calendar, self._network, self._liveness = name, calendar, network, liveness
@@ -107,7 +113,7 @@ class SelfCheck:
         for turn in itertools.count():
             due, cpu_s = self._loop.time() + TRIP_EVERY_S, time.process_time()
             await asyncio.sleep(TRIP_EVERY_S)
-            if time.process_time() - cpu_s > BUSY_SHARE * TRIP_EVERY_S:
+            if time.process_time() - cpu_s > BUSY_SHARE * TRIP_EVERY_S or self._is_loaded():
                 self._network.new_segments()  # its own work makes a busy node late, so nothing is read into that
                 await self._report("cpu" if self._is_starved else None)
                 continue

@@ -64,7 +64,6 @@ class MemoryFile:
     _all: ClassVar["weakref.WeakSet[MemoryFile]"] = weakref.WeakSet()
 
     def __init__(self) -> None:
-        self._all.add(self)
         if sys.platform == "linux":
             number = os.memfd_create("shoal")
             self.path = Path(f"/proc/{os.getpid()}/fd/{number}")
@@ -73,6 +72,7 @@ class MemoryFile:
             self.path = Path(name)
             weakref.finalize(self, os.unlink, name)
         weakref.finalize(self, os.close, number)  # a copy that was pickled owns nothing
+        self._all.add(self)
 
     @property
     def nbytes(self) -> int:

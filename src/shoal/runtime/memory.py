@@ -1,5 +1,6 @@
 """How much memory this process may use, and how it trades memory for CPU."""
 
+import asyncio
 import ctypes
 import functools
 import gc
@@ -10,6 +11,7 @@ import resource
 from shoal.runtime import cgroups
 
 COLLECT_AFTER_ALLOCATIONS = 50_000
+SWEEP_AFTER_BYTES, SWEEP_AFTER_S = 16 << 20, 0.1
 MOST_KEPT_FREE_BYTES = 512 << 20
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8  # from glibc's malloc.h
 
@@ -31,3 +33,20 @@ def keep_freed_memory(most_bytes: int = MOST_KEPT_FREE_BYTES) -> None:
         mallopt(M_TRIM_THRESHOLD, most_bytes)
     gc.freeze()
     gc.set_threshold(COLLECT_AFTER_ALLOCATIONS)
+
+
+class Sweeper:
+    """Frees what failed or cancelled tasks have left in cycles, where a few small objects may keep large files open.
+
+    The collector counts only objects, so by itself it may not come to them for many minutes.
+    """
+
+    def __init__(self) -> None:
+        self._bytes = 0
+
+    def note_left(self, nbytes: int) -> None:
+        """The sweep waits a moment, until the tasks have ended."""
+        self._bytes += nbytes
+        if self._bytes >= SWEEP_AFTER_BYTES:
+            self._bytes = 0
+            asyncio.get_running_loop().call_later(SWEEP_AFTER_S, gc.collect)

@@ -15,8 +15,8 @@ from aiohttp import web
 from msgspec.structs import asdict
 
 from shoal.native.lines import count_line_feeds
-from shoal.node.gauges import Gauges
-from shoal.node.http.web import Refusal, allow, json, next_piece, read_body, read_json
+from shoal.node.http.rooms import MOST_REJECTED, ROOMS
+from shoal.node.http.web import Refusal, allow, hang_up, json, next_piece, read_body, read_json, write
 from shoal.node.parts import Parts, parts_of
 from shoal.records.parse import Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
@@ -27,10 +27,9 @@ from shoal.windows.save.backlog import is_backlog
 from shoal.windows.save.intake import UNTIMELY
 
 MOST_BODY_BYTES = 16 << 20
-MOST_BYTES_IN_FLIGHT = 64 << 20
 SLICE_BYTES = 1 << 20
 SLICE_LINES = 20_000
-MOST_REJECTED = 1 << 19  # as many as fit in a batch from `shoal send`
+FEW_REJECTED = 100  # so many of a request's lines need no room, so a stray line is never held up by others' bad files
 MOST_ARRAY_COMMAS = 1 << 21  # more than a body of records has; each may part two elements, which take 60 bytes
 GIVE_UP_AFTER_S = 60.0
 SMALL_BYTES = 16 << 10  # such a body never waits
@@ -48,49 +47,77 @@ routes = web.RouteTableDef()
 
 @routes.post("/v1/records")
 @allow("relay", "admin")
-async def save_records(request: web.Request) -> web.Response:
-    parts, started = parts_of(request), time.perf_counter()
-    async with contextlib.AsyncExitStack() as stack:
-        hold = stack.enter_context(_room(parts.gauges))
-        body = await _read_in_turn(request, hold, stack)
-        if body.startswith(GZIP_MARK):
-            raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
-        receipt = await _save_body(parts, _as_lines(body))
-    parts.dispatcher.count("clients", len(body))
-    parts.gauges.note_receipt(receipt, time.perf_counter() - started)
-    if receipt.rejected and not receipt.saved:
+async def save_records(request: web.Request) -> web.StreamResponse:
+    parts, rooms, started = parts_of(request), request.app[ROOMS], time.perf_counter()
+    with rooms.bad_lines.share() as hold_bad_lines:
+        async with contextlib.AsyncExitStack() as stack:
+            body = await _read_in_turn(request, stack)
+            if body.startswith(GZIP_MARK):
+                raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
+            receipt = await _save_body(parts, _as_lines(body), hold_bad_lines)
+        parts.dispatcher.count("clients", len(body))
+        parts.gauges.note_receipt(receipt, time.perf_counter() - started)
+        del body
+        return await _answer(request, receipt)
+
+
+async def _answer(request: web.Request, receipt: Receipt) -> web.StreamResponse:
+    """A long list of rejections is written here, so that it keeps its room until it has been read."""
+    answer: object = receipt
+    if is_refused := bool(receipt.rejected) and not receipt.saved:
         first = receipt.rejected[0]
-        return json({"error": f"nothing was saved; line {first.line}: {first.reason}", **asdict(receipt)}, 422)
-    return json(receipt)
+        answer = {"error": f"nothing was saved; line {first.line}: {first.reason}", **asdict(receipt)}
+    status = 422 if is_refused else 200
+    if len(receipt.rejected) <= FEW_REJECTED:
+        return json(answer, status)
+    response, encoded = web.StreamResponse(status=status), msgspec.json.encode(answer)
+    response.content_type, response.content_length = "application/json", len(encoded)
+    try:
+        await response.prepare(request)
+        await write(response, encoded)
+    except OSError:
+        hang_up(request)
+    return response
 
 
-async def _read_in_turn(request: web.Request, hold: Callable[[int], None], stack: contextlib.AsyncExitStack) -> bytes:
-    """A backlog waits with the rest of its body unread, so TCP slows its sender. Its turn lasts as long as `stack`."""
-    keeper, size = parts_of(request).keeper, request.content_length or SLICE_BYTES
+async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) -> bytes:
+    """A backlog waits with the rest of its body unread, so TCP slows its sender. Turn and room last as long as `stack`.
+
+    Bytes are counted as they arrive and not as they are announced, so a client that stalls keeps nobody else out.
+    """
+    keeper, rooms, size = parts_of(request).keeper, request.app[ROOMS], request.content_length or SLICE_BYTES
+    hold, front = stack.enter_context(rooms.bodies.share()), b""
     if not SMALL_BYTES < size <= MOST_BODY_BYTES:
         return await read_body(request, MOST_BODY_BYTES, hold)
-    front = await next_piece(request)
-    is_zipped, newest = front.startswith(GZIP_MARK), _newest_time(front)
-    if newest is None or not is_backlog(newest, keeper.liveness.now(), keeper.calendar.page):
+    while len(front) < SAMPLE_BYTES and (piece := await next_piece(request)):
+        front += piece
+    first = _first_records(front)
+    if not len(first.rows) or not is_backlog(float(first.ts.max()), keeper.liveness.now(), keeper.calendar.page):
         return await read_body(request, MOST_BODY_BYTES, hold, front)
-    end_turn = await stack.enter_async_context(keeper.backlog_queue.turn(size * (UNZIPS_TO if is_zipped else 1)))
+    sender, size = (request.remote, first.relay_names[-1]), size * (UNZIPS_TO if front.startswith(GZIP_MARK) else 1)
+    end_turn = await stack.enter_async_context(keeper.backlog_queue.turn(size, sender))
+    hold_backlog = stack.enter_context(rooms.backlog.share())
+
+    def hold_both(size: int) -> None:
+        hold_backlog(size)
+        hold(size)
+
     stalled = asyncio.get_running_loop().call_later(STALLED_AFTER_S, end_turn)  # so that it keeps nobody else out
     try:
-        return await read_body(request, MOST_BODY_BYTES, hold, front)
+        return await read_body(request, MOST_BODY_BYTES, hold_both, front)
     finally:
         stalled.cancel()
 
 
-def _newest_time(front: bytes) -> float | None:
-    """Among the first few records of a body that begins so."""
+def _first_records(front: bytes) -> Parsed:
+    """The first few of a body that begins so."""
     if front.startswith(GZIP_MARK):
         with contextlib.suppress(zlib.error):
             front = zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(front, SAMPLE_BYTES)
     sample = front[:SAMPLE_BYTES]
     if start := _ARRAY_START.match(sample):
         sample = _BETWEEN_ELEMENTS.sub(b"}\n{", sample[start.end() :].replace(b"\n", b" "))
-    ts = parse(sample.rpartition(b"\n")[0]).ts
-    return float(ts.max()) if len(ts) else None
+    return parse(sample.rpartition(b"\n")[0])
 
 
 def _as_lines(body: bytes) -> bytes:
@@ -105,25 +132,7 @@ def _as_lines(body: bytes) -> bytes:
         return body
 
 
-@contextlib.contextmanager
-def _room(gauges: Gauges) -> Iterator[Callable[[int], None]]:
-    """Counts bytes as they arrive and not as they are announced, so a client that stalls keeps nobody else out."""
-    held = 0
-
-    def hold(size: int) -> None:
-        nonlocal held
-        if gauges.bytes_in_flight + size > MOST_BYTES_IN_FLIGHT:
-            raise RetryLater("this node is full; send the records again shortly, or to another node")
-        gauges.bytes_in_flight += size
-        held += size
-
-    try:
-        yield hold
-    finally:
-        gauges.bytes_in_flight -= held
-
-
-async def _save_body(parts: Parts, body: bytes) -> Receipt:
+async def _save_body(parts: Parts, body: bytes, hold_bad_lines: Callable[[int], None]) -> Receipt:
     saving, rejected = list[asyncio.Task[Receipt]](), 0
     try:
         async with asyncio.timeout(GIVE_UP_AFTER_S):
@@ -132,6 +141,7 @@ async def _save_body(parts: Parts, body: bytes) -> Receipt:
                 parsed = parse(lines, first_line)
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
+                hold_bad_lines(min(len(parsed.rejected), max(rejected - FEW_REJECTED, 0)))
                 saving.append(spawn(_save(parts, parsed)))
             receipts = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
     except TimeoutError:

@@ -1,20 +1,23 @@
 """The calls that read: results, queries, counted messages, and the sealed objects behind an audit."""
 
+import logging
 import math
 
 import msgspec
 from aiohttp import web
 
 from shoal.node.http.records import Epoch
-from shoal.node.http.web import Refusal, allow, json, read_json, read_parameters
+from shoal.node.http.rooms import ROOMS
+from shoal.node.http.web import Refusal, allow, hang_up, json, read_json, read_parameters, write
 from shoal.node.parts import parts_of
 from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
-from shoal.runtime.tasks import PASSING
+from shoal.runtime.errors import described
 from shoal.runtime.terminal import moment
 from shoal.windows.seal.listing import SealedWindow
 
 routes = web.RouteTableDef()
+log = logging.getLogger(__name__)
 
 
 class Range(msgspec.Struct, forbid_unknown_fields=True):
@@ -70,22 +73,31 @@ async def run_query(request: web.Request) -> web.Response:
 @routes.get("/v1/messages")
 @allow("admin")
 async def list_messages(request: web.Request) -> web.StreamResponse:
-    parts, asked = parts_of(request), read_parameters(request, Export)
+    asked = read_parameters(request, Export)
+    with request.app[ROOMS].listings.share() as take:
+        take(1)
+        return await _list_messages(request, asked)
+
+
+async def _list_messages(request: web.Request, asked: Export) -> web.StreamResponse:
+    parts = parts_of(request)
     scope = await parts.refresher.queries.scope(*asked.seconds)
     lanes = await export.survey(parts.keeper.calendar, parts.keeper.objects, parts.refresher.reader, scope)
     # A list has no coverage to name them in, so a missing window that may hold an alias or a late record counts too.
     missing = sum(len(lane.alias_gaps) + sum(each.state == "missing" for each in lane.windows) for lane in lanes)
     await parts.refresher.queries.confirm(scope, 0 if asked.allow_missing else missing)
     response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
-    await response.prepare(request)
+    settings, objects = parts.keeper.calendar.settings, parts.keeper.objects
+    pieces = export.lines(settings, objects, scope, lanes, asked.start, asked.end)
+    lines: bytes | None = await anext(pieces)  # what goes wrong up to here can still have a status of its own
     try:
-        async for lines in export.lines(
-            parts.keeper.calendar.settings, parts.keeper.objects, scope, lanes, asked.start, asked.end
-        ):
-            await response.write(lines)
-    except (*PASSING, ConnectionError):
-        if request.transport:
-            request.transport.abort()  # the status has gone out, so only a broken body can say that the list is short
+        await response.prepare(request)
+        while lines is not None:
+            await write(response, lines)
+            lines = await anext(pieces, None)
+    except Exception as error:
+        log.warning("A listing was broken off: %s", described(error))
+        hang_up(request)  # the status has gone out, so only a broken body can say that the list is short
     return response
 
 

@@ -5,6 +5,7 @@ import gzip
 import io
 import logging
 import re
+import time
 import zlib
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
@@ -21,6 +22,7 @@ from shoal.node.parts import parts_of
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.errors import described
 from shoal.runtime.tasks import PASSING
 
 T = TypeVar("T")
@@ -28,6 +30,8 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 MOST_JSON_BYTES = 1 << 20
 STALL_S = 20.0
+LEAST_BYTES_A_SECOND = 4 << 10  # of a body, after its first minute
+READER_STALL_S, WRITE_BYTES = 60.0, 64 << 10
 SHUTDOWN_S = 0.2
 
 log = logging.getLogger(__name__)
@@ -113,6 +117,13 @@ def json(value: object, status: int = 200, headers: Mapping[str, str] | None = N
     )
 
 
+async def write(response: web.StreamResponse, data: bytes) -> None:
+    """Returns once the reader has taken nearly all of it. Raises TimeoutError if the reader stalls."""
+    for start in range(0, len(data), WRITE_BYTES):
+        async with asyncio.timeout(READER_STALL_S):
+            await response.write(data[start : start + WRITE_BYTES])
+
+
 async def read_body(
     request: web.Request, most_bytes: int, hold: Callable[[int], None] = lambda _: None, front: bytes = b""
 ) -> bytes:
@@ -125,8 +136,10 @@ async def read_body(
         raise Refusal(415, "send the body as it is, or with Content-Encoding: gzip", {"Accept-Encoding": "gzip"})
     _limit(request.content_length or 0, most_bytes)
     hold(len(front))
-    body = bytearray(front)
+    body, began = bytearray(front), time.monotonic()
     while piece := await next_piece(request):
+        if time.monotonic() > began + 3 * STALL_S + len(body) / LEAST_BYTES_A_SECOND:
+            raise Refusal(408, "the body came too slowly; send it again in smaller parts")
         _limit(len(body) + len(piece), most_bytes)
         hold(len(piece))
         body += piece
@@ -200,6 +213,9 @@ async def errors_as_json(request: web.Request, handler: Handler) -> web.StreamRe
         return json({"error": str(error)}, 410)
     except (*PASSING, LedgerWentBack) as error:
         return json({"error": str(error)}, 503, {"Retry-After": "1"})
+    except OSError as error:
+        log.warning("A request met trouble with this machine: %s", error)
+        return json({"error": f"this node has trouble: {described(error)}"}, 503, {"Retry-After": "1"})
     except web.HTTPClientError as error:
         allowed = {"Allow": error.headers["Allow"]} if "Allow" in error.headers else None
         return json({"error": f"{error.reason}: {request.method} {request.rel_url.raw_path}"}, error.status, allowed)

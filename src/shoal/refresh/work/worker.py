@@ -26,6 +26,7 @@ from shoal.refresh.work.seat import sit
 from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described, is_machine_trouble
+from shoal.runtime.memory import Sweeper
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Correspondent, Pool
@@ -83,7 +84,7 @@ class Worker:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
         self._reader, self._tables, self._pool = reader, tables, pool
-        self._mail = Mail(self._network)
+        self._mail, self._sweeper = Mail(self._network), Sweeper()
         self._precedence, self._releases = precedence, releases
         self.handlers: Handlers = {TakeSeat: self._take_seat, Work: self._decline}
 
@@ -116,9 +117,10 @@ class Worker:
                     hold.cancel()
 
     async def _fill(self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str]) -> Outcome:
-        name = self._name
+        name, sizes = self._name, list[int]()
         try:
-            result = await self._run_seat(plan, seat, boxes, lost)
+            result = await self._run_seat(plan, seat, boxes, lost, sizes)
+            sizes.clear()
         except TooLarge as error:
             return Outcome(too_large=f"{name} {error}")
         except (*PASSING, TaskFailed) as error:
@@ -127,17 +129,22 @@ class Worker:
         except Exception as error:
             log.exception("Seat %d failed.", seat)
             return Outcome(dropped=name, error=None if is_machine_trouble(error) else described(error))
+        finally:
+            self._sweeper.note_left(sum(sizes))
         if seat != plan.root:
             await asyncio.Future()  # its last payload may yet be lost, and only the root can know that it was not
         return Outcome(result)
 
-    async def _run_seat(self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str]) -> Result | None:
+    async def _run_seat(
+        self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str], sizes: list[int]
+    ) -> Result | None:
+        """`sizes` gets the bytes of each table that is read."""
         job, calendar = plan.job, self._calendar
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
         await self._reader.until_readable(job.scope, from_drafts=job.kind == "refresh")
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
         closing = asyncio.ensure_future(self._await_close(lanes, job.scope, plan.cores))
-        reading = asyncio.ensure_future(self._read(plan, seat, lanes))
+        reading = asyncio.ensure_future(self._read(plan, seat, lanes, sizes))
         await together([closing, reading])
         reading_s, readings = time.perf_counter() - closing.result(), reading.result()
 
@@ -154,7 +161,7 @@ class Worker:
 
         return (await together([*map(run, boxes), confirm()]))[0]
 
-    async def _read(self, plan: Plan, seat: int, lanes: list[int]) -> list[SeatReading]:
+    async def _read(self, plan: Plan, seat: int, lanes: list[int], sizes: list[int]) -> list[SeatReading]:
         job, settings, memory = plan.job, self._calendar.settings, QueryMemory()
         seating, niceness = Seating(plan, settings), NICENESS[job.kind]
 
@@ -168,7 +175,11 @@ class Worker:
                 stored = await source.fetch(self._objects)
                 return await deal(self._pool, stored, seating, seat * plan.cores, niceness)
 
-        load, load_nearby = partial(load_or_deal, self._tables.load), partial(load_or_deal, self._tables.stubs)
+        async def noted(load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source) -> Prepared | Dealt:
+            sizes.append((loaded := await load_or_deal(load, source)).nbytes)
+            return loaded
+
+        load, load_nearby = partial(noted, self._tables.load), partial(noted, self._tables.stubs)
         bounded = memory.bounding(load) if job.kind == "query" else load
         readings = await together(
             self._reader.lane(lane, job.scope, bounded, load_nearby, job.kind == "refresh") for lane in lanes

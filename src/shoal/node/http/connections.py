@@ -1,0 +1,121 @@
+"""Accepts connections, and closes idle ones, so that they cannot use up the node's files.
+
+A connection is idle while no handler is at work on it and nothing of an answer leaves it.
+"""
+
+import asyncio
+import contextlib
+import resource
+import socket
+import ssl
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from shoal.node.http.web import STALL_S, Handler
+from shoal.runtime.tasks import spawn
+
+LISTEN_BACKLOG = 2048
+ACCEPTS_A_TURN = 64  # of the event loop, since each may bring a handshake
+KEEP_ALIVE_S = 120.0  # after an answer. Before its first request, a connection gets STALL_S
+LEAST_IDLE_S = 2.0  # when room is needed. A request that is on its way has been read by then
+SWEEP_EVERY_S, FULL_PAUSE_S = 5.0, 0.1
+MOST_CONNECTIONS = 1 << 15  # or half of the files that the node may open. More wait in the system's backlog
+
+
+@dataclass
+class _Connection:
+    opening: asyncio.Task[object]
+    idle_since: float | None
+    patience_s: float
+    unsent: int = 0
+
+
+class Connections:
+    def __init__(self, tls: ssl.SSLContext | None) -> None:
+        self._tls, self._open = tls, dict[web.RequestHandler, _Connection]()
+        files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._most = min(files // 2, MOST_CONNECTIONS) if files > 0 else MOST_CONNECTIONS
+
+    @web.middleware
+    async def in_use(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if connection := self._open.get(request.protocol):
+            connection.idle_since = None
+        try:
+            return await handler(request)
+        finally:
+            if connection:
+                connection.idle_since, connection.patience_s = time.monotonic(), KEEP_ALIVE_S
+
+    @contextlib.contextmanager
+    def listening(self, server: Callable[[], web.RequestHandler], host: str, port: int) -> Iterator[None]:
+        self._server, loop = server, asyncio.get_running_loop()
+        found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+        with contextlib.ExitStack() as stack:
+            for family, *_, place in dict.fromkeys(found):
+                listener = stack.enter_context(socket.create_server(place, family=family, backlog=LISTEN_BACKLOG))
+                listener.setblocking(False)
+                self._listen(listener)
+                stack.callback(loop.remove_reader, listener.fileno())
+            stack.callback(spawn(self._keep_sweeping()).cancel)
+            yield
+
+    def _listen(self, listener: socket.socket) -> None:
+        if listener.fileno() >= 0:
+            asyncio.get_running_loop().add_reader(listener.fileno(), self._accept, listener)
+
+    def _accept(self, listener: socket.socket) -> None:
+        with contextlib.suppress(OSError):  # such as no files left
+            for _ in range(min(ACCEPTS_A_TURN, self._most - len(self._open))):
+                try:
+                    self._serve(listener.accept()[0])
+                except (BlockingIOError, ConnectionError):
+                    return
+            if len(self._open) < self._most:
+                return
+        self._make_room()
+        asyncio.get_running_loop().remove_reader(listener.fileno())
+        asyncio.get_running_loop().call_later(FULL_PAUSE_S, self._listen, listener)
+
+    def _serve(self, accepted: socket.socket) -> None:
+        handler, loop = self._server(), asyncio.get_running_loop()
+
+        async def connect() -> None:
+            with contextlib.suppress(OSError):  # a reset, or a handshake that failed
+                await loop.connect_accepted_socket(lambda: handler, accepted, ssl=self._tls)
+
+        self._open[handler] = _Connection(spawn(connect()), time.monotonic(), STALL_S)
+
+    def _make_room(self) -> None:
+        """Those that have never been used go first, and then those that have been idle longest."""
+        idle = [(each.patience_s, -idle_s, handler) for handler, each, idle_s in self._idle() if idle_s > LEAST_IDLE_S]
+        surplus = max(len(self._open) - self._most * 7 // 8, 0)
+        for *_, handler in sorted(idle, key=lambda each: each[:2])[:surplus]:
+            self._close(handler)
+
+    async def _keep_sweeping(self) -> None:
+        """A connection goes at the second look, so that after a pause its request is read first."""
+        overdue = set[web.RequestHandler]()
+        while True:
+            await asyncio.sleep(SWEEP_EVERY_S)
+            before, overdue = overdue, {handler for handler, each, idle_s in self._idle() if idle_s > each.patience_s}
+            for handler in before & overdue:
+                self._close(handler)
+
+    def _idle(self) -> list[tuple[web.RequestHandler, _Connection, float]]:
+        """Each with its idle time. It forgets those that have been closed."""
+        now, idle = time.monotonic(), []
+        self._open = {key: each for key, each in self._open.items() if key.transport or not each.opening.done()}
+        for handler, each in self._open.items():
+            if each.idle_since is not None:
+                if (unsent := handler.transport.get_write_buffer_size() if handler.transport else 0) != each.unsent:
+                    each.idle_since, each.unsent = now, unsent
+                idle.append((handler, each, now - each.idle_since))
+        return idle
+
+    def _close(self, handler: web.RequestHandler) -> None:
+        self._open.pop(handler).opening.cancel()
+        if handler.transport:
+            handler.transport.abort()

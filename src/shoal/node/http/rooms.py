@@ -1,0 +1,22 @@
+"""What a node's requests may hold at once. Past each bound, a request gets 503."""
+
+from aiohttp import web
+
+from shoal.runtime.room import Room
+
+MOST_BYTES_IN_FLIGHT = 64 << 20
+MOST_BACKLOG_BYTES = 40 << 20  # of those, which leaves room for the largest body of live records
+MOST_REJECTED = 1 << 19  # in one request: as many as fit in a batch from `shoal send`
+MOST_LISTINGS = 4
+
+
+class Rooms:
+    def __init__(self) -> None:
+        again = "send the records again shortly, or to another node"
+        self.bodies = Room(MOST_BYTES_IN_FLIGHT, f"this node is full; {again}")
+        self.backlog = Room(MOST_BACKLOG_BYTES, f"this node is reading all the backlog that it can; {again}")
+        self.bad_lines = Room(2 * MOST_REJECTED, f"this node is busy with lines that are not records; {again}")
+        self.listings = Room(MOST_LISTINGS, f"this node is giving {MOST_LISTINGS} listings already; ask again shortly")
+
+
+ROOMS = web.AppKey("rooms", Rooms)

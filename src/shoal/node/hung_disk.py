@@ -1,0 +1,39 @@
+"""A node whose disk hangs stands still with it. See journal/hung-disk-stopped-results.md.
+
+It could go on answering, but would then keep its seat and its turns, and finish nothing. The others know what to do
+about a node that is silent, and it carries on by itself if the disk comes back.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import threading
+from collections.abc import Callable
+from typing import IO
+
+PROBE_EVERY_S = 5.0
+HUNG_AFTER_S = 20  # for one byte. It is counted in this node's own ticks, so a pause does not use it up
+
+log = logging.getLogger(__name__)
+
+
+async def watch(scratch: Callable[[], IO[bytes]]) -> None:
+    while True:
+        await asyncio.sleep(PROBE_EVERY_S)
+        (probe := threading.Thread(target=_sync_a_byte, args=(scratch,), daemon=True)).start()
+        for _ in range(HUNG_AFTER_S):
+            await asyncio.sleep(1)
+            if not probe.is_alive():
+                break
+        else:
+            log.error("The disk has not answered for %d s, so this node stands still until it does.", HUNG_AFTER_S)
+            probe.join()
+            log.warning("The disk answers again.")
+
+
+def _sync_a_byte(scratch: Callable[[], IO[bytes]]) -> None:
+    """An error is an answer too."""
+    with contextlib.suppress(OSError), scratch() as file:
+        os.write(file.fileno(), b"\0")
+        os.fsync(file.fileno())

@@ -1,0 +1,146 @@
+"""What requests may hold of a real node: its files, its memory and its room for live records."""
+
+import contextlib
+import os
+import resource
+import select
+import socket
+from pathlib import Path
+
+import psutil
+import pytest
+
+from shoal.node.http import rooms
+from tests.node.test_bodies import begin, begin_post
+from tests.support.cluster import json_lines, rig, wait_for
+from tests.support.scripted import END, START, chatter, sighting
+
+MIB = 1 << 20
+
+
+@contextlib.contextmanager
+def node_with(code, folder, monkeypatch, nodes=1):
+    (folder / "sitecustomize.py").write_text(code)
+    monkeypatch.setenv("PYTHONPATH", str(folder))
+    with rig(nodes, clock=START) as cluster, contextlib.ExitStack() as clients:
+        yield cluster, clients
+
+
+def connect(cluster):
+    return socket.create_connection(("127.0.0.1", cluster.local.configs["n0"].port))
+
+
+def status_of(client):
+    return int(client.recv(12, socket.MSG_WAITALL)[9:])
+
+
+def test_idle_connections_leave_a_node_the_files_that_it_needs(tmp_path, monkeypatch):
+    few_files = f"import resource; resource.setrlimit({resource.RLIMIT_NOFILE}, (200, 200))"
+    with node_with(few_files, tmp_path, monkeypatch) as (cluster, clients):
+        for _ in range(250):
+            clients.enter_context(connect(cluster))
+        saved = cluster.save(chatter(20))["saved"]
+        cluster.close_through(END)
+        result = cluster.latest()
+        assert (result["failure"], result["messages"]) == (None, saved)
+
+
+def test_a_connection_that_never_asks_anything_is_closed(tmp_path, monkeypatch):
+    hasty = "import shoal.node.http.connections as c; c.STALL_S = c.SWEEP_EVERY_S = 1"
+    with node_with(hasty, tmp_path, monkeypatch) as (cluster, _), connect(cluster) as client:
+        client.sendall(b"GET /v1/sta")
+        wait_for(lambda: select.select([client], [], [], 0)[0], "the node to hang up")
+
+
+def test_backlog_that_comes_slowly_leaves_room_for_live_records(tmp_path, monkeypatch):
+    hasty = "import shoal.node.http.records as r, shoal.node.http.web as w; r.STALLED_AFTER_S, w.STALL_S = 0.01, 600"
+    with node_with(hasty, tmp_path, monkeypatch) as (cluster, clients):
+        cluster.close_through(END)
+        front = json_lines(sighting(number, START) for number in range(100)).encode().ljust(4 * MIB - 1, b" ")
+        senders = [clients.enter_context(begin_post(cluster, f"Content-Length: {4 * MIB}")) for _ in range(16)]
+        for sender in senders:
+            sender.sendall(front)
+        live = json_lines(sighting(number, END + 60) for number in range(10_000)).encode()
+        assert cluster.call("POST", "/v1/records", live).json().get("saved") == 10_000
+        assert status_of(wait_for(lambda: select.select(senders, [], [], 0)[0], "a refusal")[0]) == 503
+
+
+def test_rejections_are_bounded_over_all_requests_until_they_have_been_read(tmp_path, monkeypatch):
+    with node_with("", tmp_path, monkeypatch) as (cluster, clients):
+        bad = b"1\n" * rooms.MOST_REJECTED
+
+        def post_bad_lines():
+            client = clients.enter_context(begin_post(cluster, f"Content-Length: {len(bad)}"))
+            client.sendall(bad)
+            return status_of(client)
+
+        assert [post_bad_lines() for _ in range(3)] == [422, 422, 503]
+        receipt = cluster.call("POST", "/v1/records", b"stray\n" + json_lines(chatter(20)).encode()).json()
+        assert receipt["saved"] and len(receipt["rejected"]) == 1
+        clients.close()
+        wait_for(lambda: post_bad_lines() == 422, "the room to be given back")
+
+
+@pytest.mark.parametrize("stall_s", [600, 1])
+def test_listings_that_are_not_read_are_few_and_are_cut_off(tmp_path, monkeypatch, stall_s):
+    patience = f"import shoal.node.http.web as w; w.READER_STALL_S = {stall_s}"
+    with node_with(patience, tmp_path, monkeypatch) as (cluster, clients):
+        cluster.save({**sighting(number, START), "user": f"u{number}", "text": "." * 3000} for number in range(4000))
+        cluster.close_through(END)
+        cluster.latest()
+        path, token = f"/v1/messages?from={START}&to={END}", cluster.local.tokens["admin"]
+        for _ in range(rooms.MOST_LISTINGS):
+            assert status_of(clients.enter_context(begin(cluster, f"GET {path}", token))) == 200
+        if stall_s == 600:
+            assert cluster.call("GET", path).status == 503
+            clients.close()
+        assert len(cluster.messages(START, END)) == 4000
+
+
+@pytest.mark.skipif(not psutil.LINUX, reason="it looks at /proc")
+def test_a_query_that_is_refused_gives_its_tables_back(tmp_path, monkeypatch):
+    small = """
+import gc, shoal.refresh.work.tables as tables, shoal.runtime.memory as memory
+gc.disable()
+tables.MOST_QUERY_RECORDS, tables.MOST_KEPT_BYTES, memory.SWEEP_AFTER_BYTES = 19_500, 0, 1
+"""
+
+    def tables():
+        files = Path(f"/proc/{cluster.local.processes['n0'].pid}/fd")
+        return sum("memfd:shoal" in os.path.realpath(each) for each in files.iterdir())
+
+    with node_with(small, tmp_path, monkeypatch) as (cluster, _):
+        cluster.save({**sighting(number, START + number % 900), "user": f"u{number}"} for number in range(20_000))
+        cluster.close_through(END)
+        cluster.latest()
+        before = tables()
+        for _ in range(3):
+            assert cluster.when_sealed("POST", "/v1/queries", {"from": START, "to": END}).status == 400
+        wait_for(lambda: tables() <= before, "the tables to be closed", patience_s=30)
+
+
+HUNG_DISK = """
+import os, sys, time, shoal.node.hung_disk as hung_disk
+
+def fsync(descriptor, fsync=os.fsync):
+    while os.path.exists(os.path.dirname(__file__) + "/hung"):
+        time.sleep(0.05)
+    fsync(descriptor)
+
+if sys.orig_argv[-1].endswith("n1.json"):
+    os.fsync, hung_disk.PROBE_EVERY_S, hung_disk.HUNG_AFTER_S = fsync, 0.1, 2
+"""
+
+
+def test_a_node_whose_disk_hangs_is_passed_over_until_the_disk_comes_back(tmp_path, monkeypatch):
+    def states():
+        return [node["state"] for node in cluster.call("GET", "/v1/status").json()["nodes"]]
+
+    with node_with(HUNG_DISK, tmp_path, monkeypatch, nodes=3) as (cluster, _):
+        saved = cluster.save(chatter(20))["saved"]
+        (tmp_path / "hung").touch()
+        wait_for(lambda: states() == ["up", "down", "up"], "the node to be listed as down")
+        cluster.call("POST", "/v1/clock", {"now": END + 2})
+        assert cluster.latest()["messages"] == saved
+        (tmp_path / "hung").unlink()
+        wait_for(lambda: states() == ["up"] * 3, "the node to come back")
