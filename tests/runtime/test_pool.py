@@ -1,6 +1,8 @@
 import asyncio
 import os
 import signal
+import subprocess
+import sys
 from functools import partial
 from pathlib import Path
 
@@ -79,3 +81,9 @@ async def test_a_childs_time_and_memory_count_as_the_nodes_even_after_its_end(po
     with pytest.raises(TaskFailed):
         await pool.run(partial(os._exit, 1))
     assert pool.cpu_s > cpu_s + 0.6 and pool.peak_bytes > peak_bytes + (100 << 20)
+
+
+def test_a_programs_peak_memory_is_not_its_parents():
+    child = "from shoal.runtime.processes.usage import own_peak_bytes; print(own_peak_bytes())"
+    parent = f"import os, sys; held = b'x' * (300 << 20); os.execv(sys.executable, [sys.executable, '-c', {child!r}])"
+    assert int(subprocess.check_output([sys.executable, "-c", parent])) < 150 << 20

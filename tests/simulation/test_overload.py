@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import json
 
 import pytest
 
+from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.refresh.overload import LONGEST_AFTERMATH_S
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
 from tests.simulation.faults import in_force
+from tests.simulation.history import counted_in
 from tests.simulation.weather import Storm
 from tests.simulation.world import World
 
@@ -147,6 +150,36 @@ def test_results_keep_coming_newest_first_when_each_takes_many_periods():
         await send_for(world, clients, 450)
         ends = [result.end for result in world.promises.history.results.values()]
         assert clients.now() - max(ends) < 2 * 100 + 20
+        del world.poison
+
+    perform(script)
+
+
+def test_a_reissue_that_takes_longer_than_a_period_is_finished_and_no_refresh_waits_for_it():
+    async def script(world, clients):
+        await send_for(world, clients, 20)
+        history, ts = world.promises.history, clients.now() - 15
+        late = clients.line(ts)
+        label, lags_s = json.loads(late)["id"], []
+        world.poison = lambda _, labels: asyncio.sleep(20 * (label in labels))
+        assert await clients.send(world.ready()[0], [late])
+        for _ in range(90):
+            await send_for(world, clients, 1)
+            lags_s.append(clients.now() - history.head.done)
+        assert label in counted_in(history.newest[SETTINGS.end_after(int(ts))])
+        assert max(lags_s) < SETTINGS.every_s + 4
+        del world.poison
+
+    perform(script)
+
+
+def test_a_starved_cluster_whose_refreshes_take_longer_than_a_period_gives_the_newest_first():
+    async def script(world, clients):
+        world.poison = lambda *_: asyncio.sleep(8)
+        with starved(world):
+            for _ in range(30):
+                await send_for(world, clients, 5)
+                assert clients.now() - world.promises.history.head.done < OVERDUE_AFTER_S + SETTINGS.every_s
         del world.poison
 
     perform(script)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Sequence, Set
+from collections.abc import AsyncIterator, Sequence, Set
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -39,26 +39,35 @@ class EtcdRevocations:
         self._write(_read(config.revocation_list))
 
     async def follow(self) -> None:
-        """Ends once this member's own certificate is revoked."""
-        while self._serial not in self._barred:
-            await self.learn(self._config.members)
-            await asyncio.sleep(LOOK_EVERY_S)
+        """Ends once this member's own certificate is revoked. It keeps its connections, since each is a handshake."""
+        async with self._ledger_of(self._config.members) as ledger:
+            while self._serial not in self._barred:
+                await self._learn_from(ledger)
+                await asyncio.sleep(LOOK_EVERY_S)
 
     async def learn(self, sources: Sequence[EtcdMember]) -> None:
-        """Also notes this member's certificate in the ledger, so that draining its host's node leaves it valid."""
+        async with self._ledger_of(sources) as ledger:
+            await self._learn_from(ledger)
+
+    @contextlib.asynccontextmanager
+    async def _ledger_of(self, sources: Sequence[EtcdMember]) -> AsyncIterator[EtcdLedger]:
         ledger = EtcdLedger([member.client_url for member in sources], self._peers.context)
         try:
-            with contextlib.suppress(*PASSING, *TROUBLE):
-                table = await change_table(ledger, lambda table: table.with_member(self._config.name, self._serial))
-                self.retired.set(table.retired_members)  # first, or a restart would wait for one that it refuses
-                if not (barred := table.barred_from_ledger) <= self._barred:
-                    self._write(self._barred | barred)
-                    turn = self._config.members.index(self._config.me) + 1
-                    self._restart_at = min(self._restart_at, time.monotonic() + turn * TURN_S)
-                for member in (each for each in self._config.others if each.name in self.retired):
-                    await self._peers.remove(member, self._config.me)
+            yield ledger
         finally:
             await ledger.close()
+
+    async def _learn_from(self, ledger: EtcdLedger) -> None:
+        """Also notes this member's certificate in the ledger, so that draining its host's node leaves it valid."""
+        with contextlib.suppress(*PASSING, *TROUBLE):
+            table = await change_table(ledger, lambda table: table.with_member(self._config.name, self._serial))
+            self.retired.set(table.retired_members)  # first, or a restart would wait for one that it refuses
+            if not (barred := table.barred_from_ledger) <= self._barred:
+                self._write(self._barred | barred)
+                turn = self._config.members.index(self._config.me) + 1
+                self._restart_at = min(self._restart_at, time.monotonic() + turn * TURN_S)
+            for member in (each for each in self._config.others if each.name in self.retired):
+                await self._peers.remove(member, self._config.me)
 
     def starting(self) -> None:
         self._restart_at = math.inf

@@ -39,11 +39,16 @@ class Results:
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
         errors = LeadErrors(name, calendar, network)
         ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, run_job, errors)
-        self.lead = Lead(name, calendar, network, liveness, archive, self.review, self.publisher, ranges)
-        self._overload = Overload(calendar, lambda: self.lead.overdue_s, partial(setattr, keeper, "is_shedding"))
+        self.lead = Lead(
+            name, calendar, network, liveness, archive, self.review, self.publisher, ranges, lambda: keeper.is_shedding
+        )
+        self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
         self.queries = Queries(calendar, liveness, archive, self._overload, run_job)
         self.handlers: Handlers = self.lead.handlers | errors.handlers | ClockWatch(calendar, objects, seals).handlers
         keeper.repair.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
+
+    def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
+        keeper.is_shedding = is_shedding
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [self.archive.follow(), self.lead.run(), self._overload.watch()]
@@ -74,6 +79,10 @@ class Refresher(Results):
             precedence,
             releases,
         ).handlers
+
+    def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
+        super()._shed(keeper, is_shedding)
+        self.pool.take_turns(is_shedding)
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [*super().duties(), self.tables.keep_ready()]

@@ -13,6 +13,7 @@ from shoal.runtime.network import RetryLater
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
 PASSING = (RetryLater, LedgerUnavailable)
+MOST_INLINE_BYTES = 32 << 10  # under a millisecond of sorting or hashing
 
 log = logging.getLogger(__name__)
 _running: set[asyncio.Task[Any]] = set()
@@ -30,6 +31,11 @@ def _finished(task: asyncio.Task[Any]) -> None:
     _running.discard(task)
     if not task.cancelled() and (error := task.exception()) and not isinstance(error, PASSING):
         task.get_loop().call_exception_handler({"message": "a background task failed", "exception": error})
+
+
+async def in_thread_if_large(nbytes: int, work: Callable[[], T]) -> T:
+    """For work that only computes. A thread costs two wake-ups, and on a busy core each waits its turn."""
+    return work() if nbytes <= MOST_INLINE_BYTES else await asyncio.to_thread(work)
 
 
 async def or_none(work: Awaitable[T]) -> T | None:

@@ -7,7 +7,7 @@ slot closes. Each stand-in waits a little longer than the last, then steps in un
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -15,8 +15,10 @@ from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive, Replaced
 from shoal.refresh.lead import retention, schedule
 from shoal.refresh.lead.publishing import Publisher
+from shoal.refresh.lead.queue import NextReissue
 from shoal.refresh.lead.ranges import Ranges
 from shoal.refresh.lead.review import Review
+from shoal.refresh.result import Result
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import PASSING, first_done, keep_trying, or_none
 from shoal.windows.calendar import Calendar
@@ -47,9 +49,10 @@ class Lead:
         review: Review,
         publisher: Publisher,
         ranges: Ranges,
+        is_shedding: Callable[[], bool],
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
-        self._liveness = liveness
+        self._liveness, self._is_shedding, self._next_reissue = liveness, is_shedding, NextReissue()
         self.handlers: Handlers = {IsLeading: self._is_leading}
         self._archive = archive
         self._review, self._publisher, self._ranges = review, publisher, ranges
@@ -67,13 +70,20 @@ class Lead:
     def overdue_s(self) -> float:
         return schedule.overdue_s(self._archive.head.done, self._calendar.page, self._liveness.now())
 
+    @property
+    def late_s(self) -> float:
+        """How long the refresh that is due, or the next reissue, has been waited for."""
+        is_live = self._calendar.settings.clock is None
+        return max(self.overdue_s, self._next_reissue.waited_s(self._liveness.now()) * is_live)
+
     async def _is_leading(self, call: IsLeading) -> bool:
         return call.term == self._term
 
     def _duty(self, head: Head) -> int | None:
         """The end of the range whose lead has work to do."""
         page, tidying = self._calendar.page, head.reviewed < head.done or head.stale or head.gapped
-        due = schedule.newest_due(head.done, page)
+        due = schedule.newest_due(head.done, page, self._is_shedding())
+        self._next_reissue.note(self._archive.head, self._liveness.now())
         is_closing = -page.settings.window_s < self._until_lead_in_s(head) <= 0  # after an outage, many close at once
         if not due and (head.claimed_for > head.done or is_closing):  # clocks may differ
             due = schedule.due_next(head.done, page)
@@ -147,7 +157,7 @@ class Lead:
     async def _lead(self, head: Head) -> None:
         """A newer refresh has a lead of its own, which takes over whatever is left here.
 
-        If a reissue cannot wait, each lead makes one before it gives way.
+        If a reissue cannot wait, the lead finishes one before it gives way, and makes any refreshes meanwhile itself.
         """
         if head.claimed_for > head.done:
             head = await self._ranges.refresh(head, head.claimed_for)
@@ -157,15 +167,27 @@ class Lead:
             if head.reviewed < head.done:
                 head = await self._let_go(await self._archive.advance(head, await self._review.after_refresh(head)))
             elif head.stale:
-                head = await self._let_go(await self._ranges.reissue(head, head.stale[0]))
+                meanwhile = self._refresh_until if must_reissue else None
+                head = await self._let_go(await self._ranges.reissue(head, head.stale[0], meanwhile))
                 must_reissue = False
             else:
                 head = await self._await_recovery(head)
 
+    async def _refresh_until(self, head: Head, examining: asyncio.Future[Result | None]) -> Head:
+        while not examining.done():
+            if (duty := self._duty(head)) and duty > head.done:
+                head = await self._ranges.refresh(
+                    await self._archive.advance(head, replace(head, claimed_for=duty)), duty
+                )
+                await self._calendar.until_closed(head.done)
+            else:
+                await first_done(asyncio.wait([examining]), self._any_change())
+        return head
+
     def _must_reissue(self, head: Head) -> bool:
-        """When reissues are starved; or to try a failed range again, since the cluster is unhealthy until then."""
+        """When one was cut short or all are starved, and for a failed range, which keeps the cluster unhealthy."""
         is_retrying = any(failure.end in head.stale[:1] for failure in head.failed)
-        return is_retrying or retention.is_starved(head, self._calendar.page)
+        return is_retrying or self._next_reissue.was_cut_short(head) or retention.is_starved(head, self._calendar.page)
 
     async def _let_go(self, head: Head) -> Head:
         """Expires the messages that no range needs any more, and the results that have outlived theirs."""

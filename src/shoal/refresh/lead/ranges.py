@@ -22,6 +22,7 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
 
 RunJob = Callable[[Job], Awaitable[Result | None]]
+Meanwhile = Callable[[Head, asyncio.Future[Result | None]], Awaitable[Head]]
 
 log = logging.getLogger(__name__)
 
@@ -55,14 +56,22 @@ class Ranges:
         except CannotAnalyse as error:
             return await self._fail(head, after, end, None, error)
 
-    async def reissue(self, head: Head, end: int) -> Head:
+    async def reissue(self, head: Head, end: int, meanwhile: Meanwhile | None = None) -> Head:
+        """`meanwhile` may publish newer ranges until the analysis is done, but must review nothing.
+
+        Records that came after the analysis began are then found by the next review, which queues the range again.
+        """
         last = await self._review.newest(end)
         job = self._job(head, end, head.done, "reissue", unless=last.signature if last else None)
+        examining = asyncio.ensure_future(self._examine(job))
         try:
+            head = await meanwhile(head, examining) if meanwhile else head
             async with self._errors.judged(end):
-                return await self._publish_if_better(head, end, last, await self._examine(job))
+                return await self._publish_if_better(head, end, last, await examining)
         except CannotAnalyse as error:
             return await self._fail(head, head, end, last, error)
+        finally:
+            examining.cancel()
 
     def _job(self, head: Head, end: int, read_through: int, kind: JobKind, unless: str | None = None) -> Job:
         start = self._calendar.settings.start_of(end)

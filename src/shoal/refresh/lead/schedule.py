@@ -31,10 +31,13 @@ def due(done: int, page: Page) -> int | None:
     return last if slot is None else min(last, max(first, settings.end_after(slot * settings.window_s)))
 
 
-def newest_due(done: int, page: Page) -> int | None:
-    """The range to lead. A cluster on the wall clock that has fallen far behind makes the newest first."""
+def newest_due(done: int, page: Page, is_shedding: bool = False) -> int | None:
+    """The range to lead. A cluster on the wall clock that has fallen far behind makes the newest first.
+
+    So does one that sheds work. Its refreshes may take longer than a period, so in order it would never catch up.
+    """
     first, last = due(done, page), _last_end(page)
-    return last if first and page.settings.clock is None and last - first > CATCH_UP_AFTER_S else first
+    return last if first and page.settings.clock is None and (is_shedding or last - first > CATCH_UP_AFTER_S) else first
 
 
 def passed_over(done: int, end: int, page: Page) -> list[int]:

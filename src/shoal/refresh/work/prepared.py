@@ -1,5 +1,6 @@
 """One window as tables in a mapped file, cut by user into shards, so that several processes can share its seat."""
 
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -15,6 +16,7 @@ from shoal.runtime.processes.pool import Pool
 from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.shares import shares_of
 
+MOST_UNMADE_BYTES = 32 << 10
 _DRAW_SHIFT = np.uint64(16)  # the bits of a name's hash above this say next to nothing about its lane
 
 
@@ -33,16 +35,28 @@ class Loaded(NamedTuple):
         return cls(Table.of_blob(contents.blob), contents.heard, contents.stamps)
 
 
+class _Unmade(NamedTuple):
+    """A shard that is made by whoever reads it."""
+
+    stored: bytes
+    shard: int
+    shards: int
+    with_words: bool
+
+    def read(self) -> Loaded | Stubs:
+        return _made(_cut(_contents(self.stored), self.shards)[self.shard], self.with_words)
+
+
 class Prepared(NamedTuple):
     """Shard s of n has the users whose draw leaves s when divided by n. Without words, the shards are only stubs."""
 
-    file: MemoryFile
-    shards: list[Mapped[Loaded | Stubs]]
+    file: MemoryFile | bytes
+    shards: Sequence[Mapped[Loaded | Stubs] | _Unmade]
     has_words: bool
 
     @property
     def nbytes(self) -> int:
-        return self.file.nbytes
+        return len(self.file) if isinstance(self.file, bytes) else self.file.nbytes
 
     def tables(self, process: int = 0, processes: int = 1) -> list[Loaded]:
         """One process's shards. The number of processes must divide the number of shards."""
@@ -58,11 +72,21 @@ async def prepare(pool: Pool, stored: bytes, shards: int, with_words: bool, nice
     return Prepared(file, await pool.run(partial(_write, file.path, stored, shards, with_words), niceness), with_words)
 
 
+def unmade(stored: bytes, shards: int, with_words: bool) -> Prepared:
+    """For a window so small that a child's task and a file would cost more than its table."""
+    return Prepared(stored, [_Unmade(stored, shard, shards, with_words) for shard in range(shards)], with_words)
+
+
 def _write(path: Path, stored: bytes, shards: int, with_words: bool) -> list[Mapped[Loaded | Stubs]]:
-    return [
-        Mapped.of(Loaded.of(part) if with_words else Stubs.of_blob(part.blob, part.stamps), path)
-        for part in _cut(unpack(stored), shards)
-    ]
+    return [Mapped.of(_made(part, with_words), path) for part in _cut(_contents(stored), shards)]
+
+
+def _contents(stored: bytes) -> Contents:
+    return unpack(stored)
+
+
+def _made(part: Contents, with_words: bool) -> Loaded | Stubs:
+    return Loaded.of(part) if with_words else Stubs.of_blob(part.blob, part.stamps)
 
 
 def _cut(contents: Contents, shards: int) -> list[Contents]:

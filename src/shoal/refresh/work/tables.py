@@ -2,19 +2,19 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Hashable, Iterable, Set
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Iterator, Set
 from functools import partial
-from typing import NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 from shoal.native import blobs
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
 from shoal.refresh.work.cores import cores_for
-from shoal.refresh.work.prepared import Prepared, prepare
+from shoal.refresh.work.prepared import MOST_UNMADE_BYTES, Prepared, prepare, unmade
 from shoal.refresh.work.reading import look_back_retained
 from shoal.refresh.work.region import Planner
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.processes.pool import Pool
-from shoal.runtime.tasks import Once, spawn
+from shoal.runtime.tasks import Once, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.quota import ROW_BYTES
 from shoal.windows.seal.contents import Contents
@@ -118,9 +118,14 @@ class Tables:
         )
 
     async def _make(self, source: Source, shards: int, niceness: int, with_words: bool) -> Prepared:
-        async with self.room(niceness):
-            stored = await source.fetch(self._objects)
-            prepared = await prepare(self._pool, stored, shards, with_words, niceness)
+        """Only a small source is fetched before its turn, so memory does not grow with the queue."""
+        stored = await source.fetch(self._objects) if source.is_small else None
+        if stored and len(stored) <= MOST_UNMADE_BYTES:
+            prepared = unmade(stored, shards, with_words)
+        else:
+            async with self.room(niceness):
+                stored = stored or await source.fetch(self._objects)
+                prepared = await prepare(self._pool, stored, shards, with_words, niceness)
         if with_words or not self.if_ready(source):
             self._keep(source, prepared)
         return prepared
@@ -152,13 +157,20 @@ class Tables:
         return page.closed + 1 - (2 * page.timing.horizon_s + CATCH_UP_AFTER_S) // page.settings.window_s
 
     async def keep_ready(self) -> None:
+        """Only one table for each core is under way. A queue of them would fall behind, and a refresh with it."""
         while True:
             seen, oldest = self._sealer.sealed.count, self._oldest_kept()
             self._ready = {place: kept for place, kept in self._ready.items() if kept.source.last >= oldest}
-            self._prepare_next()
+            makings = self._next_tables()
+            await together(self._make_in_turn(makings, seen) for _ in range(self._planner.own_cores()))
             await self._sealer.sealed.after(seen)
 
-    def _prepare_next(self) -> None:
+    async def _make_in_turn(self, makings: Iterator[Coroutine[Any, Any, Prepared]], seen: int) -> None:
+        """Stops at the next seal, which may have outdated the rest."""
+        while self._sealer.sealed.count == seen and (making := next(makings, None)):
+            await asyncio.wait([spawn(making)])
+
+    def _next_tables(self) -> Iterator[Coroutine[Any, Any, Prepared]]:
         """What the next refresh will read, newest first. Between refreshes, that includes what it will look back at."""
         page, settings = self._calendar.page, self._calendar.settings
         closed_through = (page.closed + 1) * settings.window_s
@@ -172,4 +184,4 @@ class Tables:
         seals = filter(None, map(self._seals.known.get, windows))
         for source in sorted(sources_of(seals, range(first, page.closed + 1), settings), key=lambda each: -each.last):
             if source.within is None and not self._kept(source):
-                spawn((self.load if source.last >= settings.slot(start) else self.stubs)(source))
+                yield (self.load if source.last >= settings.slot(start) else self.stubs)(source)

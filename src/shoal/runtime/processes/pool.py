@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import math
+import os
 import pickle
 import signal
 import socket
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar, cast
@@ -133,6 +135,7 @@ class Pool:
 
     def __init__(self, forker: Forker, cores: Callable[[], int]) -> None:
         self._forker, self._cores = forker, cores
+        self._takes_turns = False
         self._idle: list[_Child] = []
         self._busy: set[_Child] = set()
         self._sampling, self._peak_bytes = Once[None, None](), 0
@@ -154,6 +157,19 @@ class Pool:
     def peak_bytes(self) -> int:
         """The same for memory. It is sampled twice a second during tasks, and whenever it is asked for."""
         return max(self._sample_memory(), usage.own_peak_bytes())
+
+    def take_turns(self, is_on: bool) -> None:
+        """While it is on, no thread of the node or its children takes a core from another just because it has woken.
+
+        Each then has more to do in its turn, and less of a contested core is lost in switching. Only Linux has this.
+        """
+        if sys.platform == "linux" and is_on != self._takes_turns:
+            self._takes_turns, policy = is_on, os.SCHED_BATCH if is_on else os.SCHED_OTHER
+            for pid in (os.getpid(), *self._pids()):
+                with contextlib.suppress(psutil.Error, OSError):
+                    for thread in psutil.Process(pid).threads():
+                        with contextlib.suppress(ProcessLookupError):
+                            os.sched_setscheduler(thread.id, policy, os.sched_param(0))
 
     def _pids(self) -> list[int]:
         return [pid for pid in (self._forker.pid, *(child.pid for child in (*self._idle, *self._busy))) if pid]

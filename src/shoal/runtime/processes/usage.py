@@ -5,6 +5,7 @@ import resource
 import sys
 import time
 from collections.abc import Iterable
+from pathlib import Path
 
 import psutil
 
@@ -34,4 +35,7 @@ def private_bytes(pid: int | None) -> int:
 
 
 def own_peak_bytes() -> int:
+    """On Linux, `getrusage` would give the peak of the program that started this one, if that was larger."""
+    with contextlib.suppress(OSError, IndexError):
+        return int(Path("/proc/self/status").read_bytes().split(b"VmHWM:")[1].split()[0]) << 10
     return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024)

@@ -6,6 +6,7 @@ each with every acknowledged record, and the ledger keeps the first.
 """
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -22,8 +23,7 @@ from shoal.windows.store.objects import Objects
 
 OWNER_PATIENCE_S = 8.0
 SLOWEST_BYTES_A_SECOND = 8 << 20  # a large window earns its owner more patience, or its mates would seal it too
-MOST_AT_ONCE = 8
-LARGE_BYTES, MOST_LARGE_AT_ONCE = 16 << 20, 2
+MOST_AT_ONCE = {256 << 10: 64, 16 << 20: 8, math.inf: 2}  # by a window's bytes. A small one's seal is all waiting
 AHEAD_BYTES, AHEAD_EVERY_S = 4 << 20, 1.0
 LAST_STRETCH_S = 10.0  # of a window, in which its owner takes in whatever has come
 
@@ -53,7 +53,7 @@ class Sealer:
         self._name, self._calendar, self._network, self._seals, self._objects = name, calendar, network, seals, objects
         self._sealing, self._tending = Once[Window, Seal](), Once[Window, None]()
         self._disk, self._ahead = disk, dict[Window, Sealing]()
-        self._room, self._room_for_large = asyncio.Semaphore(MOST_AT_ONCE), asyncio.Semaphore(MOST_LARGE_AT_ONCE)
+        self._rooms = {most_bytes: asyncio.Semaphore(count) for most_bytes, count in MOST_AT_ONCE.items()}
         self._tended_through: int | None = None
         self._tried_slots: dict[int, int] = {}  # by lane
 
@@ -127,7 +127,7 @@ class Sealer:
 
     async def _seal(self, window: Window) -> Seal:
         await self._calendar.require(lambda page: window.slot <= page.closed, "the slot is not closed")
-        async with self._room_for_large if self._disk.size(window) > LARGE_BYTES else self._room:
+        async with next(room for most, room in self._rooms.items() if self._disk.size(window) <= most):
             if seal := self._seals.known.get(window):
                 return seal
             if not self._is_first_try(window) and (seal := await self._seals.get(window)):

@@ -7,9 +7,11 @@ for everything after the last batch that it has shown. If the owner fails, anoth
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar
 
 from shoal.runtime.network import Messenger, RetryLater
-from shoal.runtime.tasks import or_none
+from shoal.runtime.tasks import in_thread_if_large, or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.crew import Fence, Recall, Testimony
 from shoal.windows.seal.contents import digest_of
@@ -19,6 +21,8 @@ from shoal.windows.seal.union import MOST_PARTS, UNSPILLED_BYTES, Union
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import START, Bookmark, Copy
 from shoal.windows.store.objects import Objects
+
+T = TypeVar("T")
 
 PUT_BYTES = 8 << 20
 STORED_BYTES_A_SECOND = 2 << 20  # of one lane's late records, on a slow core that has several lanes and other work
@@ -31,7 +35,7 @@ class Sealing:
     def __init__(
         self, name: str, window: Window, union: Union, calendar: Calendar, network: Messenger, objects: Objects
     ) -> None:
-        self.late_bytes_stored = self._late_bytes_packed = 0
+        self.late_bytes_stored = self._late_bytes_packed = self._bytes_taken = 0
         self._name, self._window, self._union = name, window, union
         self._calendar, self._network, self._objects = calendar, network, objects
         self._crew, self._erasure_step = calendar.placement(window.slot).crews[window.lane], calendar.page.erasure_step
@@ -85,7 +89,11 @@ class Sealing:
     async def _take(self, batches: list[bytes]) -> None:
         if batches:
             kept = map(self._calendar.erased.from_batch, batches)
-            self._known |= await asyncio.to_thread(self._union.add, kept, self._known)
+            self._bytes_taken += sum(map(len, batches))
+            self._known |= await self._work(partial(self._union.add, kept, self._known))
+
+    async def _work(self, on_union: Callable[[], T]) -> T:
+        return await in_thread_if_large(self._bytes_taken, on_union)
 
     async def _store_ahead(self, until_close_s: float) -> None:
         """It stops at three quarters of a seal's parts, and keeps the last of those for when time is short."""
@@ -125,7 +133,7 @@ class Sealing:
 
     async def _pack_late(self, slots: list[int]) -> None:
         before = self._union.late_bytes
-        if (part := await asyncio.to_thread(self._union.pack_late, slots)).slots:
+        if (part := await self._work(partial(self._union.pack_late, slots))).slots:
             self._parts.append(LatePart(part.slots[0], part.slots[-1], part.messages, self._queue("late", part.stored)))
             self._late_slots.update(part.slots)
         self._late_bytes_packed += before - self._union.late_bytes
@@ -142,7 +150,7 @@ class Sealing:
             await self._pack_late(slots)
             if self._has_much_unsent:
                 holders = await self._send(holders)
-        packed = await asyncio.to_thread(self._union.pack)
+        packed = await self._work(self._union.pack)
         digest = self._queue("messages", packed.main) if packed.records else digest_of(packed.main)
         aliases = self._queue("aliases", packed.aliases) if packed.aliases else None
         return Seal(

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.runtime.memory import memory_limit
+from shoal.runtime.tasks import together
 from shoal.windows.rows import joined, rows_of
 from shoal.windows.seal.contents import records_in, stored
 from shoal.windows.seal.seals import Seal
@@ -16,6 +17,7 @@ from shoal.windows.settings import Settings, Window
 from shoal.windows.store.objects import Objects
 
 MERGED_SHARE = 1 / 8  # of a node's memory: three times what a lane may save for one slot
+MOST_SMALL_RECORDS = 500  # so few that fetching them is all waiting
 
 
 class StoredObject(NamedTuple):
@@ -47,6 +49,10 @@ class Source(msgspec.Struct, frozen=True):
         """Equal for sources of the same records, whoever holds them."""
         return self.within, *(each.digest for each in self.objects)
 
+    @property
+    def is_small(self) -> bool:
+        return self.within is None and self.records * len(self.objects) <= MOST_SMALL_RECORDS
+
     def overlaps(self, slots: range) -> bool:
         return self.first < slots.stop and slots.start <= self.last
 
@@ -56,15 +62,22 @@ class Source(msgspec.Struct, frozen=True):
             await objects.locate(*each, self.lane)
 
     async def fetch(self, objects: Objects) -> bytes:
-        """As one object. Its parts are read one at a time, so memory follows the distinct records."""
+        """As one object. A large one is read a part at a time, so memory follows the distinct records."""
         if len(self.objects) == 1 and self.within is None:
             return await objects.fetch(*self.objects[0], self.lane)
         records, most_bytes = Distinct(), memory_limit() * MERGED_SHARE
+        if self.is_small:
+            for sealed in await together(objects.fetch(*each, self.lane) for each in self.objects):
+                self._add(records, sealed)
+            return self._stored(records)
         for each in self.objects:
             await asyncio.to_thread(self._add, records, await objects.fetch(*each, self.lane))
             if records.least_bytes > most_bytes:
                 raise MemoryError(f"one lane has over {most_bytes / 2**20:,.0f} MiB of late records of the same time")
-        return await asyncio.to_thread(lambda: stored(Window(self.lane, self.slot), records.ordered()))
+        return await asyncio.to_thread(self._stored, records)
+
+    def _stored(self, records: Distinct) -> bytes:
+        return stored(Window(self.lane, self.slot), records.ordered())
 
     def _add(self, records: Distinct, sealed: bytes) -> None:
         blob = records_in(sealed)
