@@ -186,3 +186,12 @@ def test_a_result_that_was_stored_and_never_published_goes_too():
         cluster.local.start("n0")
         shoal("erase", "zebulon", "--cluster", cluster.directory)
         wait_for(lambda: not files_with(cluster.directory, "zebulon"), "every node to follow")
+
+
+def test_a_case_that_is_kept_after_an_erasure_has_what_they_have_said_since():
+    with rig(3, clock=START, lanes=3) as cluster:
+        cluster.save([sighting("before", START + 1, BOT)])
+        shoal("erase", BOT, "--cluster", cluster.directory)
+        rule(cluster, result := publish(cluster, START, acting(START)))
+        case = cluster.when_sealed("GET", f"/v1/case?group={result['groups'][0]['id']}&kept=true").json()
+        assert sum(each["user"] == BOT for each in case["messages"]) == 6

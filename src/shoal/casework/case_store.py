@@ -73,11 +73,11 @@ class CaseStore:
         blob = await self._objects.fetch(pointer.digest, pointer.holders, pointer.lane)
         return await asyncio.to_thread(lambda: msgspec.json.decode(zstandard.decompress(blob), type=CaseFile))
 
-    async def add(self, case: CaseFile) -> None:
+    async def add(self, case: CaseFile, ended: int) -> None:
         """Returns once two nodes have synced it. The group's oldest cases make way, but for its first."""
         pointer = await self._reserve(case)
         await self._calendar.refresh()  # an erasure that this does not show will find the pointer
-        if (left := await asyncio.to_thread(case_without, case, self.erased_since(case.origin.start))) is None:
+        if (left := await asyncio.to_thread(case_without, case, self.erased_since(ended))) is None:
             await self._forget(pointer)
             return
         blob = await asyncio.to_thread(packed_case, left, pointer.number)
@@ -90,8 +90,9 @@ class CaseStore:
         own = [each for each, kept in await self.listed() if kept.group == case.group]
         await together(map(self._forget, own[MOST_FOR_A_GROUP - 1 : -1]))
 
-    def erased_since(self, start: int) -> Erased:
-        return self._calendar.erased.after(start)
+    def erased_since(self, ended: int) -> Erased:
+        """What was read once that many erasures had ended lacks their people, but for what they have said since."""
+        return Erased(each for each in self._calendar.erased.each if each.number > ended)
 
     async def forget(self, groups: Sequence[str]) -> None:
         pointers = await _pointers(self._ledger, CASES)

@@ -22,6 +22,7 @@ from shoal.refresh.result import Result
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.tasks import PASSING, spawn
 from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import STEPS
 
 ANSWER_WITHIN_S = 10.0  # an analyst waits no longer for the case; it is then finished without her
 FIRST_LOOK_S, LOOK_EVERY_S = 5.0, 60.0
@@ -50,11 +51,20 @@ class Keeping:
         self._dealt_with = set[Hashable]()
         self._partial_at: dict[Hashable, int] = {}  # the newest version when a case last lacked windows
 
-    async def rule(self, id: str, verdict: NewVerdict, found: Found | None, by: str, seen: int | None) -> Verdicts:
-        """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again."""
+    @property
+    def erasures_ended(self) -> int:
+        return self._calendar.page.erasure_step // STEPS
+
+    async def rule(
+        self, id: str, verdict: NewVerdict, found: Found | None, by: str, seen: int | None, ended: int
+    ) -> Verdicts:
+        """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again.
+
+        `ended` is how many erasures had ended before the group was `found`.
+        """
         verdicts = await self._decisions.rule(id, verdict, by, seen, found and Basis.of(*found))
         if found:
-            await asyncio.wait([spawn(self._keep(*found))], timeout=ANSWER_WITHIN_S)
+            await asyncio.wait([spawn(self._keep(*found, ended))], timeout=ANSWER_WITHIN_S)
         return verdicts
 
     async def newest(self, id: str, by: float | None = None) -> Found | None:
@@ -122,11 +132,11 @@ class Keeping:
 
     async def _complete(self, verdicts: Verdicts, ruling: Ruling) -> bool:
         """False while windows are missing that may yet add to the case."""
-        id = verdicts.group
+        id, ended = verdicts.group, self.erasures_ended
         if not ruling.basis:
             if ruling is verdicts.standing and (found := await self.newest(id, by=ruling.at)):
                 await self._decisions.give_basis(id, ruling, Basis.of(*found))
-                await self._keep(*found)
+                await self._keep(*found, ended)
             return True
         basis = ruling.basis
         own = [each for each in await self.listed(id) if each.is_of_range(basis)]
@@ -134,7 +144,7 @@ class Keeping:
             if own and not self._is_retained(basis):
                 return True
             if found := await self._seen_in(basis, id):
-                await self._keep(*found)
+                await self._keep(*found, ended)
         if not self._is_retained(basis):
             return True
         case = await self.read(id, lambda each: each.is_of_range(basis))
@@ -145,7 +155,7 @@ class Keeping:
                 basis, version=(await self._archive.newest_versions(basis.end, basis.end)).get(basis.end, basis.version)
             )
         if found := await self._seen_in(basis, id):
-            await self._keep(*found)
+            await self._keep(*found, ended)
         return found is not None and not found[0].coverage.unread
 
     def _is_retained(self, basis: Basis) -> bool:
@@ -156,9 +166,9 @@ class Keeping:
             return await self._in_version(basis.version, id)
         return await self._among(await self._query(basis.start, basis.end, basis.rooms or None, True), id)
 
-    async def _keep(self, result: Result, group: Group) -> None:
+    async def _keep(self, result: Result, group: Group, ended: int) -> None:
         """Unless a case of the same result has all that this one would."""
-        erased = self._store.erased_since(result.start)  # the result may have been read before they were
+        erased = self._store.erased_since(ended)
         if not (members := [name for name in group.members if not erased.is_member(name, result.end)]):
             return
         await self._archive.ruled.note(result, replace(group, members=members))
@@ -167,7 +177,7 @@ class Keeping:
         if case := await self._case_of(result, group.id, origin):
             earlier = await self.read(group.id, lambda each: each.is_of(basis))
             if earlier is None or case.adds_to(earlier):
-                await self._store.add(case)
+                await self._store.add(case, ended)
 
     async def _in_version(self, version: int, id: str) -> Found | None:
         if (published := await self._archive.read(version)) is None:

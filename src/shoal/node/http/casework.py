@@ -305,6 +305,7 @@ async def give_verdict(request: web.Request) -> web.Response:
     casework, id = parts_of(request).casework, request.match_info["group"]
     asked, verdict = read_parameters(request, VerdictAsked, repeated="room"), await read_json(request, NewVerdict)
     found: Found | CaseFile | None
+    ended = casework.keeping.erasures_ended
     if asked.is_named or asked.kept:
         found = await _or_kept(request, asked, id, partial(_found, request, asked, id))
     else:
@@ -312,7 +313,7 @@ async def give_verdict(request: web.Request) -> web.Response:
     if isinstance(found, CaseFile):
         found = found.report, found.report.groups[0]
     with _refusing():
-        return json(await casework.keeping.rule(id, verdict, found, caller(request), asked.seen))
+        return json(await casework.keeping.rule(id, verdict, found, caller(request), asked.seen, ended))
 
 
 @routes.delete(f"/v1/verdicts/{{group:{GROUP_ID}}}")
