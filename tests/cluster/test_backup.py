@@ -30,6 +30,10 @@ def read(cluster, paths):
     return {path: re.sub(rb'"revision":\d+', b"", cluster.request("GET", path)) for path in paths}
 
 
+def versions_of(cluster):
+    return sorted(each["version"] for each in cluster.when_sealed("GET", "/v1/results").json()["versions"])
+
+
 @contextlib.contextmanager
 def restored(backup, directory, *flags):
     shoal("restore", backup, "--dir", directory, *flags)
@@ -79,7 +83,8 @@ def test_a_backup_under_load_has_all_from_before_it_began(tmp_path, etcd):
         assert bool(new.local.etcd) == etcd
         assert read(new, paths) == before
         assert [call(new.url("n2"), "GET", "/v1/status", token=each).status for each in (ana, revoked)] == [200, 401]
-        for version in range(1, (last := new.latest())["version"] + 1):
+        last = new.latest()
+        for version in versions_of(new):
             result = new.call("GET", f"/v1/results/{version}").json()
             assert result["messages"] == first["messages"] or (not result["messages"] and result["coverage"]["outages"])
 
@@ -116,8 +121,8 @@ def test_messages_come_back_on_more_nodes_and_what_was_open_shows_as_an_outage(t
         assert sorted(map(json.dumps, new.messages(START, END + 150))) == sorted(map(json.dumps, listed))
         assert shoal_json("verify", "--version", 1, "--cluster", new.directory)["ok"]
         new.close_through(END + 900)
-        wait_for(lambda: new.call("GET", "/v1/results/3").status == 200, "the reissue")
-        second, reissued = (new.call("GET", f"/v1/results/{version}").json() for version in (2, 3))
+        wait_for(lambda: len(versions_of(new)) == 3, "the reissue")
+        second, reissued = (new.call("GET", f"/v1/results/{version}").json() for version in versions_of(new)[1:])
         assert (second["messages"], second["coverage"]["outages"][0]["from"]) == (1, END + 150)
         assert (reissued["messages"], member_lists(reissued)) == (first["messages"] + 1, [bot_names(0), bot_names(1)])
         wait_for(lambda: new.status()["healthy"], "a healthy cluster")

@@ -9,7 +9,8 @@ import pytest
 
 from shoal.backup import taking
 from shoal.backup.folder import BackupFolder
-from tests.cluster.test_backup import publish, restored
+from tests.casework.test_webhooks import receiver
+from tests.cluster.test_backup import publish, restored, versions_of
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, chatter, sighting
 
@@ -109,3 +110,37 @@ def test_without_messages_no_record_of_a_published_period_is_taken(tmp_path, set
     with restored(tmp_path / "backup", tmp_path / "new") as new:
         receipt = new.save([sighting("late", END + 899), sighting("live", END + 901)])
         assert [each["line"] for each in receipt["rejected"]] == [1]
+
+
+def test_no_version_number_is_used_twice_and_the_gap_stops_nothing(tmp_path):
+    with rig(3, clock=START, retain_s=900) as old, receiver() as server:
+        publish(old, START)
+        shoal("webhook", "add", server.url, "--cluster", old.directory)
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+        used = [1, publish(old, END)[0]["version"]]
+    for folder in ("first", "second"):
+        with restored(tmp_path / "backup", tmp_path / folder) as new:
+            used.append(publish(new, END)[0]["version"])
+            assert versions_of(new) == [1, used[-1]]
+            page = new.call("GET", "/v1/results?limit=1").json()
+            assert [
+                each["version"]
+                for each in new.call("GET", f"/v1/results?limit=1&before={page['next']}").json()["versions"]
+            ] == [1]
+            wait_for(lambda: new.call("GET", "/v1/webhooks").json()[0]["through"] == used[-1], "the webhook")
+            wait_for(lambda: new.status()["healthy"], "a healthy cluster")
+            later = publish(new, START + 9000)[0]["version"]
+            wait_for(lambda later=later: versions_of(new)[0] > used[-1] and later in versions_of(new), "expiry")
+    assert used == sorted(set(used))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing outside the cluster records a revocation or an erasure")
+def test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_stay_so(tmp_path):
+    with rig(1, clock=START) as old:
+        publish(old, START)
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+        old.request("DELETE", "/v1/tokens/metrics")
+        shoal("erase", "bot0x3", "--cluster", old.directory)
+    with restored(tmp_path / "backup", tmp_path / "new") as new:
+        is_back = b"bot0x3" in new.request("GET", "/v1/results/1")
+        assert (new.call("GET", "/metrics", role="metrics").status, is_back) == (401, False)

@@ -17,12 +17,15 @@ from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member
 from shoal.windows.store.lost import LOST
 
+SKIPPING_LEVEL = 4  # release 0.3.0 takes versions to be numbered without a gap
+NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
+
 
 def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
     return Placement(Roster.founded(nodes, backup.page.settings.lanes).with_a_lane_each(), ())
 
 
-def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
+def restored_entries(backup: Backup, placement: Placement, wall: float) -> dict[str, bytes]:
     old, page = backup.snapshot.entries, _page(backup).with_lanes(len(placement.crews))
     entries = {key: value for key, value in old.items() if not key.startswith(("roster/", leavers.PREFIX, HISTORY_KEY))}
     lacking = set(backup.lacking)
@@ -37,7 +40,7 @@ def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
     return entries | {
         KEY: encode_page(page),
         roster_key(0): msgspec.json.encode(placement.roster),
-        HEAD: msgspec.json.encode(_head(backup.head, backup.has_messages)),
+        HEAD: msgspec.json.encode(_head(backup, wall)),
         TABLE: msgspec.json.encode(access_table(backup)),
     }
 
@@ -51,12 +54,19 @@ def access_table(backup: Backup) -> AccessTable:
     return replace(table.barring_from_nodes(serials), members={}, retired_members=())
 
 
-def _head(head: Head, has_messages: bool) -> Head:
-    """Without messages no range can be made again, so nothing is left to do."""
-    if has_messages:
-        return replace(head, lead="", claimed_for=0)
-    done = head.done
-    return Head(version=head.version, oldest=head.oldest, latest=head.latest, done=done, reviewed=done, rechecked=done)
+def _head(backup: Backup, wall: float) -> Head:
+    """Without messages no range can be made again, so nothing is left to do.
+
+    Nobody knows how far the old cluster's versions went, or those of an earlier restore. So the numbers go on from one
+    that rises with the wall clock, faster than any cluster publishes.
+    """
+    old, done = backup.head, backup.head.done
+    head = replace(old, lead="", claimed_for=0)
+    if not backup.has_messages:
+        head = Head(version=old.version, oldest=old.oldest, latest=old.latest, skipped=old.skipped)
+        head = replace(head, done=done, reviewed=done, rechecked=done)
+    last = max(int((wall - NUMBERED_FROM) * NUMBERS_A_SECOND), head.number_after(head.version) + LEAST_SKIPPED)
+    return head.skipping_to(last) if backup.page.level >= SKIPPING_LEVEL else head
 
 
 def _page(backup: Backup) -> Page:

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -91,7 +92,7 @@ def _write_seeds(
             write_private(file, replace(read_config(file, NodeConfig, "a node's configuration"), seed=relative))
         folders[name] = (file.parent / relative).resolve()
         (folders[name] / seed.OBJECTS).mkdir(mode=0o700, parents=True)
-    seed.write_entries(folders[nodes[0].name], restored_entries(backup, placement))
+    seed.write_entries(folders[nodes[0].name], restored_entries(backup, placement, time.time()))
     copies = sorted(backup.copies - backup.lacked)
     with progress("checking", len(copies), " objects") as bar:
         for copy in copies:

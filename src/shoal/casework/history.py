@@ -122,7 +122,7 @@ class History:
     async def _page(self, before: int | None, limit: int) -> tuple[list[tuple[Pointer, Version]], int | None]:
         head = await self._archive.fresh_head()
         stop = min(before or head.version + 1, head.version + 1)
-        first = max(head.oldest, stop - limit)
+        first = min([each for each in head.versions if each < stop][-limit:], default=head.oldest)
         pointers = (await self._archive.pointers(range(first, stop)))[::-1] if first < stop else []
         ends = [pointer.end for pointer in pointers]
         newest = await self._archive.newest_versions(min(ends), max(ends)) if ends else {}

@@ -130,7 +130,7 @@ class Webhooks:
     async def _queue_next_version(self, progress: Progress) -> Progress:
         """A version that cannot be read waits like a call that failed, and holds up no later one."""
         head = self._archive.head
-        version = max(progress.seen + 1, progress.webhook.through + 1, head.oldest)
+        version = max(head.number_after(max(progress.seen, progress.webhook.through)), head.oldest)
         if version > head.version or len(progress.waiting) >= MOST_WAITING:
             return progress
         try:

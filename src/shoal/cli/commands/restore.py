@@ -3,6 +3,7 @@
 import argparse
 from pathlib import Path
 
+from shoal.backup.entries import SKIPPING_LEVEL
 from shoal.backup.folder import Backup, BackupFolder
 from shoal.backup.restoring import old_hosts, restore_here, restore_on_hosts
 from shoal.cli import options
@@ -46,6 +47,9 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
         nodes = arguments.nodes or len(backup.roster.members)
         restore_here(backup, folder, arguments.dir, nodes, backup.is_on_etcd and not old_hosts(backup))
         note(f"{restored}, with {counted(nodes, 'node')}. Start it with: shoal up --dir {arguments.dir}")
+    if backup.page.level < SKIPPING_LEVEL:
+        note("This cluster can still go back to an earlier release, so it uses later version numbers a second time.")
+    note("Tokens that were revoked and people who were erased since the backup are back. Revoke and erase them again.")
     if backup.lacking:
         note(f"The backup lacks {counted(len(backup.lacking), 'object')}, which the cluster will show as missing.")
     return 0

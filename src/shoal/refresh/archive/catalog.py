@@ -19,7 +19,7 @@ class ResultCatalog:
 
     async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
         head, wanted = self._archive.head, set(lanes)
-        versions = [version for version in range(head.version, head.oldest - 1, -1) if version % self._lanes in wanted]
+        versions = [version for version in reversed(head.versions) if version % self._lanes in wanted]
         self._known = {version: self._known[version] for version in versions if version in self._known}
         unknown = (version for version in versions if afresh or version not in self._known)
         for pointer in filter(None, await together(map(self._archive.pointer, unknown))):
@@ -28,7 +28,7 @@ class ResultCatalog:
 
     async def scan(self, lane: int) -> Sequence[Stored]:
         head = await self._archive.fresh_head()
-        versions = [version for version in range(head.oldest, head.version + 1) if version % self._lanes == lane]
+        versions = [version for version in head.versions if version % self._lanes == lane]
         return list(filter(None, await together(map(self._archive.pointer, versions))))
 
     def has_expired(self, copy: Copy) -> bool:

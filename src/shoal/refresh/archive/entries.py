@@ -60,6 +60,8 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
 
     Release 0.1.0 passed over some late records, so `reviewed` alone is not trusted. Windows from `rechecked` up to it
     are looked at again.
+
+    `skipped` has the first and last of each run of numbers that a restore has passed over, from format level 4 on.
     """
 
     format: Literal[1] = 1
@@ -81,6 +83,23 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     held_since: int | None = None
     rechecked: int = 0
     far_clocks: tuple[FarClock, ...] = ()
+    skipped: tuple[tuple[int, int], ...] = ()
+
+    def number_after(self, version: int) -> int:
+        return next((last for first, last in self.skipped if first <= version + 1 <= last), version) + 1
+
+    @property
+    def versions(self) -> list[int]:
+        """The retained ones, in order."""
+        edges = [self.oldest - 1, *(edge for skip in self.skipped for edge in skip), self.version + 1]
+        runs = zip(edges[::2], edges[1::2], strict=True)
+        return [each for after, stop in runs for each in range(max(after + 1, self.oldest), min(stop, edges[-1]))]
+
+    def skipping_to(self, last: int) -> "Head":
+        """The next version is numbered above `last`."""
+        earlier = (each for each in self.skipped if self.oldest < each[0] <= self.version)
+        oldest = self.oldest if self.version else last + 1
+        return replace(self, oldest=oldest, skipped=(*earlier, (self.version + 1, last)))
 
     def failure_of(self, end: int) -> Failure | None:
         return next((failure for failure in self.failed if failure.end == end), None)

@@ -157,7 +157,8 @@ class Archive:
                     memory, ids = memory.joined_by(found, earlier)
                     restored |= ids
         await self.restored.note(head.version, restored)
-        unread = [each for each in (*memory.unread, *range(version + 1, head.version + 1)) if each >= head.oldest]
+        passed_over = [each for each in head.versions if each > version] if version < head.version else []
+        unread = [each for each in (*memory.unread, *passed_over) if each >= head.oldest]
         remembered = {*restored, *(each.id for each in memory.groups)}
         groups = [*memory.groups, *(each for each in ruled if each.id not in remembered)]
         if erasing:

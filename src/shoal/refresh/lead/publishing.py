@@ -31,7 +31,7 @@ class Publisher:
 
         `after` is the head with the lead's other changes, if there are any.
         """
-        settings, version, end = self._calendar.settings, head.version + 1, result.end
+        settings, version, end = self._calendar.settings, head.number_after(head.version), result.end
         result.version = version
         memory = await self._passed_on(head, result, memory)
         published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(msgspec.json.encode(memory)))
@@ -101,7 +101,7 @@ class Publisher:
         """Forgets the oldest versions, as far as their ranges end before this time."""
         oldest = head.oldest
         while oldest < head.latest and (pointer := await self._archive.pointer(oldest)) and pointer.end < before:
-            oldest += 1
+            oldest = head.number_after(oldest)
         if oldest == head.oldest:
             return head
         head = await self._archive.advance(head, replace(head, oldest=oldest))
