@@ -130,3 +130,11 @@ async def test_a_body_that_stalls_is_given_up(monkeypatch):
         writer.write(b"POST / HTTP/1.1\r\nHost: n0\r\nContent-Length: 2\r\n\r\n{")
         assert b" 408 " in await reader.readline()
         writer.close()
+
+
+@pytest.mark.parametrize("indent", [None, 1])
+@pytest.mark.parametrize("spoilt", [{"text": "cut \ud83d"}, {"ts": float("nan")}])
+def test_one_bad_value_in_an_array_costs_only_its_own_record(node, spoilt, indent):
+    records = [sighting(f"array{index}", START) | (spoilt if index == 1 else {}) for index in range(3)]
+    status, receipt = post(node, json.dumps(records, indent=indent).encode())
+    assert (status, receipt["saved"], [each["line"] for each in receipt["rejected"]]) == (200, 2, [2])

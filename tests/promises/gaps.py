@@ -33,7 +33,10 @@ def outages_are_shown(history, oracle):
 
 
 def no_outage_is_invented(history, oracle):
-    """A window is down only in an outage, and an outage has a stretch in which nothing was acknowledged."""
+    """A window is down only in an outage, and an outage has a stretch in which nothing was acknowledged.
+
+    An outage may begin or end in the middle of a slot. That slot is down only if it never opened, and so took nothing.
+    """
     statuses = history.answered("status")
     outages = statuses[-1]["answer"].get("outages", ()) if statuses else ()
     acknowledged = sorted(call["ended"] for call in history.answered("send"))
@@ -42,9 +45,13 @@ def no_outage_is_invented(history, oracle):
         if max(later - earlier for earlier, later in itertools.pairwise(times)) < DOWN_AFTER_S / 2:
             yield f"{outage} is listed as an outage, and records were acknowledged all through it"
     for call in history.results():
-        for slot in {each["start"] for each in call["answer"]["coverage"]["windows"] if each["state"] == "down"}:
-            if not _covers(outages, slot, slot + 1):
+        windows = call["answer"]["coverage"]["windows"]
+        for slot in {each["start"] for each in windows if each["state"] == "down"}:
+            end = slot + oracle.window_s
+            if not any(outage["from"] < end and slot < outage["to"] for outage in outages):
                 yield f"{describe(call)} has the slot {slot} as down, outside every outage"
+            elif not _covers(outages, slot, end) and any(each["records"] for each in windows if each["start"] == slot):
+                yield f"{describe(call)} has the slot {slot} as down, though it took records beside the outage"
 
 
 def a_failure_claims_nothing_new(history, oracle):

@@ -7,6 +7,7 @@ import pytest
 
 from tests.promises.checker import PROMISES, violations
 from tests.promises.history import FORMAT, History
+from tests.promises.out_of_time import CUT_OFF, only_ran_out_of_time
 
 SETTINGS = {"lanes": 2, "window_s": 10, "every_s": 20, "horizon_s": 20, "grace_s": 2, "retain_s": 1000}
 PERIOD = {"from": 100, "to": 120}
@@ -145,6 +146,12 @@ def add_outage(events):
     return events
 
 
+def begin_outage_in_a_slot(events):
+    """The slot from 130 never opened, and the last node stopped 3 s into it."""
+    add_outage(events)["outage"]["from"] = answer(events, "status")["outages"][0]["from"] = 133
+    return events
+
+
 def fail_first_version(events):
     for name in ("v1", "v1 again"):
         answer(events, name).update(failure="out of memory", messages=0, users=0, groups=[])
@@ -218,6 +225,7 @@ DOCTORINGS = {
     "no_outage_is_invented": [
         acknowledge_all_through,
         lambda e: windows(e, "query")[0].update(state="down", records=0),
+        lambda e: windows(begin_outage_in_a_slot(e), "query")[7].update(state="sealed", records=1),
     ],
     "no_running_node_is_down": [
         lambda e: add_drill(e).pop("away"),
@@ -310,6 +318,38 @@ def test_a_listed_missing_window_excuses_its_own_messages():
 def test_an_outage_and_a_failure_may_be_shown_as_such():
     assert caught(add_outage(honest())) == set()
     assert caught(fail_first_version(add_outage(honest()))) == {"no_range_fails"}
+
+
+def test_an_outage_may_begin_in_the_middle_of_a_slot_that_never_opened():
+    assert caught(begin_outage_in_a_slot(honest())) == set()
+
+
+def run_out_of_time(events):
+    """Before the reissue came."""
+    for name in ("v2", "v2 again", "verify", "settled", "query"):
+        del events[name]
+    events["messages"]["began"] = 127
+    return events
+
+
+@pytest.mark.parametrize(
+    ("spoil", "trouble", "is_only_late"),
+    [
+        (lambda e: None, "TimeoutError: gave up waiting for n0 to call the cluster healthy", True),
+        (lambda e: None, CUT_OFF, True),
+        (lambda e: None, "AssertionError: the disk is no mount", False),
+        (lambda e: answer(e, "messages").pop(0), CUT_OFF, False),
+        (lambda e: [answer(e, name).update(messages=2) for name in ("v1", "v1 again")], CUT_OFF, False),
+        (lambda e: answer(e, "at once").update(messages=3), CUT_OFF, False),
+        (lambda e: lose_window(e, "v1", "v1 again", messages=2), CUT_OFF, False),
+        (fail_first_version, CUT_OFF, False),
+        (lambda e: e.update(settled=honest()["settled"]), CUT_OFF, False),
+    ],
+)
+def test_running_out_of_time_excuses_no_loss_and_no_wrong_answer(spoil, trouble, is_only_late):
+    spoil(events := run_out_of_time(honest()))
+    history = History(list(events.values()))
+    assert only_ran_out_of_time(history, violations(history, single_faults=True), trouble) == is_only_late
 
 
 def test_a_node_that_is_away_may_be_listed_as_down():

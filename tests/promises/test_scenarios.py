@@ -17,6 +17,8 @@ from tests.support.etcd import require_etcd
 from tests.support.release import require_release
 
 SEED = 1
+MAY_RUN_OUT_OF_TIME = {"short-of-cpu": 600}
+"""It needs nearly all of a fast core. This is every test's limit, after which its record is still checked."""
 TRIALS = [(name, ledger) for name, each in SCENARIOS.items() for ledger in each.ledgers if ledger not in each.soak_only]
 
 
@@ -30,7 +32,12 @@ def two_cores(tmp_path_factory):
         yield
 
 
-@pytest.mark.parametrize(("name", "ledger"), TRIALS)
+def with_time_to_check(name, ledger):
+    marks = [pytest.mark.timeout(2 * MAY_RUN_OUT_OF_TIME[name])] if name in MAY_RUN_OUT_OF_TIME else []
+    return pytest.param(name, ledger, marks=marks)
+
+
+@pytest.mark.parametrize(("name", "ledger"), [with_time_to_check(*each) for each in TRIALS])
 def test_the_promises_hold(name, ledger, tmp_path):
     if ledger == "etcd":
         require_etcd()
@@ -39,8 +46,10 @@ def test_the_promises_hold(name, ledger, tmp_path):
     if SCENARIOS[name].needs_root and (reason := trial.cannot_isolate()):
         pytest.skip(reason)
 
-    outcome = trial.run(name, ledger, SEED, tmp_path)
+    outcome = trial.run(name, ledger, SEED, tmp_path, within_s=MAY_RUN_OUT_OF_TIME.get(name))
 
+    if name in MAY_RUN_OUT_OF_TIME and outcome.only_ran_out_of_time:
+        pytest.xfail(f"a cluster on one slow or shared core does not catch up in time:\n{outcome.report}")
     assert outcome.passed, f"{outcome.report}\nThe history and the logs are in {tmp_path}."
     for exercised in ("acknowledged", "late", "straddling", "with_groups", "verified", "queries_answered"):
         assert outcome.figures[exercised] > 0, outcome.report

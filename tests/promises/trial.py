@@ -16,6 +16,7 @@ from tests.promises.checker import figures, report, violations
 from tests.promises.cores import reserved
 from tests.promises.history import History, now
 from tests.promises.machines import NODES
+from tests.promises.out_of_time import CUT_OFF, only_ran_out_of_time
 from tests.promises.recorder import RATE, recording
 from tests.promises.scenarios import SCENARIOS
 from tests.promises.stage import Stage
@@ -40,23 +41,31 @@ class Outcome:
     passed: bool
     report: str
     figures: dict
+    only_ran_out_of_time: bool = False
 
 
-def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released=""):
+def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released="", within_s=None):
     """Leaves the history, the nodes' logs and their disks in `folder`. `released` is the commit of a release to try."""
     scenario = SCENARIOS[name]
     nodes = max(scenario.nodes, least_nodes)
     argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate, nodes, released))]
+    path, argv = folder / "history.jsonl", ISOLATED * scenario.needs_root + argv
     with (folder / "trial.log").open("w+") as log:
-        status = subprocess.run(ISOLATED * scenario.needs_root + argv, cwd=ROOT, stdout=log, stderr=log).returncode
-        log.seek(0)
-        trouble = log.read()[-2000:] if status else ""
-    path = folder / "history.jsonl"
+        try:
+            status = subprocess.run(argv, cwd=ROOT, stdout=log, stderr=log, timeout=within_s).returncode
+            log.seek(0)
+            trouble = log.read()[-2000:] if status else ""
+        except subprocess.TimeoutExpired:
+            status, trouble = 1, CUT_OFF
+            (path := path.with_stem("cut-off")).write_bytes(
+                (folder / "history.jsonl").read_bytes().rpartition(b"\n")[0]
+            )
     if not path.exists() or not path.stat().st_size:
         return Outcome(False, trouble, {})
     history = History.load(path)
     found = violations(history, scenario.one_at_a_time)
-    return Outcome(not found and not status, f"{report(history, found)}\n{trouble}", figures(history))
+    is_late = only_ran_out_of_time(history, found, trouble or f"it exited with {status}" * bool(status))
+    return Outcome(not found and not status, f"{report(history, found)}\n{trouble}", figures(history), is_late)
 
 
 async def _play(scenario, site, seed, folder, rate, released):

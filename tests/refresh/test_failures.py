@@ -5,6 +5,9 @@ import errno
 
 import pytest
 
+from shoal.refresh.archive.entries import MOST_FAILED, Head
+from shoal.refresh.lead.failures import CannotAnalyse, with_failure
+from shoal.windows.settings import Settings
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
 from tests.simulation.world import EPOCH
@@ -142,3 +145,13 @@ def test_leads_that_are_restarted_one_after_another_fail_no_range():
         cure(stage)
 
     perform(script)
+
+
+def test_no_failed_range_is_given_up_while_it_is_retained():
+    settings, head = Settings(lanes=1), Head(done=900)
+    for _ in range(10):
+        head = with_failure(head, 900, CannotAnalyse("no room"), settings)
+    assert head.failed[0].retry_at <= head.done + 4 * 3600
+    for end in range(1800, 900 * (MOST_FAILED + 2), 900):
+        head = with_failure(head, end, CannotAnalyse("no room"), settings)
+    assert (head.failure_of(900), head.overflow) == (None, (900, 900))

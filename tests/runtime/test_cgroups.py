@@ -32,3 +32,14 @@ def test_the_tightest_limit_of_any_enclosing_group_counts(membership, files, tmp
     monkeypatch.setattr(cgroups, "MOUNT", tmp_path)
     assert memory_limit.__wrapped__() == 2 << 30
     assert cgroups.core_limits() == [1.5]
+
+
+def test_kills_for_memory_are_counted_in_the_nearest_group(tmp_path, monkeypatch):
+    (tmp_path / "a/b").mkdir(parents=True)
+    (tmp_path / "membership").write_text("0::/a/b\n")
+    monkeypatch.setattr(cgroups, "MEMBERSHIP", tmp_path / "membership")
+    monkeypatch.setattr(cgroups, "MOUNT", tmp_path)
+    assert cgroups.memory_events() is None
+    for group in ("a", "a/b"):
+        (tmp_path / group / "memory.events").write_text("oom 0\noom_kill 0\n")
+        assert cgroups.memory_events() == tmp_path / group / "memory.events"

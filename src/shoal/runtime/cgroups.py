@@ -26,6 +26,12 @@ def memory_limits() -> list[int]:
     return _numbers(*(group / name for group in _groups("memory") for name in names))
 
 
+def memory_events() -> Path | None:
+    """The file that counts the kills for want of memory in this process's own group."""
+    files = (group / name for group in _groups("memory") for name in ("memory.events", "memory.oom_control"))
+    return next((file for file in files if file.exists() and "oom_kill " in file.read_text()), None)
+
+
 def core_limits() -> list[float]:
     names = "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"
     quotas = (_numbers(*(group / name for name in names)) for group in _groups("cpu"))

@@ -20,6 +20,7 @@ from shoal.node.http.web import Refusal, allow, hang_up, json, next_piece, read_
 from shoal.node.parts import Parts, parts_of
 from shoal.records.parse import Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
+from shoal.records.readers.jsontext import NotJson, elements_of
 from shoal.records.receipt import Receipt
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
@@ -54,7 +55,7 @@ async def save_records(request: web.Request) -> web.StreamResponse:
             body = await _read_in_turn(request, stack)
             if body.startswith(GZIP_MARK):
                 raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
-            receipt = await _save_body(parts, _as_lines(body), hold_bad_lines)
+            receipt = await _save_body(parts, await _as_lines(body), hold_bad_lines)
         parts.dispatcher.count("clients", len(body))
         parts.gauges.note_receipt(receipt, time.perf_counter() - started)
         del body
@@ -120,15 +121,18 @@ def _first_records(front: bytes) -> Parsed:
     return parse(sample.rpartition(b"\n")[0])
 
 
-def _as_lines(body: bytes) -> bytes:
+async def _as_lines(body: bytes) -> bytes:
     """A JSON array's elements, one on each line. Any other body is taken to be lines already."""
     if not _ARRAY_START.match(body):
         return body
     if body.count(b",") > MOST_ARRAY_COMMAS:
         raise Refusal(413, f"the array has over {MOST_ARRAY_COMMAS:,} commas; split it, or send JSON Lines")
+    array = body.removeprefix(codecs.BOM_UTF8).replace(b"\n", b"\r")
+    with contextlib.suppress(msgspec.DecodeError, RecursionError):
+        return b"\n".join(_decode_array(array))
     try:
-        return b"\n".join(_decode_array(body.removeprefix(codecs.BOM_UTF8).replace(b"\n", b"\r")))
-    except (msgspec.DecodeError, RecursionError):
+        return b"\n".join(await asyncio.to_thread(elements_of, array))  # far slower, but one bad value spoils no other
+    except NotJson:
         return body
 
 

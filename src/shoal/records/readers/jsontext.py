@@ -129,6 +129,14 @@ class JsonText:
     def pass_value(self) -> None:
         self._at = self._value_end
 
+    def take_as_written(self) -> bytes:
+        """The next value."""
+        if self.peek_value() is UNDECODED:
+            raise NotJson(f"a value on line {self.line:,} is broken", is_cut=False)
+        written = self._text[self._at : self._value_end]
+        self.pass_value()
+        return written.encode(errors="surrogateescape")
+
     def take(self, expected: str) -> str:
         """One of these characters."""
         if not (found := self.peek()) or found not in expected:
@@ -183,3 +191,14 @@ class JsonText:
         self._text = self._text[self._at :] + self._utf8.decode(more, final=not more)
         self._value_end, self._at, self._counted = self._value_end - self._at, 0, 0
         return bool(more)
+
+
+def elements_of(array: bytes) -> list[bytes]:
+    """Each as it is written. Raises NotJson unless the text is one array."""
+    text, elements = JsonText(array), list[bytes]()
+    text.take("[")
+    while text.goes_on("]", is_first=not elements):
+        elements.append(text.take_as_written())
+    if text.peek():
+        raise NotJson("there is more after the array", is_cut=False)
+    return elements

@@ -19,7 +19,7 @@ from shoal.runtime.tasks import PASSING
 from shoal.windows.calendar import Calendar
 from shoal.windows.settings import Settings
 
-RETRY_BACK_OFF = 8  # 1, 8 and 64 periods: three more tries in a day of quarter hours
+RETRY_AFTER_PERIODS = 1, 8, 16  # and then the last, for as long as the range is retained
 LONGEST_REASON = 200
 MOST_REMEMBERED = 16  # leads take one range at a time, so a stand-in asks about the last or the last but one
 
@@ -88,8 +88,10 @@ def uncounted(end: int, settings: Settings) -> Result:
 
 
 def with_failure(head: Head, end: int, error: CannotAnalyse, settings: Settings) -> Head:
-    """The range leaves every queue until its next try."""
+    """The range leaves every queue until its next try. One that no longer fits in the list joins the reissues."""
     tries = before.tries if (before := head.failure_of(end)) else 0
-    retry_at = max(head.done, end) + settings.at(max(head.done, end) + 1).every_s * RETRY_BACK_OFF**tries
+    periods = RETRY_AFTER_PERIODS[min(tries, len(RETRY_AFTER_PERIODS) - 1)]
+    retry_at = max(head.done, end) + settings.at(max(head.done, end) + 1).every_s * periods
     failure, rest = Failure(end, str(error), (), tries + 1, retry_at), head.without(end)
-    return replace(rest, failed=(*rest.failed, failure)[-MOST_FAILED:])
+    failed = *rest.failed, failure
+    return replace(rest, failed=failed[-MOST_FAILED:]).with_overflow([each.end for each in failed[:-MOST_FAILED]])

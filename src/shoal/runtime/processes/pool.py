@@ -14,6 +14,7 @@ from typing import NamedTuple, TypeVar, cast
 
 import psutil
 
+from shoal.runtime import cgroups
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes import usage
 from shoal.runtime.processes.child import Notes, TaskFailed
@@ -23,7 +24,7 @@ from shoal.runtime.tasks import Once
 
 T = TypeVar("T")
 
-KERNEL_COUNTS = Path("/proc/vmstat")
+KERNEL_COUNTS = cgroups.memory_events() or Path("/proc/vmstat")
 SAMPLE_EVERY_S = 0.5
 MOST_SPARES, MOST_SPARE_BYTES = 3, 96 << 20  # over half of that is still shared with the forker
 
@@ -116,7 +117,7 @@ class _Child(asyncio.Protocol):
 
 
 def _memory_kills() -> int:
-    """How many processes the kernel has ended for want of memory, in any container."""
+    """How many processes the kernel has ended for want of memory, in this node's group if it has one."""
     counts = dict(line.split() for line in KERNEL_COUNTS.read_text().splitlines()) if KERNEL_COUNTS.exists() else {}
     return int(counts.get("oom_kill", 0))
 
