@@ -1,6 +1,8 @@
 """The audit log: what is noted, and that it lasts."""
 
 import asyncio
+import contextlib
+import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -8,6 +10,7 @@ from shoal.access import audit_parts
 from shoal.access.audit import Audit, Event
 from shoal.access.audit_parts import PART_EVENTS, AuditLog
 from shoal.ledger.sqlite.ledger import SqliteLedger
+from shoal.node.config import read_node_config
 from shoal.windows.erasures import Erased
 from tests.support.cluster import call, rig, shoal, shoal_json, wait_for
 from tests.support.etcd import closing
@@ -99,3 +102,18 @@ async def test_the_log_is_bounded_and_packing_loses_and_doubles_nothing(tmp_path
         assert [each.at for each in await log.read(0, 4000, None, 3)] == [3997, 3998, 3999]
         assert [(each.at, each.times) for each in await log.read(0, 9000, "bo", 9)] == [(7000, 1), (7002, 2)]
         assert sum(len(entry.value) for entry in (await ledger.scan("audit/", "audit0")).values()) < 30_000
+
+
+def test_an_export_goes_out_only_once_it_is_logged():
+    with rig(3, clock=START) as cluster:
+        cluster.save(chatter(20))
+        cluster.close_through(END)
+        cluster.latest()
+        path = read_node_config(cluster.local.layout.config_file("n0")).ledger
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as file:
+            refuse = "WHEN CAST(new.key AS TEXT) LIKE 'audit/%' BEGIN SELECT RAISE(ABORT, 'slow'); END"
+            file.execute(f"CREATE TRIGGER slow BEFORE INSERT ON entries {refuse}")
+            answer = cluster.call("GET", "/v1/report?format=csv", node="n0")
+            assert answer.status == 503 and "audit log" in answer.json()["error"]
+            file.execute("DROP TRIGGER slow")
+        wait_for(lambda: cluster.call("GET", "/v1/report?format=csv", node="n0").status == 200, "the export")

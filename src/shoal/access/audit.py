@@ -96,17 +96,14 @@ class Audit:
             self._repeats[kind] = replace(event, times=0)
         self._add(event)
 
-    @property
-    def is_behind(self) -> bool:
-        return len(self._queue) > 10 * MOST_A_WRITE
-
-    async def flush(self) -> None:
-        """Waits until what has been noted is in the ledger. If that takes long, it is still written later."""
+    async def flush(self) -> bool:
+        """Whether what has been noted reaches the ledger in time. If it does not, it is still written later."""
         goal = self._queued.count
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(PATIENCE_S):
                 while self._count < goal:
                     await self._written.after(self._written.count)
+        return self._count >= goal
 
     def count_repeats(self) -> None:
         repeats, self._repeats = self._repeats, {}

@@ -36,6 +36,7 @@ class EtcdRevocations:
         self._config, self._peers, self._barred = config, peers, peers.barred
         self.retired = KeptSet(Path(config.dir, "retired-members"))
         self._serial, self._restart_at = serial_of(config.tls.cert), math.inf
+        self._has_waited = False
         self._write(_read(config.revocation_list))
 
     async def follow(self) -> None:
@@ -70,15 +71,19 @@ class EtcdRevocations:
                 await self._peers.remove(member, self._config.me)
 
     def starting(self) -> None:
-        self._restart_at = math.inf
+        self._restart_at, self._has_waited = math.inf, False
 
     async def needs_restart(self) -> bool:
-        """Never while another member is down, since the ledger would stop. A retired one is not waited for."""
+        """It waits one round of turns for another member that is down, since the ledger may pause without both.
+
+        A retired one is not waited for.
+        """
         if time.monotonic() < self._restart_at:
             return False
         self._restart_at = time.monotonic() + len(self._config.members) * TURN_S
         others = (member for member in self._config.others if member.name not in self.retired)
-        return all(await asyncio.gather(*map(self._peers.has_quorum, others)))
+        has_waited, self._has_waited = self._has_waited, True
+        return has_waited or all(await asyncio.gather(*map(self._peers.has_quorum, others)))
 
     def _write(self, serials: Set[str]) -> None:
         """The member signs it, as etcd takes only the serial numbers from its own file."""

@@ -20,6 +20,7 @@ from shoal.casework.service import Casework
 from shoal.casework.webhooks import Webhooks
 from shoal.erasure.service import Eraser
 from shoal.ledger.interface import Ledger
+from shoal.ledger.mark import Mark
 from shoal.ledger.opening import open_ledger
 from shoal.node import hung_disk, metrics, seed, survey, upgrade
 from shoal.node.config import NodeConfig
@@ -35,7 +36,7 @@ from shoal.node.http import records as api_records
 from shoal.node.http import results as api_results
 from shoal.node.http import settings as api_settings
 from shoal.node.http import webhooks as api_webhooks
-from shoal.node.http.auditing import audit_answer
+from shoal.node.http.auditing import audit_answer, audited
 from shoal.node.http.connections import Connections
 from shoal.node.http.rooms import ROOMS, Rooms
 from shoal.node.http.web import errors_as_json, runner_of
@@ -89,7 +90,7 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
 
 
 def _application(config: NodeConfig, readiness: Readiness, connections: Connections) -> web.Application:
-    app = web.Application(middlewares=[connections.in_use, errors_as_json])
+    app = web.Application(middlewares=[connections.in_use, errors_as_json, audited])
     app[ROOMS] = Rooms()
     app[READINESS] = readiness
     app[api_peers.PEER_TOKEN] = config.peer_token
@@ -122,6 +123,8 @@ async def _live(
     readiness: Readiness,
 ) -> None:
     calendar, tls = Calendar(ledger), client_context(config.tls) if config.tls else None
+    mark = Mark(ledger, me.name, Path(config.dir, "ledger-mark"))
+    await keep_trying(mark.check, "read the ledger")
     if config.seed:
         readiness.waiting_for = f"{config.founders[0].name} to restore the ledger"
         await seed.plant(Path(config.seed), ledger, store)
@@ -164,6 +167,7 @@ async def _live(
     log.info("%s is ready at %s.", me.name, me.url)
     own_duties = (
         links.watch(),
+        mark.keep_renewing(),
         hung_disk.watch(store.scratch),
         relays.keep_saving(),
         metrics.time_refreshes(parts),

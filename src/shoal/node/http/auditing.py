@@ -3,9 +3,11 @@
 import time
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from shoal.access.audit import Action, Event
 from shoal.node.parts import parts_of
+from shoal.runtime.network import RetryLater
 
 CALLER, BODY, NOTED = web.RequestKey("caller", str), web.RequestKey("body", bytes), web.RequestKey("noted", bool)
 # They show no user and no message.
@@ -21,12 +23,20 @@ ERASING = "/v1/erasures"  # whatever its caller adds to the address may be the n
 REFUSED = (401, 403)
 
 
+@web.middleware
+async def audited(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """For a whole answer, which can still be refused here. A stream is audited as its handler begins it."""
+    response = await handler(request)
+    await audit_answer(request, response)
+    return response
+
+
 async def audit_answer(request: web.Request, response: web.StreamResponse) -> None:
-    """Runs before an answer goes out. Only a read does not wait until its event is in the ledger."""
+    """Every answer waits for its event to be in the ledger, and an export is refused if that takes too long."""
     if (event := note_call(request, response.status)) is not None:
-        audit = parts_of(request).access.audit
-        if event.action != "read" or audit.is_behind:
-            await audit.flush()
+        is_logged = await parts_of(request).access.audit.flush()
+        if not is_logged and event.action == "export" and response.status not in REFUSED:
+            raise RetryLater("the export could not be written to the audit log")
 
 
 def note_call(request: web.Request, status: int | None) -> Event | None:
