@@ -137,8 +137,26 @@ def test_aliases_outlive_the_messages_of_a_window_that_expires_unsealed(monkeypa
         await asyncio.gather(stage.restart(stage.b), stage.restart(stage.c), asyncio.sleep(30))
         assert counted_in(stage.history.results[stage.history.head.latest]) == {"r0"}
 
-    monkeypatch.setattr(retention, "LONGEST_WAIT_S", 0)  # or the window would not expire for another hour
+    monkeypatch.setattr(retention, "floor", lambda head, page, _: retention.needed_floor(head, page))  # or it waits
     perform(script, retain_s=10, alias_s=100)
+
+
+def test_messages_do_not_expire_uncounted_while_the_nodes_that_have_them_are_away():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        stage.blame(stage.b, stage.c)
+        stage.world.stop(stage.b)
+        stage.world.stop(stage.c)
+        for slots in (1, 3, 500, 1000):
+            await stage.close(slots)
+            await asyncio.sleep(30)
+        await asyncio.gather(stage.restart(stage.b), stage.restart(stage.c), asyncio.sleep(30))
+        assert counted_in(stage.history.newest[EPOCH + WINDOW_S]) == {"r0"}
+        await stage.close(1001)
+        await asyncio.sleep(30)
+        assert stage.history.page.floor > WINDOW.slot
+
+    perform(script, retain_s=10)
 
 
 def test_an_object_that_rots_unread_is_found_and_fetched_again():

@@ -4,7 +4,7 @@ from shoal.refresh.archive.entries import Head
 from shoal.windows.calendar import Page
 
 LONGEST_WAIT_S = 3_600
-"""How long the floor waits for nodes to come back, and for reissues before they may hold up a refresh."""
+"""How long the floor waits with every node present, and for reissues before they may hold up a refresh."""
 
 
 def needed_floor(head: Head, page: Page) -> int:
@@ -29,7 +29,8 @@ def wanted_floor(head: Head, page: Page) -> int:
 
 
 def floor(head: Head, page: Page, now: float) -> int:
-    has_given_up = head.held_since is not None and now >= head.held_since + LONGEST_WAIT_S
+    """A node that is away may bring back what is missing, so the wait begins only once it is back, or has left."""
+    has_given_up = not page.away and head.held_since is not None and now >= head.held_since + LONGEST_WAIT_S
     return needed_floor(head, page) if has_given_up else min(needed_floor(head, page), wanted_floor(head, page))
 
 
