@@ -1,0 +1,73 @@
+"""When status says healthy, the disks must show it, and any one of them may go."""
+
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import SHOAL, rig, wait_for
+from tests.support.etcd import require_etcd
+
+START, DAY = 1_767_225_600, 86_400
+
+
+def chat(count, seconds):
+    times = (START + n * seconds / count for n in range(count))
+    return [{"id": n, "ts": ts, "room": "#a", "user": f"u{n % 499}", "text": "hi"} for n, ts in enumerate(times)]
+
+
+def folder(cluster, name):
+    return Path(cluster.local.configs[name].dir)
+
+
+def objects(cluster, name):
+    return {path.name: path.read_bytes() for path in (folder(cluster, name) / "objects").iterdir()}
+
+
+def check_passes(cluster):
+    argv = [*SHOAL, "status", "--check", "--cluster", cluster.directory]
+    return subprocess.run(argv, capture_output=True).returncode == 0
+
+
+@pytest.mark.parametrize("etcd", [False, True])
+def test_every_disk_of_a_crew_is_replaced_in_turn_going_only_by_the_check(etcd):
+    if etcd:
+        require_etcd()
+    with rig(3, etcd=etcd, clock=float(START), window_s=600, every_s=DAY // 2, horizon_s=DAY // 2) as cluster:
+        assert cluster.save(chat(12_000, DAY))["saved"] == 12_000
+        cluster.close_through(START + DAY // 2)
+        cluster.latest()
+        wait_for(lambda: check_passes(cluster), "a healthy cluster")
+        whole = objects(cluster, "n0").keys()
+        assert len(whole) > 800
+        for name in cluster.names:
+            cluster.kill(name)
+            shutil.rmtree(folder(cluster, name))
+            with ThreadPoolExecutor(1) as thread:  # so that status is asked from the node's first moment
+                starting = thread.submit(cluster.local.start, name)
+                wait_for(lambda: cluster.status()["healthy"], f"{name} to be whole")
+                assert len(whole - set(os.listdir(folder(cluster, name) / "objects"))) == 0
+                starting.result()
+            wait_for(lambda: check_passes(cluster), "the check to pass")
+        cluster.close_through(START + DAY)
+        assert len(cluster.messages(START, START + DAY)) == 12_000
+
+
+def test_damage_done_while_a_node_was_stopped_or_running_is_mended_before_status_passes():
+    with rig(3, clock=float(START), window_s=30) as cluster:
+        cluster.save(chat(3000, 900))
+        cluster.close_through(START + 900)
+        cluster.latest()
+        wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
+        whole = objects(cluster, "n0")
+        cluster.kill("n1")
+        for path in (folder(cluster, "n1") / "objects").iterdir():
+            path.write_bytes(b"rot")
+        cluster.local.start("n1")
+        for path in (folder(cluster, "n2") / "objects").iterdir():
+            path.unlink()
+        wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
+        assert objects(cluster, "n1") == objects(cluster, "n2") == whole
