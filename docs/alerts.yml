@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses records, because its disk is full."
       - alert: ShoalCopiesShort
-        expr: shoal_copies_short > 0
+        expr: shoal_copies_short > 0 or shoal_catching_up > 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -91,6 +91,9 @@ class Disk:
     async def look_again(self):
         pass
 
+    def share_among(self, nodes):
+        pass
+
     def unreadable(self):
         return set()
 

@@ -148,6 +148,8 @@ class Promises:
     def _page_written(self, page):
         history, before = self.history, self.history.page or page
         opened = set(page.opened_in(page.alias_floor, 1 << 62))
+        if before.closed < before.first and not history.opened:  # nothing has come of the founder's clock yet
+            before = page if page.first < before.first else before
         self._check(page.closed >= before.closed and page.floor >= before.floor, WENT_BACK, page)
         self._check_settings(before, page)
         kept_from = history.timetable.kept_from(history.head.done)

@@ -4,7 +4,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shoal.windows.placement import Placement, Roster
+from shoal.node.health import zones_caution
+from shoal.windows.placement import ZONES_LEVEL, Placement, Roster, too_few_zones
 from shoal.windows.settings import Member, Window
 
 
@@ -29,6 +30,35 @@ def test_each_crew_spans_three_equal_zones():
     roster = roster_of(12, zones=3)
     zone = {member.name: member.zone for member in roster.members}
     assert all(len({zone[name] for name in crew}) == 3 for crew in Placement(roster, ()).crews)
+
+
+@given(st.lists(st.sampled_from(["a", "b", "c", "d", ""]), min_size=4, max_size=14), st.data())
+def test_a_crew_spans_as_many_zones_as_the_present_nodes_do_after_any_change(zones, data):
+    members = [Member(f"n{n}", f"url{n}", zone) for n, zone in enumerate(zones)]
+    zone_of, names = {each.name: each.zone or each.name for each in members}, [each.name for each in members]
+    founders = data.draw(st.integers(3, len(members)))
+    roster = Roster.founded(members[:founders], 12).at_level(ZONES_LEVEL)
+    for member in members[founders:]:
+        roster = roster.joined_by(member).at_level(ZONES_LEVEL)
+    roster = roster.drained_of(drained := data.draw(st.sampled_from(names)))
+    roster = roster.left_by(drained) if data.draw(st.booleans()) else roster
+    away = data.draw(st.sets(st.sampled_from(names)))
+    present = {zone_of[name] for name in names if name != drained and name not in away}
+    for crew in Placement(roster, sorted(away)).crews:
+        assert len(set(crew) - {drained}) == 3
+        assert len({zone_of[name] for name in crew if name not in away}) == min(len(present), 3)
+
+
+def test_crews_are_those_of_the_last_release_until_the_upgrade_is_finished():
+    roster = Roster.founded([Member(f"n{n}", f"url{n}", zone) for n, zone in enumerate("aaabcde")], 7)
+    assert roster.at_level(ZONES_LEVEL - 1) == roster
+    assert "upgrade --finish" in zones_caution(roster)
+    assert zones_caution(roster.at_level(ZONES_LEVEL)) is None
+
+
+@pytest.mark.parametrize(("zones", "is_too_few"), [("aab", True), ("aaa", True), ("aabc", False), ([""] * 3, False)])
+def test_too_few_zones_are_pointed_out(zones, is_too_few):
+    assert bool(too_few_zones([Member(f"n{n}", "", zone) for n, zone in enumerate(zones)])) == is_too_few
 
 
 def test_a_crew_owns_its_windows_in_turn():

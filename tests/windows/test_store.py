@@ -287,6 +287,23 @@ async def test_a_full_disk_gets_back_the_room_of_discarded_windows(tmp_path, res
     await store.append(OTHER, bytes(4 << 20))
 
 
+async def test_nodes_that_share_a_disk_leave_room_to_seal_all_that_they_took(tmp_path, monkeypatch):
+    real, folders = shutil.disk_usage(tmp_path), [tmp_path / name for name in "abc"]
+
+    def usage(_):
+        return real._replace(total=32 << 20, free=(32 << 20) - sum(f.stat().st_size for f in tmp_path.glob("*/*.db*")))
+
+    monkeypatch.setattr(shutil, "disk_usage", usage)
+    with contextlib.ExitStack() as stack:
+        stores = [folder.mkdir() or stack.enter_context(contextlib.closing(Store(folder))) for folder in folders]
+        for store in stores:
+            store.share_among(len(stores))
+        for store in stores * 200:
+            with contextlib.suppress(RetryLater):
+                await store.append(WINDOW, bytes(100_000))
+        assert shutil.disk_usage(tmp_path).free > sum(store.size(WINDOW) for store in stores) > 8 << 20
+
+
 async def test_a_window_that_sqlite_cannot_number_costs_only_its_own_batch(restart):
     store = restart()
     await store.append(WINDOW, b"kept")

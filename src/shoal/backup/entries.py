@@ -14,6 +14,7 @@ from shoal.refresh.archive.entries import HEAD, Head
 from shoal.windows.calendar import KEY, Outage, Page, Span, encode_page, roster_key
 from shoal.windows.erasures import number_at
 from shoal.windows.placement import Placement, Roster
+from shoal.windows.save.lineage import LIVES
 from shoal.windows.settings import Member
 from shoal.windows.store.lost import LOST
 
@@ -22,12 +23,14 @@ NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
 
 
 def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
-    return Placement(Roster.founded(nodes, backup.page.settings.lanes).with_a_lane_each(), ())
+    roster = Roster.founded(nodes, backup.page.settings.lanes).with_a_lane_each()
+    return Placement(roster.at_level(backup.page.level), ())
 
 
 def restored_entries(backup: Backup, placement: Placement, wall: float) -> dict[str, bytes]:
     old, page = backup.snapshot.entries, _page(backup).with_lanes(len(placement.crews))
-    entries = {key: value for key, value in old.items() if not key.startswith(("roster/", leavers.PREFIX, HISTORY_KEY))}
+    of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES
+    entries = {key: value for key, value in old.items() if not key.startswith(of_old_hosts)}
     lacking = set(backup.lacking)
     for holding in backup.snapshot.holdings:
         value = old[holding.key]

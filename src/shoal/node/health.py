@@ -11,6 +11,7 @@ from shoal.refresh.archive.entries import FarClock
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page
+from shoal.windows.placement import Placement, Roster, too_few_zones
 
 MOST_NAMED = 5
 LONG_BACKLOG = 500_000  # records; a queue of batches refuses more at about twice as many
@@ -34,6 +35,9 @@ class Signs(NamedTuple):
     members_down: Sequence[str] = ()
     stopped_relays: Sequence[str] = ()
     far_clocks: Sequence[FarClock] = ()
+    leap_s: float = 0
+    calendar_ahead_s: float = 0
+    crowded_windows: int = 0
 
 
 def unclosed_since(page: Page, now: float) -> int | None:
@@ -77,6 +81,11 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
         yield Trouble("lanes_stuck", f"{_count(stuck, 'lane', 'lanes')} short of the two nodes that saving needs")
     if behind := [node.name for node in nodes if node.backlog > LONG_BACKLOG]:
         yield Trouble("saving_behind", f"{_some(behind)} {_is(len(behind))} falling behind on saving")
+    if signs.calendar_ahead_s:
+        yield Trouble("clocks_wrong", f"the closed windows reach {signs.calendar_ahead_s:,.0f} s past the clocks")
+    elif signs.leap_s:
+        leap = _clock_error(round(signs.leap_s))
+        yield Trouble("clocks_wrong", f"the clock is {leap}, and no live record or other machine has confirmed it yet")
     if signs.unclosed_since is not None:
         yield Trouble("windows_not_closing", f"the windows that ended at {moment(signs.unclosed_since)} are not closed")
     if signs.silent_since is not None:
@@ -108,6 +117,8 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("windows_missing", f"{_count(missing, 'window', 'windows')} missing from published results")
     if short := sum(node.copies_short for node in nodes):
         yield Trouble("copies_short", f"{_count(short, 'copy', 'copies')} waiting for repair")
+    if crowded := signs.crowded_windows:
+        yield Trouble("copies_short", f"{_count(crowded, 'unsealed window', 'unsealed windows')} short of three zones")
     for doing in dict.fromkeys(node.catching_up for node in nodes if node.catching_up):
         names = [node.name for node in nodes if node.catching_up == doing]
         yield Trouble("copies_short", f"{_some(names)} {_is(len(names))} {doing}")
@@ -115,7 +126,9 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("webhooks_failing", f"{_count(len(failing), 'webhook', 'webhooks')} failing ({_some(failing)})")
 
 
-def summary(nodes: list[NodeStatus], troubles: list[Trouble], silent_relays: Iterable[str] = ()) -> str:
+def summary(
+    nodes: list[NodeStatus], troubles: list[Trouble], silent_relays: Iterable[str] = (), caution: str | None = None
+) -> str:
     if wrong := [trouble.text for trouble in troubles]:
         sentence = f"{', '.join(wrong[:-1])}, and {wrong[-1]}." if wrong[1:] else f"{wrong[0]}."
         return sentence[0].upper() + sentence[1:] if sentence.startswith(("the ", "no ", "relay ")) else sentence
@@ -130,7 +143,17 @@ def summary(nodes: list[NodeStatus], troubles: list[Trouble], silent_relays: Ite
             doings.setdefault(f"set aside for {node.slow}", []).append(node.name)
     aside = "".join(f" ({_some(names)} {_is(len(names))} {doing})" for doing, names in doings.items() if names)
     up = f"All {len(nodes)} nodes are up" if nodes[1:] else "The node is up"
-    return f"{up}{aside}, and nothing is missing."
+    return f"{up}{aside}, and nothing is missing{f', but {caution}' if caution else ''}."
+
+
+def zones_caution(roster: Roster) -> str | None:
+    """What no waiting mends, so it leaves the cluster healthy."""
+    if reason := too_few_zones([member for member in roster.members if member.name not in roster.draining]):
+        return reason
+    layout = Placement(roster, ())
+    if not roster.spans_zones and any(map(layout.is_crowded, range(len(layout.crews)))):
+        return "some copies share a zone until `shoal upgrade --finish` is run"
+    return None
 
 
 def _untimely(nodes: list[NodeStatus]) -> Counter[str]:

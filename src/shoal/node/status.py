@@ -15,6 +15,7 @@ Cause = Literal[
     "ledger_members_down",
     "lanes_stuck",
     "saving_behind",
+    "clocks_wrong",
     "windows_not_closing",
     "relays_silent",
     "relays_untimely",

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import sys
 
 import msgspec
 
 from shoal import __version__
 from shoal.ledger.interface import Ledger
-from shoal.node.health import Signs, lately_stopped, silent_since, summary, troubles, unclosed_since
+from shoal.node.health import Signs, lately_stopped, silent_since, summary, troubles, unclosed_since, zones_caution
 from shoal.node.parts import Parts
 from shoal.node.relays import LastHeard, last_heard, silent
 from shoal.node.status import FailedRange, NodeStatus, Slot, Status
@@ -16,6 +17,7 @@ from shoal.refresh.lead import schedule
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import PASSING, together
+from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Lack
 from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.settings import Window
@@ -116,6 +118,17 @@ async def missing_windows(parts: Parts) -> int:
     return len({window for pointer in pointers if pointer for window in await archive.missing(pointer)})
 
 
+def _crowded_windows(calendar: Calendar, slots: range, sealed: set[Window]) -> int:
+    """Those that were opened while a zone was away. Repair spreads them once they are sealed."""
+    page = calendar.page
+    crowded = 0
+    for slot in page.opened_in(min(slots.start, page.closed + 1), sys.maxsize):
+        if (span := page.span(slot)) and (span.away or span.roster != page.roster):
+            lanes = (lane for lane in page.settings.lanes_in(slot).all if (lane, slot) not in sealed)
+            crowded += sum(map(calendar.placement(slot).is_crowded, lanes))
+    return crowded
+
+
 async def _is_full(ledger: Ledger) -> bool:
     """By a swap that cannot win, since its key never exists. A full ledger refuses it before it compares."""
     try:
@@ -135,7 +148,7 @@ async def cluster_status(parts: Parts) -> Status:
         keeper.ledger.members(),
     )
     settings, now = page.settings, keeper.liveness.now()
-    closed_through = (page.closed + 1) * settings.window_s
+    closed_through = page.closed_through
     stop = max(settings.slot(now), page.closed + 1) + 1
     slots = range(max(settings.slot(head.done), page.first, stop - MOST_SLOTS), stop)
     route = Route.from_node(keeper.name, keeper.calendar)
@@ -152,7 +165,11 @@ async def cluster_status(parts: Parts) -> Status:
     missing = await missing_windows(parts)
     failed = [FailedRange(failure.end, failure.reason) for failure in head.failed]
     silent_relays = silent(answers[0].relays, now)
+    caution = zones_caution(keeper.calendar.roster)
     signs = Signs(
+        leap_s=keeper.liveness.clock.read().leap_s,
+        calendar_ahead_s=keeper.liveness.clock.calendar_ahead_s(),
+        crowded_windows=0 if caution else _crowded_windows(keeper.calendar, slots, sealed),
         members_down=[url for url, is_up in ledger_members.items() if not is_up],
         stopped_relays=lately_stopped(silent_relays, now),
         far_clocks=[each for each in head.far_clocks if each.seen_at >= head.done - 2 * page.timing.horizon_s],
@@ -166,7 +183,7 @@ async def cluster_status(parts: Parts) -> Status:
     wrong = troubles(nodes, keeper.calendar.placement().crews, signs)
     return Status(
         healthy=not wrong,
-        summary=summary(nodes, wrong, silent_relays),
+        summary=summary(nodes, wrong, silent_relays, caution),
         troubles=wrong,
         now=now,
         closed_through=closed_through,

@@ -81,6 +81,23 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     def is_erasing(self) -> bool:
         return self.erasure_step % STEPS > 0
 
+    @property
+    def closed_through(self) -> int:
+        return (self.closed + 1) * self.settings.window_s
+
+    @property
+    def is_unused(self) -> bool:
+        """Whether no slot has been opened or closed since the cluster was founded."""
+        return self.closed < self.first and not self.opened and not self.lost_before
+
+    def founded_by(self, now: float) -> "Page":
+        """Takes back a start that the founder's clock put too late, while nothing has come of it."""
+        if not self.is_unused or (first := self.settings.slot(now)) >= self.first:
+            return self
+        return replace(
+            self, first=first, closed=first - 1, floor=self.settings.floor_at(first * self.settings.window_s)
+        )
+
     def standing(self, name: str) -> Standing:
         return Standing.DOWN if name in self.away else Standing.SLOW if name in self.slow else Standing.WELL
 
@@ -265,11 +282,13 @@ class Calendar:
             first = settings.slot(now)
             floor = settings.floor_at(first * settings.window_s)
             page = Page(settings=settings, first=first, closed=first - 1, floor=floor, clock=settings.clock)
-            roster = _encode_roster(Roster.founded(founders, settings.lanes))
+            roster = _encode_roster(Roster.founded(founders, settings.lanes).at_level(page.level))
             await self._ledger.swap(KEY, 0, encode_page(page), {roster_key(0): roster})
         await self.refresh()
         if self.roster.arrivals and self.roster.with_a_lane_each() != self.roster:
             await self.update_roster(Roster.with_a_lane_each)  # release 0.1.0 added nodes, but no lanes
+        if self.roster.at_level(self.page.level) != self.roster:
+            await self.update_roster(lambda roster: roster)  # after a restore, or an upgrade that was cut short
 
     @property
     def settings(self) -> Settings:
@@ -377,7 +396,7 @@ class Calendar:
     async def update_roster(self, change: Callable[[Roster], Roster]) -> None:
         while True:
             page = await self.refresh()
-            if (roster := change(self._rosters[page.roster])) == self._rosters[page.roster]:
+            if (roster := change(self._rosters[page.roster]).at_level(page.level)) == self._rosters[page.roster]:
                 return
             names = {member.name for member in roster.members}
             away, slow = (tuple(name for name in some if name in names) for some in (page.away, page.slow))

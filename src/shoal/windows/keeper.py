@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any, NamedTuple
+from urllib.parse import urlsplit
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Handlers, Messenger, RetryLater
@@ -72,7 +73,7 @@ class Keeper:
         )
         self.owner = Owner(calendar, network, tallies, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
-        self.intake = Intake(calendar, self.router, self.liveness.now)
+        self.intake = Intake(calendar, self.router, self.liveness.clock)
         self.backlog_queue = BacklogQueue(lambda: self.is_refreshing or self.intake.is_full_of_backlog)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)
         self.second_opinion = SecondOpinion(
@@ -141,6 +142,7 @@ class Keeper:
             self.router.look_ahead(),
             self.sealer.run(),
             self.sealer.work_ahead(liveness.now),
+            self._share_disk(),
             self.repair.read_all(),
             self.repair.run(),
             self._leaving.see_off_the_dead(),
@@ -150,6 +152,13 @@ class Keeper:
         await self.member.catch_up()
         self.caught_up.set()
         await self.member.note_recovery()
+
+    async def _share_disk(self) -> None:
+        """The nodes of one host are taken to share a disk. If they do not, each only refuses records sooner."""
+        host = urlsplit(self.me.url).hostname
+        while True:
+            self.disk.share_among(sum(urlsplit(url).hostname == host for url in self.calendar.urls.values()))
+            await self.calendar.until(partial(lambda seen, page: page.roster != seen, self.calendar.page.roster))
 
     async def lack(self) -> Lack:
         """By this node's page and catalogs, which the caller has brought up to date."""

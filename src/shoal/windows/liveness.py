@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import statistics
 from collections.abc import Callable
 from functools import partial
 from itertools import islice
@@ -14,7 +13,9 @@ from msgspec.structs import replace
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import PASSING, Once, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
+from shoal.windows.clock import Clock
 from shoal.windows.outages import OutageWatch
+from shoal.windows.settings import CREW_SIZE
 
 PROBE_EVERY_S = 1.0
 AWAY_AFTER_S = 5.0
@@ -22,7 +23,6 @@ START_UP_S = 30.0
 CLOSING_TURN_S = 0.15
 MOST_CLOSING_TURNS = 10
 WARM_UP_S = 0.25  # etcd is sent a write at once only if it has answered this lately
-OVERDUE_S = 2.0
 OPEN_AHEAD_S = 6.0
 FLOWING_WITHIN_S = 1.0
 
@@ -43,20 +43,19 @@ class Liveness:
         self._away_at: dict[str, float] = {}
         self.round_trips_s: dict[str, float] = {}  # the quickest yet to each mate, which load cannot have lengthened
         self._probes = Once[str, None]()
+        self.clock = Clock(name, calendar, wall, lambda: self._offsets)
 
     async def _tell_time(self, _: Probe) -> float:
         return self._wall()
 
     def now(self) -> float:
-        """The replay clock, or the median of this node's clock and its mates', which outvotes one wrong clock."""
-        if (clock := self._calendar.page.clock) is not None:
-            return clock
-        steady = self._loop.time()
-        return statistics.median_low([self._wall(), *(steady + offset for offset in self._offsets.values())])
+        """The best guess, for what can be undone."""
+        return self.clock.read().now
 
     def checked_now(self) -> float | None:
-        """None while no mate has answered."""
-        return self.now() if self.has_company else None
+        """None while the time rests on one clock."""
+        time = self.clock.read()
+        return time.now if time.may_close else None
 
     @property
     def uptime_s(self) -> float:
@@ -82,14 +81,23 @@ class Liveness:
         return max((self.round_trips_s[name] for name in self._offsets), default=0.0) / 2
 
     def _mates(self) -> list[str]:
-        """The two present nodes on either side in the ring, and one more in case all of those are silent."""
+        """The two present nodes on either side in the ring, and one more in case all of those are silent.
+
+        With those come the nearest nodes of other machines, until three machines' clocks are heard.
+        """
         layout, away = self._calendar.placement(), self._calendar.page.away
         if (seat := layout.seats.get(self._name)) is None:
             return []
         ring = layout.names[seat + 1 :] + layout.names[:seat]
         after, before = (list(islice((name for name in way if name not in away), 2)) for way in (ring, ring[::-1]))
         answering = (name for name in ring if name not in away and not self._network.is_down(name))
-        return list(dict.fromkeys([*after, *before[::-1], *islice(answering, 1), *ring[:1]]))
+        mates = list(dict.fromkeys([*after, *before[::-1], *islice(answering, 1), *ring[:1]]))
+        machines = {layout.machine_of[name] for name in (self._name, *mates) if name not in away}
+        for name in ring if len(machines) < min(layout.machine_count, CREW_SIZE) else ():
+            if len(machines) < CREW_SIZE and name not in away and layout.machine_of[name] not in machines:
+                machines.add(layout.machine_of[name])
+                mates.append(name)
+        return mates
 
     async def watch_mates(self) -> None:
         while True:
@@ -140,6 +148,10 @@ class Liveness:
         if settings.clock is not None:
             return  # moving a replay clock closes its slots
         while True:
+            page, time = self._calendar.page, self.clock.read()
+            if time.may_refuse and page.founded_by(time.latest) != page:
+                found_again = partial(self._calendar.update, partial(Page.founded_by, now=time.latest))
+                await keep_trying(found_again, "correct the cluster's start")
             slot = self._calendar.page.closed + 1
             delay_s = self._delay_s(slot)
             wait_s = (slot + 1) * settings.window_s + settings.grace_s + delay_s - self.now()
@@ -148,18 +160,20 @@ class Liveness:
             elif wait_s > 0:
                 if not delay_s:
                     spawn(self._calendar.refresh())
+                    spawn(outage_watch.account_for(self.now() + wait_s + WARM_UP_S))
                 await asyncio.sleep(wait_s + 0.001)
-            elif not self.has_company:
+            elif not time.may_close:
                 await asyncio.sleep(PROBE_EVERY_S / 5)
             else:
-                await keep_trying(partial(self._close, slot, outage_watch, is_first=not delay_s), f"close slot {slot}")
+                await keep_trying(partial(self._close, outage_watch, is_first=not delay_s), f"close slot {slot}")
 
-    async def _close(self, slot: int, outage_watch: OutageWatch, *, is_first: bool) -> None:
-        """An outage is noted before its slots close, so that their results show it."""
-        settings = self._calendar.settings
-        if not outage_watch.has_beaten or self.now() > (slot + 1) * settings.window_s + settings.grace_s + OVERDUE_S:
-            await outage_watch.beat()
-        await self._calendar.update(lambda page: page.closing_at(self.now()), is_first=is_first)
+    async def _close(self, outage_watch: OutageWatch, *, is_first: bool) -> None:
+        """An outage is noted before its slots close, so that their results show it.
+
+        So the time is read first: the write may wait out an outage that begins only now.
+        """
+        if (now := self.checked_now()) is not None and await outage_watch.account_for(now):
+            await self._calendar.update(lambda page: page.closing_at(now), is_first=is_first)
 
     async def open_ahead(self) -> None:
         """While records flow, a slot is opened before it starts. Or every node would ask for it while senders wait."""

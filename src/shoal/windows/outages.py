@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -21,7 +22,7 @@ _RETRY_S = 0.5
 def _noting_outage(last_beat: float | None, now: float, page: Page) -> Page:
     """A slot's closing is a sign of life too, so no closed slot is ever found to have been down afterwards."""
     settings = page.settings
-    closed_through = (page.closed + 1) * settings.window_s
+    closed_through = page.closed_through
     if last_beat is None:  # the cluster is new, or of a release with no heartbeat, so only an overdue slot tells
         start, least_s = closed_through + settings.window_s, DOWN_AFTER_S + settings.grace_s
     else:
@@ -31,8 +32,8 @@ def _noting_outage(last_beat: float | None, now: float, page: Page) -> Page:
 
 class OutageWatch:
     def __init__(self, name: str, calendar: Calendar, ledger: Ledger, now: Callable[[], float | None]) -> None:
-        """`now` is None while this node has no mate to check its clock against."""
-        self.has_beaten = False
+        """`now` is None while this node is not sure of the time."""
+        self._alive_at = -math.inf  # no outage before this time is unlisted
         self._name, self._calendar, self._ledger, self._now = name, calendar, ledger, now
         self._beating = Once[None, None]()
 
@@ -41,8 +42,14 @@ class OutageWatch:
             pause_s = _RETRY_S
             with contextlib.suppress(*PASSING):
                 await self.beat()
-                pause_s = self._pause_s() if self.has_beaten else _RETRY_S
+                pause_s = self._pause_s() if self._alive_at > -math.inf else _RETRY_S
             await asyncio.sleep(pause_s)
+
+    async def account_for(self, now: float) -> bool:
+        """Whether every outage up to that time is listed. It asks the ledger only if there has been room for one."""
+        if abs(now - self._alive_at) > DOWN_AFTER_S:
+            await self.beat()
+        return now - self._alive_at <= DOWN_AFTER_S
 
     async def beat(self) -> None:
         """Afterwards the calendar lists the outage that has just ended, if there was one."""
@@ -58,7 +65,8 @@ class OutageWatch:
             await self._calendar.update(noting)
         if last is None or abs(now - last) >= BEAT_EVERY_S - STAND_IN_DELAY_S / 2:
             await self._ledger.swap(HEARTBEAT_KEY, entry.revision if entry else 0, msgspec.json.encode(now))
-        self.has_beaten = True
+            last = now
+        self._alive_at = last
 
     def _pause_s(self) -> float:
         order = self._calendar.page.best_first(self._calendar.placement().names)

@@ -4,6 +4,7 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import cached_property
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import replace
@@ -12,23 +13,31 @@ from shoal.runtime.grid import Grid
 from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import CREW_SIZE, QUORUM, Member, Window
 
+ZONES_LEVEL = 4
+
 
 class Roster(msgspec.Struct, frozen=True):
     """Members in ring order, and the member that each lane's crew starts from.
 
     `arrivals` repeats a name for each time that it was added or moved, so that a process can tell that its name has
-    been elsewhere even after it has come back.
+    been elsewhere even after it has come back. Unless it `spans_zones`, a crew is three neighbours in the ring.
     """
 
     members: tuple[Member, ...]
     homes: tuple[str, ...]
     draining: tuple[str, ...] = ()
     arrivals: tuple[str, ...] = ()
+    spans_zones: bool = False
 
     @classmethod
     def founded(cls, founders: Sequence[Member], lanes: int) -> "Roster":
         ring = tuple(zones_in_turn(founders))
         return cls(ring, tuple(ring[lane % len(ring)].name for lane in range(lanes)))
+
+    def at_level(self, level: int) -> "Roster":
+        """With crews chosen by zone, if that matters and no node of an earlier release could find other crews."""
+        zones = {zone_key(member) for member in self.members}
+        return replace(self, spans_zones=True) if level >= ZONES_LEVEL and len(zones) < len(self.members) else self
 
     def joined_by(self, member: Member) -> "Roster":
         """A known name moves to its new address. A new one takes a share of the lanes, or gets a lane of its own."""
@@ -42,7 +51,7 @@ class Roster(msgspec.Struct, frozen=True):
         ring = list(members.values())
         if len(ring) > len(self.members):  # a new order makes repair move many copies, so it must spread them better
             ring = min(ring, zones_in_turn(ring), key=_crew_mates_in_one_zone)
-        return Roster(tuple(ring), tuple(homes), draining, arrivals).with_a_lane_each()
+        return Roster(tuple(ring), tuple(homes), draining, arrivals, self.spans_zones).with_a_lane_each()
 
     def with_a_lane_each(self) -> "Roster":
         """Adds a lane for each staying member that is home to none. No lane is ever taken away."""
@@ -62,6 +71,18 @@ class Roster(msgspec.Struct, frozen=True):
     def left_by(self, name: str) -> "Roster":
         members = tuple(member for member in self.members if member.name != name)
         return replace(self, members=members, draining=tuple(other for other in self.draining if other != name))
+
+
+def zone_key(member: Member) -> tuple[str, str]:
+    """A node that names no zone shares one with nobody."""
+    return member.zone, "" if member.zone else member.name
+
+
+def too_few_zones(members: Sequence[Member]) -> str | None:
+    """Why these nodes cannot keep a message's copies in different zones, if they cannot."""
+    if (zones := len(set(map(zone_key, members)))) >= min(len(members), CREW_SIZE):
+        return None
+    return f"the nodes are in only {'one zone' if zones == 1 else 'two zones'}, so losing a zone can lose messages"
 
 
 def zones_in_turn(members: Sequence[Member]) -> list[Member]:
@@ -86,7 +107,9 @@ class Placement:
         self.roster = roster
         self.names = [member.name for member in roster.members]
         self.seats = {name: seat for seat, name in enumerate(self.names)}
+        self._zones = {member.name: zone_key(member) for member in roster.members}
         passed_over = {*away, *roster.draining}
+        self._zones_present = len({zone for name, zone in self._zones.items() if name not in passed_over})
         by_home = {home: self._crew_from(home, passed_over) for home in roster.homes}
         self.crews = [by_home[home] for home in roster.homes]
 
@@ -99,6 +122,31 @@ class Placement:
         """Seats are in ring order. With equal zones, the right width is enough to keep each column in one."""
         return self.by_zone.grid if self.by_zone and self.by_zone.members == self.names else Grid.of(len(self.names))
 
+    @cached_property
+    def machine_of(self) -> dict[str, object]:
+        """Equal for nodes that may share a clock. A zone may be one machine, but it takes three to outvote one."""
+        hosts = {member: urlsplit(member.url).hostname or member.url for member in self.roster.members}
+        by_zone: dict[str, object] = {member.name: member.zone or host for member, host in hosts.items()}
+        if len(set(by_zone.values())) >= CREW_SIZE:
+            return by_zone
+        return {member.name: (member.zone, host) for member, host in hosts.items()}
+
+    @cached_property
+    def machine_count(self) -> int:
+        return len(set(self.machine_of.values()))
+
+    def usual_crew(self, lane: int) -> tuple[str, ...]:
+        """Its crew when nobody is away."""
+        return self._usual.crews[lane]
+
+    @cached_property
+    def _usual(self) -> "Placement":
+        return Placement(self.roster, ())
+
+    def is_crowded(self, lane: int) -> bool:
+        """Whether two of its crew share a zone."""
+        return len({self._zones[name] for name in self.crews[lane]}) < len(self.crews[lane])
+
     def ring_from(self, name: str) -> Iterator[str]:
         """From the first seat, for a node that has just left."""
         seat = self.seats.get(name, 0)
@@ -106,9 +154,22 @@ class Placement:
 
     def _crew_from(self, home: str, passed_over: set[str]) -> tuple[str, ...]:
         """A crew is never short, because that would lower its quorum: nodes that are away fill it."""
-        present = (name for name in self.ring_from(home) if name not in passed_over)
+        present: Iterator[str] = (name for name in self.ring_from(home) if name not in passed_over)
         absent = (name for name in self.ring_from(home) if name in passed_over and name not in self.roster.draining)
+        if self.roster.spans_zones:
+            present = self._new_zones_first(present)
         return tuple(itertools.islice(itertools.chain(present, absent), CREW_SIZE))
+
+    def _new_zones_first(self, names: Iterator[str]) -> Iterator[str]:
+        """The first node of each zone, and then the others, both in the order given."""
+        seen, others = set[tuple[str, str]](), list[str]()
+        while len(seen) < self._zones_present:
+            if self._zones[name := next(names)] in seen:
+                others.append(name)
+            else:
+                seen.add(self._zones[name])
+                yield name
+        yield from itertools.chain(others, names)
 
     def owners(self, window: Window) -> tuple[str, ...]:
         """The window's owner, then those who take over from it."""

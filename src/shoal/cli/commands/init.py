@@ -9,7 +9,8 @@ from shoal.deploy.founding import Placed, found
 from shoal.deploy.hosts import NODE_PORT, Host, parse_host, read_hosts
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, note, table
-from shoal.windows.settings import CREW_SIZE
+from shoal.windows.placement import too_few_zones
+from shoal.windows.settings import CREW_SIZE, Member
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -34,6 +35,8 @@ def run(arguments: argparse.Namespace) -> int:
     require_hosts(hosts)
     members, settings = [*map(parse_host, arguments.etcd or [])], options.settings_from(arguments, len(hosts))
     say_next_steps(arguments.dir, len(hosts), found(arguments.dir, hosts, members, arguments.data, settings))
+    if reason := too_few_zones([Member(host.url(), host.url(), host.zone) for host in hosts]):
+        print(f"Note that {reason}. Three zones can lose any one.")
     return 0
 
 

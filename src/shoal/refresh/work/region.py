@@ -6,7 +6,6 @@ holds a copy of nearly every lane. Its seats then have three times the work, but
 
 from collections import Counter
 from collections.abc import Collection
-from itertools import islice
 
 from msgspec.structs import replace
 
@@ -18,7 +17,7 @@ from shoal.windows.liveness import Liveness
 from shoal.windows.placement import Placement
 from shoal.windows.seal.seals import Seals
 from shoal.windows.seating import ZoneGrid
-from shoal.windows.settings import CREW_SIZE, Window
+from shoal.windows.settings import Window
 
 FAR_S = 0.01  # racks, and a cloud's zones in one region, are a few milliseconds apart at most
 ROUND_TRIPS = 15  # between regions, one after another, in an analysis on a grid by zone
@@ -103,9 +102,7 @@ class Planner:
 
 def _holder(layout: Placement, lane: int, among: Collection[str]) -> str | None:
     """The first of the lane's usual crew. One that stands in for an absent member has none of its past."""
-    return next(
-        (name for name in islice(layout.ring_from(layout.roster.homes[lane]), CREW_SIZE) if name in among), None
-    )
+    return next((name for name in layout.usual_crew(lane) if name in among), None)
 
 
 def _hosts(layout: Placement, names: list[str]) -> list[str]:
@@ -134,11 +131,11 @@ def _plan_by_zone(
             extra_seats[name] += 1
         hosts.append(name)
     lanes, homes, extra_lanes = list[int](), layout.roster.homes, Counter[int]()
-    for home in homes:
+    for lane, home in enumerate(homes):
         if home in present:
             lanes.append(seats[home])
         else:
-            mates = [name for name in islice(layout.ring_from(home), CREW_SIZE) if name in present]
+            mates = [name for name in layout.usual_crew(lane) if name in present]
             readers = [seats[name] for name in mates or present]
             lanes.append(min(readers, key=lambda seat: (extra_lanes[seat % grid.width], lanes.count(seat))))
             extra_lanes[lanes[-1] % grid.width] += 1

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable
 
 import numpy as np
 
@@ -15,6 +14,7 @@ from shoal.records.record import Heard, encode
 from shoal.records.stamps import Sampler
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
+from shoal.windows.clock import Clock
 from shoal.windows.save.batching import Limit, Parcels
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
@@ -29,8 +29,8 @@ ERASED = "this user has been erased, and the record is from before then"
 
 
 class Intake:
-    def __init__(self, calendar: Calendar, router: Router, now: Callable[[], float]) -> None:
-        self._calendar, self._router, self._now = calendar, router, now
+    def __init__(self, calendar: Calendar, router: Router, clock: Clock) -> None:
+        self._calendar, self._router, self._clock = calendar, router, clock
         self._heard, self._sampler = HeardRelays(), Sampler(calendar.settings.window_s)
         self._full_slot = -1
 
@@ -41,6 +41,7 @@ class Intake:
 
     async def take(self, parsed: Parsed) -> Receipt:
         """Returns only when every record is saved or rejected; otherwise raises, and all may be sent again."""
+        await self._clock.until_founded()
         untimely = self._untimely(parsed)
         refused = [RejectedLine(parsed.rows["line"].item(row), reason) for row, reason in untimely.items()]
         erased = [row for row in self._calendar.erased.among(parsed.blob, parsed.rows) if row not in untimely]
@@ -86,16 +87,24 @@ class Intake:
             raise RetryLater("this window has taken all the backlog that it can; send the records again shortly")
         return blobs.count(blob for at, blob in hands if at in late) if late else 0, over
 
+    def _now(self) -> float:
+        return self._clock.read().now
+
     def _untimely(self, parsed: Parsed) -> dict[int, str]:
-        settings, now = self._calendar.settings, self._now()
-        ts, oldest = parsed.ts, self._calendar.page.oldest_taken(now)
+        """A line is refused only if it is untimely by every clock that may be right."""
+        settings, time = self._calendar.settings, self._clock.read_with(parsed.ts)
+        ts, now, oldest = parsed.ts, time.now, self._calendar.page.oldest_taken(time.earliest)
+        if (ts < oldest).any() and self._clock.calendar_ahead_s():
+            raise RetryLater("the closed windows are ahead of the clocks, so old records cannot be judged")
         untimely = {
             row: f"{UNTIMELY} {now - ts[row]:.0f} s old, and the limit is {now - oldest:.0f} s"
             for row in (ts < oldest).nonzero()[0].tolist()
         }
         if settings.clock is None:
             limit_s = settings.window_s
-            for row in (ts > now + limit_s).nonzero()[0].tolist():
+            for row in (ts > time.latest + limit_s).nonzero()[0].tolist():
+                if not time.may_refuse:
+                    raise RetryLater("a record is ahead of this node's clock, which no other clock has confirmed")
                 untimely[row] = f"{UNTIMELY} {ts[row] - now:.0f} s ahead of the clock, and the limit is {limit_s} s"
         return untimely
 

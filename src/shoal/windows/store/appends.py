@@ -64,7 +64,7 @@ class Appends:
         self._path, self._loop = folder / FILE_NAME, asyncio.get_running_loop()
         self._requests = queue.SimpleQueue[_Request | None]()
         self._queued_bytes = self._refused_bytes = 0
-        self._shrink_at = 0.0
+        self._shrink_at, self.sharers = 0.0, 1
         self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
         self.damaged = frozenset[Window]()  # replaced whole, since the thread writes it and the loop reads it
         self._written = Counter[Window]()  # touched only by the thread
@@ -183,12 +183,12 @@ class Appends:
         return future
 
     def _has_room(self, size: int) -> bool:
-        """Only sealing frees the appends, and it needs as much room again as they take."""
+        """Only sealing frees the appends, and it needs as much room again as they take. So do each sharer's."""
         try:
             taken = self._path.stat().st_size
         except FileNotFoundError:
             taken = 0
-        return shutil.disk_usage(self._path.parent).free >= taken + 2 * size + self._reserve_bytes
+        return shutil.disk_usage(self._path.parent).free >= self.sharers * taken + 2 * size + self._reserve_bytes
 
     def _scrub_soon(self) -> None:
         def scrub() -> None:

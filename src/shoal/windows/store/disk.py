@@ -125,6 +125,9 @@ class Store:
     def is_full(self) -> bool:
         return self._appends.is_full()
 
+    def share_among(self, nodes: int) -> None:
+        self._appends.sharers = max(nodes, 1)
+
     def close(self) -> None:
         self._appends.close()
 

@@ -88,5 +88,8 @@ class Disk(Protocol):
     async def look_again(self) -> None:
         """Notices objects that have gone from the disk, or come back to it, while the node ran."""
 
+    def share_among(self, nodes: int) -> None:
+        """So many nodes, with this one, may keep their folders on the same disk."""
+
     def is_full(self) -> bool:
         """Whether batches are being refused for want of room."""

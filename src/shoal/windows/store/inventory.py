@@ -17,6 +17,7 @@ class Inventory:
         self._name, self._calendar, self._disk, self._seals, self._catalogs = name, calendar, disk, seals, catalogs
         self._seal_catalog, self._one_at_a_time = SealCatalog(calendar, seals), asyncio.Lock()
         self._erasure_step, self._lanes = calendar.page.erasure_step, list[int]()
+        self._first = calendar.page.first
         self._sealed, self._unsealed, self._next_slot = set[str](), list[Window](), 0
 
     async def lacking(self) -> int:
@@ -26,9 +27,10 @@ class Inventory:
             lanes, step = self._calendar.placement().lanes_of(self._name), self._calendar.page.erasure_step
             if step != self._erasure_step:
                 await self._seals.catch_up_on(list(self._seals.known), afresh=True)
-            if (lanes, step) != (self._lanes, self._erasure_step) or self._not_held(self._sealed):
+            first = self._calendar.page.first
+            if (lanes, step, first) != (self._lanes, self._erasure_step, self._first) or self._not_held(self._sealed):
                 self._sealed, self._unsealed, self._next_slot = set(), [], 0  # what is not held may have expired
-            self._lanes, self._erasure_step = lanes, step
+            self._lanes, self._erasure_step, self._first = lanes, step, first
             await self._add_seals()
             others = set[str]()
             for catalog in (each for each in self._catalogs if not isinstance(each, SealCatalog)):

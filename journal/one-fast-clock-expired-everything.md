@@ -1,0 +1,21 @@
+# One machine's fast clock expired every message
+
+The reviewer of the code, a model, booted first a machine with two nodes and a clock three days fast. The two agreed with
+each other, closed three days of slots, and the floor followed. Live records were then refused as too old.
+
+The median counted nodes, and one mate was enough company. Nodes of one machine share a clock, so they are one witness.
+
+`windows/clock.py` now takes one clock for each machine, and each node probes three machines if there are that many. A
+machine that is alone is believed only while its clock goes on from the last sure time, or from the calendar. After a
+step it keeps the time that has really passed. After a start it cannot tell a wrong clock from a long outage, so it closes
+nothing until a relay's record bears the clock out. Status reports both, and a calendar that is ahead, as `clocks_wrong`.
+
+Two other designs were dropped. Letting the calendar jump and winding it back would have to take back published
+versions. Closing slots in step with a backlog's times would hide the outage from the heartbeat.
+
+`tests/windows/test_wrong_clocks.py` shows it.
+
+It costs time. A cluster on one machine that was stopped for over ten minutes makes no result until its first live
+record, or until it has idled as long again, up to `--retain`. A true step of its clock is followed after ten minutes. If
+that one machine starts with a fast clock and its feeds stamp records by the same clock, nothing contradicts it, and the
+messages still expire.

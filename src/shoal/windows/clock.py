@@ -1,0 +1,144 @@
+"""What time it is, and whether that is sure enough for a step that cannot be undone.
+
+Closing a slot, and with it expiry, and refusing a line for good must never rest on one machine's clock:
+
+| This node hears          | The time is                              | It is sure                       |
+|--------------------------|------------------------------------------|----------------------------------|
+| Several machines         | The median of the machines' clocks       | Yes                              |
+| One, with no leap        | The median of its nodes' clocks          | Yes                              |
+| One, which leapt         | The last sure time, plus the time since  | For closing, but not for lines   |
+| One, which began leapt   | Unknown: an outage looks just the same   | No                               |
+| Nobody                   | Its own clock                            | No                               |
+
+A leap is a distance both from the last sure time and from the calendar. It is believed once a relay's record bears it
+out, or once the cluster has been idle for so long that believing it can cost nothing more.
+"""
+
+import asyncio
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.runtime.network import RetryLater
+from shoal.windows.calendar import Calendar
+
+LEAST_LEAP_S, MOST_LEAP_S = 60.0, 600.0  # a quarter of the retention between these; a smaller step only delays results
+PROBATION_S = 600.0  # before records count for a step that no outage explains, since their feed may share the clock
+OTHER_MACHINES_S = 30.0  # how long a starting node waits to hear a second machine
+FOUNDING_PATIENCE_S = 2.0
+AHEAD_S = 15.0  # the calendar may be ahead by less than this with no harm
+
+
+class Time(NamedTuple):
+    """The true time is taken to lie from `earliest` to `latest`. `leap_s` is a leap that is not believed yet."""
+
+    now: float
+    earliest: float
+    latest: float
+    may_close: bool
+    may_refuse: bool
+    leap_s: float = 0.0
+
+
+def _asleep_s() -> float:
+    """How long the machine has been suspended since it booted. The loop's clock stands still meanwhile."""
+    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)) - time.monotonic()
+
+
+class Clock:
+    def __init__(
+        self, name: str, calendar: Calendar, wall: Callable[[], float], offsets: Callable[[], Mapping[str, float]]
+    ) -> None:
+        """`offsets` gives each answering mate's wall clock, less this node's steady one."""
+        self._name, self._calendar, self._wall, self._offsets = name, calendar, wall, offsets
+        self._steady = asyncio.get_running_loop().time
+        self._started = self._unleapt_at = self._used_at = self._steady()
+        self._sure_offset: float | None = None
+        self._asleep_s = _asleep_s()
+
+    def read(self) -> Time:
+        page, steady = self._calendar.page, self._steady()
+        if page.clock is not None:
+            return Time(page.clock, page.clock, page.clock, True, True)
+        if (asleep_s := _asleep_s()) > self._asleep_s + LEAST_LEAP_S:
+            self._asleep_s, self._sure_offset = asleep_s, None
+        clocks, machines = self._clocks(steady)
+        low, high = statistics.median_low(clocks), statistics.median_high(clocks)
+        if machines < 2:
+            if not self._has_enough_company(len(clocks), steady):
+                return Time(low, page.closed_through, high, False, False)
+            leap_s = self._leap_s(low, steady)
+            if leap_s and steady - max(self._unleapt_at, self._used_at) < min(abs(leap_s), page.timing.retain_s):
+                before, may_close = low - leap_s, self._sure_offset is not None
+                return Time(
+                    before if may_close else low, page.closed_through, max(high, before), may_close, False, leap_s
+                )
+        self._sure_offset, self._unleapt_at = low - steady, steady
+        return Time(low, low, high, True, True)
+
+    def read_with(self, ts: NDArray[np.float64]) -> Time:
+        """The same, for lines with these times. The relays' clocks are a second opinion on a leap."""
+        if not (found := self.read()).leap_s:
+            return found
+        steady = self._steady()
+        leapt_to = statistics.median_low(self._clocks(steady)[0])
+        may_be_outage = self._sure_offset is None and self._calendar.placement().machine_count == 1
+        is_borne_out = (np.abs(ts - leapt_to) <= max(abs(found.leap_s) / 10, LEAST_LEAP_S / 2)).any()
+        if is_borne_out and (may_be_outage or steady - self._unleapt_at >= PROBATION_S):
+            self._sure_offset = leapt_to - steady
+        elif not is_borne_out and (ts <= found.latest).all():
+            self._used_at = steady
+        return self.read()
+
+    async def until_founded(self) -> None:
+        """A new cluster takes no record until a second clock has shown that its founder's was not fast."""
+        give_up_at = self._steady() + FOUNDING_PATIENCE_S
+        while (page := self._calendar.page).clock is None and page.is_unused:
+            if (found := self.read()).may_close and page.closed_through <= found.now + AHEAD_S:
+                return
+            if self._steady() > give_up_at:
+                raise RetryLater("the clock of the node that founded the cluster has not been confirmed yet")
+            await asyncio.sleep(FOUNDING_PATIENCE_S / 20)
+
+    def calendar_ahead_s(self) -> float:
+        """How far the closed slots reach past every clock that counts, or 0. It never is on a replay clock."""
+        clocks, page = self._clocks(self._steady())[0], self._calendar.page
+        found = self.read()
+        ahead_s = page.closed_through - (
+            found.now if found.leap_s and found.may_close else statistics.median_high(clocks)
+        )
+        return ahead_s if page.clock is None and ahead_s > AHEAD_S else 0.0
+
+    def _clocks(self, steady: float) -> tuple[list[float], int]:
+        """One for each machine that is heard, or for each node if that is one machine; and how many machines."""
+        machine_of, by_machine = self._calendar.placement().machine_of, defaultdict[object, list[float]](list)
+        by_machine[machine_of.get(self._name)].append(self._wall())
+        for name, offset in self._offsets().items():
+            if name in machine_of:
+                by_machine[machine_of[name]].append(steady + offset)
+        if len(by_machine) == 1:
+            return by_machine.popitem()[1], 1
+        return list(map(statistics.median_low, by_machine.values())), len(by_machine)
+
+    def _has_enough_company(self, nodes: int, steady: float) -> bool:
+        """On one machine. A new cluster's calendar is only its founder's clock, so it is nothing to go on from."""
+        if nodes < min(len(self._calendar.urls), 2):
+            return False
+        if self._calendar.placement().machine_count == 1 or self._sure_offset is not None:
+            return True
+        return steady - self._started >= OTHER_MACHINES_S and not self._calendar.page.is_unused
+
+    def _leap_s(self, now: float, steady: float) -> float:
+        page = self._calendar.page
+        least_s = min(max(page.timing.retain_s / 4, LEAST_LEAP_S), MOST_LEAP_S)
+        open_until = page.closed_through + page.settings.window_s + page.settings.grace_s
+        past_calendar_s = now - min(max(now, page.closed_through), open_until)
+        if self._sure_offset is None:
+            return past_calendar_s if abs(past_calendar_s) > least_s and not page.is_unused else 0.0
+        leap_s = now - steady - self._sure_offset
+        return leap_s if min(abs(leap_s), abs(past_calendar_s)) > least_s else 0.0

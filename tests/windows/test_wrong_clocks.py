@@ -1,0 +1,166 @@
+"""No slot closes, nothing expires and no line is refused for good on one machine's wrong clock."""
+
+import asyncio
+
+import pytest
+
+from shoal.records.parse import parse
+from shoal.records.receipt import Receipt
+from shoal.windows.settings import Member, Settings
+from tests.simulation.clients import Clients
+from tests.simulation.world import World
+
+DAY = 86_400
+
+
+def world_of(hosts, **settings):
+    """Each letter is a node, on the machine of that letter."""
+    world = World(0, Settings(lanes=2, window_s=10, every_s=30, horizon_s=30, **settings), len(hosts))
+    machines, world.machines = list(world.machines.values()), {}
+    for port, (machine, host) in enumerate(zip(machines, hosts, strict=True), 1):
+        machine.member = Member(machine.name, f"http://{host}:{port}")
+        world.machines[machine.member.url] = machine
+    world.founders = [machine.member for machine in machines]
+    world.promises.faulty.update(machine.name for machine in machines)
+    return world, machines
+
+
+async def send(world, machine, ts):
+    """The receipt, or None if the line is to be sent again."""
+    line = b'{"id": "%f", "ts": %f, "room": "#a", "user": "ann", "text": "hi"}' % (world.wall(), ts)
+    return await world.ask(machine.node, lambda: machine.node.keeper.intake.take(parse(line)))
+
+
+async def is_back_to_normal(world, machine):
+    assert await send(world, machine, world.wall()) == Receipt(1, 0, [], 0, 0)
+    before = len(world.promises.history.results)
+    await asyncio.sleep(70)
+    assert 0 < world.wall() - world.promises.history.page.closed_through < 15
+    assert len(world.promises.history.results) > before
+
+
+@pytest.mark.parametrize(("hosts", "fast"), [("aabbcc", 2), ("aaaaabc", 5), ("aaa", 3)])
+def test_a_machine_that_boots_first_with_a_fast_clock_closes_nothing(hosts, fast):
+    async def script(world):
+        assert await send(world, machines[0], world.wall())
+        await asyncio.sleep(15)
+        for machine in machines:
+            world.stop(machine)
+        for machine in machines[:fast]:
+            machine.skew_s = 3 * DAY
+            world.start(machine)
+        await asyncio.sleep(100)
+        for machine in machines:
+            world.start(machine)
+        await asyncio.sleep(30)
+        assert world.promises.history.page.closed_through < world.wall()
+        for machine in machines:
+            machine.skew_s = 0.0
+        await asyncio.sleep(5)
+        await is_back_to_normal(world, machines[0])
+
+    world, machines = world_of(hosts)
+    world.run(script)
+
+
+@pytest.mark.parametrize("step_s", [3 * DAY, 7200, -7200])
+def test_the_only_machine_keeps_its_time_through_a_step_of_its_clock(step_s):
+    async def script(world):
+        assert await send(world, machines[0], world.wall())
+        await asyncio.sleep(35)
+        for machine in machines:
+            machine.skew_s = step_s
+        await asyncio.sleep(5)
+        assert machines[0].node.keeper.liveness.clock.read().leap_s == pytest.approx(step_s, abs=1)
+        await is_back_to_normal(world, machines[0])
+        await send(world, machines[0], world.wall() + step_s)  # from a feed on the same machine
+        await asyncio.sleep(30)
+        for machine in machines:
+            machine.skew_s = 0.0
+        await asyncio.sleep(5)
+        await is_back_to_normal(world, machines[0])
+
+    world, machines = world_of("aaa")
+    world.run(script)
+
+
+def test_the_only_machine_believes_a_long_outage_once_a_live_record_bears_it_out():
+    async def script(world):
+        assert await send(world, machines[0], world.wall())
+        await asyncio.sleep(15)
+        for machine in machines:
+            world.stop(machine)
+        await asyncio.sleep(2000)
+        for machine in machines:
+            world.start(machine)
+        await asyncio.sleep(2)
+        await is_back_to_normal(world, machines[1])
+        (outage,) = world.promises.history.page.outages
+        assert outage.end - outage.start >= 2000
+
+    world, machines = world_of("aaa")
+    world.run(script)
+
+
+@pytest.mark.parametrize("hosts", ["abc", "aaa"])
+def test_a_founder_with_a_fast_clock_is_outvoted(hosts):
+    async def script(world):
+        await asyncio.sleep(3)
+        assert starts[0] > starts[-1]
+        await is_back_to_normal(world, machines[1])
+
+    (world, machines), starts = world_of(hosts), []
+    machines[0].skew_s, start = 7200, world.start
+    world.start = lambda each: start(each) if each is machines[0] else world.loop.after(5, lambda: start(each))
+    world.book.observers.append(lambda key, _: key == "calendar" and starts.append(world.promises.history.page.first))
+    world.run(script)
+
+
+@pytest.mark.parametrize("hosts", ["abcde", "aaaaa"])
+@pytest.mark.parametrize("wrong_by_s", [-3600, 3 * DAY])
+def test_a_node_that_starts_with_a_wrong_clock_refuses_no_live_line(hosts, wrong_by_s):
+    async def script(world):
+        await asyncio.sleep(35)
+        world.stop(machine := machines[0])
+        machine.skew_s = wrong_by_s
+        world.start(machine)
+        while not machine.node.handlers:
+            await asyncio.sleep(0.0001)
+        receipts = [await send(world, machine, world.wall()) for _ in range(20)]
+        assert not [receipt.rejected for receipt in receipts if receipt and receipt.rejected]
+        await asyncio.sleep(2)
+        assert (await send(world, machine, world.wall())).saved == 1
+        assert (await send(world, machine, world.wall() + 600)).untimely == 1
+
+    world, machines = world_of(hosts)
+    world.run(script)
+
+
+def test_a_calendar_that_is_ahead_of_the_clocks_is_noticed_and_refuses_no_live_line():
+    async def script(world):
+        await asyncio.sleep(35)
+        node = machines[0].node
+        await world.ask(node, lambda: node.calendar.update(lambda page: page.closing_at(world.wall() + 2 * DAY)))
+        assert node.keeper.liveness.clock.calendar_ahead_s() == pytest.approx(2 * DAY, abs=15)
+        assert await send(world, machines[0], world.wall()) is None
+
+    world, machines = world_of("abc")
+    world.run(script)
+
+
+@pytest.mark.parametrize("after_the_close_s", [0.1, 0.5, 1.5])
+def test_an_outage_that_ends_just_after_a_slot_was_due_to_close_is_listed(after_the_close_s):
+    async def script(world):
+        await asyncio.sleep(64)
+        assert await Clients(world).send(world.ready()[0], [Clients(world).line(world.wall())])
+        nodes = world.ready()
+        for node in nodes:
+            node.paused = True
+        await asyncio.sleep(-world.wall() % 30 + 2 + after_the_close_s)
+        for node in nodes:
+            node.resume()
+        await asyncio.sleep(10)
+        (outage,) = world.promises.history.page.outages
+        assert outage.end - outage.start > 25
+
+    World(0, Settings(lanes=1, window_s=30, every_s=30, horizon_s=30), 3).run(script)
