@@ -57,9 +57,8 @@ def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released="", withi
             trouble = log.read()[-2000:] if status else ""
         except subprocess.TimeoutExpired:
             status, trouble = 1, CUT_OFF
-            (path := path.with_stem("cut-off")).write_bytes(
-                (folder / "history.jsonl").read_bytes().rpartition(b"\n")[0]
-            )
+            whole_lines, path = path.read_bytes().rpartition(b"\n")[0], path.with_stem("cut-off")
+            path.write_bytes(whole_lines)
     if not path.exists() or not path.stat().st_size:
         return Outcome(False, trouble, {})
     history = History.load(path)
