@@ -169,3 +169,48 @@ def test_a_version_that_cannot_be_read_is_reported_and_holds_up_no_later_call():
             cluster.local.start(name)
         assert wait_for(lambda: server.calls, "the later call")[0]["group"]["members"] == bot_names(1)
         wait_for(lambda: webhook()["trouble"] == "version 1 cannot be read", "the trouble")
+
+
+def test_a_call_that_has_failed_is_not_repeated_ahead_of_versions_that_wait():
+    with rig(3, clock=float(START)) as cluster, receiver() as server:
+        shoal("webhook", "add", server.url, "--cluster", cluster.directory)
+        server.refused.append(BOTS)
+        server.open.clear()
+        publish(cluster, 0, bots(1))
+        for period in range(1, 7):
+            publish(cluster, period, bots(2, start_of(period))[90:] if period == 6 else [])
+        before = len(server.tries)
+        server.open.set()
+        wait_for(lambda: server.calls, "the later group")
+        assert bot_names(1) in server.tries[: before + 2]
+
+
+def test_a_look_up_knows_when_a_name_was_whose():
+    def found(user):
+        matches = read(cluster, "/v1/lookup", user=user)
+        return sorted(each["result"]["version"] for each in matches["matches"]), len(matches["cases"])
+
+    with rig(3, clock=float(START)) as cluster:
+        hers = [sighting("hers", START + 1, BOTS[1]) | {"nick": "Alice"}, alias(BOTS[1], START + 2, BOTS[1])]
+        rule(cluster, group_of(publish(cluster, 0, hers, acting(0, BOTS)), BOTS[0])["id"], "coordinated")
+        renames = [alias(name, END + 1, BOTS[0]) for name in ("fresh", BOTS[0])]
+        next_holder = [sighting("his", END + 5, BOTS[0]) | {"nick": "Bob"}]
+        second = publish(cluster, 1, renames, next_holder, acting(1, ["fresh", *BOTS[1:]]))
+        (former,) = set(second["groups"][0]["members"]) - set(BOTS)
+        assert found("Alice") == found("Bob") == ([], 0)
+        assert found(former) == found("fresh") == ([1, 2], 1)
+        assert [len(read(cluster, "/v1/report", version=1, user=each)["groups"]) for each in (former, "Alice")] == [
+            1,
+            0,
+        ]
+
+
+def test_a_group_keeps_its_first_case_and_its_newest_whatever_their_ranges():
+    with rig(3, clock=float(START)) as cluster:
+        id = group_of(publish(cluster, 0, acting(0, BOTS)), BOTS[0])["id"]
+        ends = [END - 1, *range(END - 30, END - 9), END - 31]
+        for end in ends:
+            body = {"verdict": "watch", "reason": str(end)}
+            assert cluster.call("PUT", f"/v1/verdicts/{id}?from={START}&to={end}", body).status == 200
+        kept = {ends[0], *ends[-19:]}
+        wait_for(lambda: {each["to"] for each in read(cluster, "/v1/cases")} == kept, "the first and the 19 newest")

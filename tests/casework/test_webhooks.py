@@ -17,6 +17,8 @@ def receiver():
         def do_POST(self):
             body, status = json.loads(self.rfile.read(int(self.headers["Content-Length"]))), server.status
             status = 413 if body["group"]["members"] in server.refused else status
+            server.tries.append(body["group"]["members"])
+            server.open.wait()
             if status == 200:
                 server.calls.append(body)
             self.send_response(status)
@@ -24,7 +26,8 @@ def receiver():
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.calls, server.status, server.url = [], 200, f"http://127.0.0.1:{server.server_port}/hook?key=a%2Fb"
-        server.refused = []
+        server.refused, server.tries, server.open = [], [], threading.Event()
+        server.open.set()
         threading.Thread(target=server.serve_forever).start()
         try:
             yield server

@@ -1,18 +1,27 @@
 """Finds the kept cases that a person is in, by any name that the case has for them."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Set
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.casework.case import CaseFile, KeptCase
+from shoal.casework.case import KeptCase
 from shoal.casework.case_store import CasePointer, CaseStore
+from shoal.casework.names import Person
 from shoal.identity.names import founding_name
-from shoal.records.record import stable_hashes
+from shoal.records.record import stable_hash, stable_hashes
 from shoal.runtime.tasks import or_none, together
 
 READS_AT_ONCE = 4
+
+
+class _Names(NamedTuple):
+    """A case's members as it shows them, and every name that they spoke under."""
+
+    members: NDArray[np.uint64]
+    every: NDArray[np.uint64]
 
 
 class CaseSearch:
@@ -20,29 +29,33 @@ class CaseSearch:
 
     def __init__(self, store: CaseStore) -> None:
         self._store, self._room = store, asyncio.Semaphore(READS_AT_ONCE)
-        self._names: dict[str, NDArray[np.uint64]] = {}
+        self._names: dict[str, _Names] = {}
 
     def forget(self) -> None:
         self._names.clear()
 
-    async def with_any(self, names: Iterable[str]) -> tuple[list[KeptCase], list[KeptCase]]:
-        """The cases that have one of these names, and those that cannot be read just now."""
-        listed, wanted = await self._store.listed(), stable_hashes(names)
-        each = list(zip(listed, await together(or_none(self._names_in(pointer)) for pointer, _ in listed), strict=True))
-        self._names = {pointer.digest: hashes for (pointer, _), hashes in each if hashes is not None}
-        return (
-            [case for (_, case), hashes in each if hashes is not None and np.isin(wanted, hashes).any()],
-            [case for (_, case), hashes in each if hashes is None],
-        )
+    async def with_user(self, name: str, people: Set[Person]) -> tuple[list[KeptCase], list[KeptCase]]:
+        """The cases that have the name, or one of the people behind it, and those that cannot be read just now."""
 
-    async def _names_in(self, pointer: CasePointer) -> NDArray[np.uint64]:
+        def has_user(case: KeptCase, names: _Names) -> bool:
+            members = (
+                each for person in people for each in (person.shown, person.name) if person.is_member(each, case.end)
+            )
+            return np.uint64(stable_hash(name)) in names.every or bool(
+                np.isin(stable_hashes(members), names.members).any()
+            )
+
+        listed = await self._store.listed()
+        each = list(zip(listed, await together(or_none(self._names_in(pointer)) for pointer, _ in listed), strict=True))
+        self._names = {pointer.digest: names for (pointer, _), names in each if names}
+        found = [case for (_, case), names in each if names and has_user(case, names)]
+        return found, [case for (_, case), names in each if names is None]
+
+    async def _names_in(self, pointer: CasePointer) -> _Names:
         if pointer.digest in self._names:
             return self._names[pointer.digest]
         async with self._room:
-            return stable_hashes(_names_of(await self._store.read(pointer)))
-
-
-def _names_of(case: CaseFile) -> list[str]:
-    report = case.report
-    members = [*report.groups[0].members, *(name for each in report.hidden or () for name in each.members)]
-    return [*members, *map(founding_name, members), *(name for some in report.other_names.values() for name in some)]
+            report = (await self._store.read(pointer)).report
+        members = [*report.groups[0].members, *(name for each in report.hidden or () for name in each.members)]
+        others = (name for some in report.other_names.values() for name in some)
+        return _Names(stable_hashes(members), stable_hashes([*members, *map(founding_name, members), *others]))

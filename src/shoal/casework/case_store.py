@@ -88,7 +88,8 @@ class CaseStore:
         if not await self._change(pointer, lambda now: replace(now, holders=holders)):
             raise RetryLater("the case was given up while it was being stored")
         own = [each for each, kept in await self.listed() if kept.group == case.group]
-        await together(map(self._forget, own[MOST_FOR_A_GROUP - 1 : -1]))
+        by_age = sorted(own, key=lambda each: each.number)
+        await together(map(self._forget, by_age[1 : 1 - MOST_FOR_A_GROUP]))
 
     def erased_since(self, ended: int) -> Erased:
         """What was read once that many erasures had ended lacks their people, but for what they have said since."""

@@ -1,11 +1,11 @@
 """Lists the retained versions, and searches them for a user, a keyword or a group, a page of versions at a time."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 import msgspec
 
 from shoal.casework.case import KeptCase
-from shoal.casework.names import Names
+from shoal.casework.names import Names, Person
 from shoal.casework.search import Search, Term
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
@@ -83,10 +83,19 @@ class History:
         page, following = await self._page(before, limit)
         return Versions([version for _, version in page], following, list(self._archive.outages))
 
-    async def look_up(self, term: Term, before: int | None = None, limit: int = PAGE_VERSIONS) -> Matches:
+    async def people_of(self, term: Term) -> Set[Person] | None:
+        """Those behind a user's name. None if that cannot be known just now."""
+        return await or_none(self._names.people_known_as(term.name)) if term.kind == "user" else set()
+
+    async def look_up(
+        self,
+        term: Term,
+        before: int | None = None,
+        limit: int = PAGE_VERSIONS,
+        people: Set[Person] | None = frozenset(),
+    ) -> Matches:
         page, following = await self._page(before, limit)
         same = await self._archive.restored.read()
-        people = await or_none(self._names.people_known_as(term.name)) if term.kind == "user" else set()
         names = tuple(sorted({name for person in people or () for name in (person.shown, person.name)}))
         term = Term(term.kind, term.text, same.ids_of(term.text) if term.kind == "group" else names)
         found = await self._search.hits(term, [pointer for pointer, _ in page])
@@ -97,7 +106,7 @@ class History:
             if who not in names or who == term.name or any(each.is_member(who, version.end) for each in people or ())
         ]
         unreadable = [version.version for (_, version), hits in zip(page, found, strict=True) if hits is None]
-        shown = None if people is None else sorted({person.shown for person in people})
+        shown = None if people is None else sorted({person.shown for person in people} - {term.name})
         return Matches(matches, len(page) - len(unreadable), unreadable, following, shown)
 
     async def appearances(self, group: str, by: float | None = None) -> list[Match]:

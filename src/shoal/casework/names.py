@@ -4,14 +4,15 @@ import asyncio
 import math
 import sys
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Iterable, Set
 from typing import NamedTuple
 
 from shoal.casework.excerpts import Excerpt, Excerpts, ReadNames
 from shoal.casework.nicks import Nicks
 from shoal.collectives.team import Team
-from shoal.identity.aliases import Aliases, Spoken, contested
-from shoal.records.record import Alias, decode_message
+from shoal.identity.aliases import Aliases, Holder, Spoken, contested
+from shoal.identity.names import SHOWN_S, founding_name, held_until
+from shoal.records.record import Alias, Message, decode_message, fold
 from shoal.refresh.work.reading import Scope
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page
@@ -27,7 +28,9 @@ class Person(NamedTuple):
     until: float = math.inf
 
     def is_member(self, member: str | None, end: int) -> bool:
-        return member == self.shown or (member == self.name and self.since < end <= self.until)
+        if member == self.shown:  # a bare name was somebody else's before it was freed
+            return member != self.name or self.since < end
+        return member == self.name and self.since < end <= self.until
 
 
 def all_retained(page: Page) -> Scope:
@@ -38,39 +41,80 @@ def all_retained(page: Page) -> Scope:
     return Scope(end, end, closed_through, since, OpenSlots(open_slots, page.roster))
 
 
+class _Saved(NamedTuple):
+    """The retained aliases of some names, and of all that they lead to."""
+
+    aliases: list[Alias]
+    known: Aliases
+    scope: Scope
+
+    def behind(self, names: Set[str]) -> dict[str, set[Person]]:
+        asked_about, people = [each for each in self.aliases if each.user in names], defaultdict[str, set[Person]](set)
+        holders = self._holders(asked_about)
+        for alias in asked_about:
+            if (person := self._person(holders[alias], holders)).shown != alias.user:
+                people[alias.user].add(person)
+        return people
+
+    def at(self, speeches: Iterable[tuple[str, float]]) -> set[Person]:
+        """Who spoke under these names at these times."""
+        moments = {Holder(name, math.nextafter(ts, math.inf)) for name, ts in speeches}  # after a freeing just then
+        lent = {each: alias for each in moments if (alias := self.known.in_force(*each))}
+        holders = self._holders(lent.values())
+        return {self._person(holders[lent[each]] if each in lent else each, holders) for each in moments}
+
+    def _holders(self, wanted: Iterable[Alias]) -> dict[Alias, Holder]:
+        return self.known.people([*wanted, *self.known.retakings(self.scope.end)], Team.solo())
+
+    def _person(self, holder: Holder, holders: dict[Alias, Holder]) -> Person:
+        return Person(self.known.shown(holder, holders, self.scope.end), holder.name, *self.known.tenure(holder))
+
+
 class Names:
     def __init__(self, calendar: Calendar, excerpts: Excerpts, nicks: Nicks) -> None:
         self._calendar, self._excerpts, self._nicks = calendar, excerpts, nicks
 
     async def people_known_as(self, name: str) -> set[Person]:
-        """The other people who have had this folded name as an alias, or shown it as a nick."""
-        names = {name, *await self._nicks.names_showing(name)}
-        people = {Person(each, each) for each in names}.union(*(await self.people_behind(names)).values())
-        return {person for person in people if person.shown != name}
+        """The other people who have had this folded name as an alias, or shown it as a nick.
+
+        For a former holder's name, it is that person, whom earlier ranges showed under the bare name.
+        """
+        if (until := held_until(name)) is not None:
+            saved = await self._saved({founding := founding_name(name)})
+            since, freed_at = saved.known.tenure(Holder(founding, until))
+            return {Person(name, founding, since, min(freed_at, until + SHOWN_S))}
+        showing = await self._nicks.names_showing(name)
+        saved = await self._saved({name, *showing})
+        passed_on = showing.intersection(alias.user for alias in saved.aliases)
+        shown_at = [
+            (each.user, each.ts) for each in await self._messages(passed_on, saved.scope) if fold(each.nick) == name
+        ]
+        people = {Person(each, each) for each in showing - passed_on} | saved.at(shown_at)
+        return {person for person in people.union(*saved.behind({name}).values()) if person.shown != name}
 
     async def people_behind(self, names: Set[str]) -> dict[str, set[Person]]:
         """For each folded name that is or was an alias, the other people who have held it."""
+        return (await self._saved(names)).behind(names)
+
+    async def _saved(self, names: Set[str]) -> _Saved:
         scope = all_retained(page := await self._calendar.refresh())
-        end, life = scope.end, page.settings.alias_life
         aliases, asked, further = list[Alias](), set[str](), set(names)
         while further:
             asked |= further
             aliases += [alias for excerpt in await self._read(further, scope) for alias in excerpt.aliases]
             further = {alias.same_as for alias in aliases} - asked
         spoken = await self._spoken(contested(aliases), scope)
-        known, asked_about = Aliases(aliases, life, spoken), [each for each in aliases if each.user in names]
-        holders = known.people([*asked_about, *known.retakings(end)], Team.solo())
-        people = defaultdict[str, set[Person]](set)
-        for alias in asked_about:
-            holder = holders[alias]
-            if (shown := known.shown(holder, holders, end)) != alias.user:
-                people[alias.user].add(Person(shown, holder.name, *known.tenure(holder)))
-        return people
+        return _Saved(aliases, Aliases(aliases, page.settings.alias_life, spoken), scope)
+
+    async def _messages(self, names: set[str], scope: Scope) -> list[Message]:
+        excerpts = await self._read(names, scope, with_messages=True)
+        return await asyncio.to_thread(
+            lambda: [decode_message(each) for excerpt in excerpts for each in excerpt.messages]
+        )
 
     async def _spoken(self, names: set[str], scope: Scope) -> Spoken:
         """Whether a contested name spoke decides if one person passed through it, here as in a result."""
-        excerpts = await self._read(names, scope, with_messages=True)
-        messages = (decode_message(record) for excerpt in excerpts for record in excerpt.messages)
+        messages = await self._messages(names, scope)
         return await asyncio.to_thread(Spoken.of, scope.since, ((each.user, each.ts) for each in messages))
 
     async def _read(self, names: set[str], scope: Scope, *, with_messages: bool = False) -> list[Excerpt]:

@@ -98,11 +98,12 @@ class Casework:
         return {name for each in people for name in (each.shown, each.name) if each.is_member(name, end)}
 
     async def look_up(self, term: Term, before: int | None, limit: int) -> Matches:
-        found = await self.history.look_up(term, before, limit)
+        people = await self.history.people_of(term)
+        found = await self.history.look_up(term, before, limit, people)
         if before:
             return found
         if term.kind == "user":
-            cases, unreadable = await self._case_search.with_any([term.name, *(found.people or ())])
+            cases, unreadable = await self._case_search.with_user(term.name, people or set())
             return replace(found, cases=cases, unreadable_cases=unreadable)
         cases = await self.keeping.listed(term.text if term.kind == "group" else None)
         return replace(found, cases=[case for case in cases if term.kind == "group" or term.is_among(case.keywords)])

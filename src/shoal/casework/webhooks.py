@@ -121,18 +121,26 @@ class Webhooks:
                 self.failing.add(id)
             else:
                 self.failing.discard(id)
+            if self._has_more_to_queue(after):
+                continue
             if after.seen == before.seen and after.waiting:
                 raise RetryLater(f"{id}: {after.webhook.trouble}")
             if after.seen == before.seen:
                 return
         self.failing.discard(id)
 
+    def _next_version(self, progress: Progress) -> int:
+        head = self._archive.head
+        return max(head.number_after(max(progress.seen, progress.webhook.through)), head.oldest)
+
+    def _has_more_to_queue(self, progress: Progress) -> bool:
+        return self._next_version(progress) <= self._archive.head.version and len(progress.waiting) < MOST_WAITING
+
     async def _queue_next_version(self, progress: Progress) -> Progress:
         """A version that cannot be read waits like a call that failed, and holds up no later one."""
-        head = self._archive.head
-        version = max(head.number_after(max(progress.seen, progress.webhook.through)), head.oldest)
-        if version > head.version or len(progress.waiting) >= MOST_WAITING:
+        if not self._has_more_to_queue(progress):
             return progress
+        version = self._next_version(progress)
         try:
             report = await self._report_of(version)
         except RetryLater:
@@ -167,12 +175,15 @@ class Webhooks:
         return progress
 
     async def _call(self, progress: Progress) -> Progress:
-        """Tries the waiting alerts, those with the fewest tries first, until a few have failed."""
+        """Tries the waiting alerts, those with the fewest tries first, until a few have failed.
+
+        A call that has failed may hang again, so it waits until every version has been looked at.
+        """
         waiting, known = {alert.key: alert for alert in progress.waiting}, list(progress.known)
         reports, troubles = dict[int, Report | None](), list[str]()
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=ANSWER_S)) as session:
             for alert in sorted((each for each in progress.waiting if each.group), key=lambda alert: alert.tries):
-                if len(troubles) == MOST_FAILURES_A_PASS:
+                if len(troubles) == MOST_FAILURES_A_PASS or (alert.tries and self._has_more_to_queue(progress)):
                     break
                 if alert.version not in reports:
                     try:
@@ -190,6 +201,8 @@ class Webhooks:
                 else:
                     known.append(alert.key)
         troubles += [_unreadable(alert) for alert in waiting.values() if not alert.group]
+        if progress.webhook.trouble and any(alert.tries for alert in waiting.values()):
+            troubles.append(progress.webhook.trouble)
         through = min((alert.version - 1 for alert in waiting.values()), default=progress.seen)
         webhook = replace(
             progress.webhook, through=max(through, progress.webhook.through), trouble=troubles[0] if troubles else None

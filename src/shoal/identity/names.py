@@ -10,6 +10,7 @@ from shoal.records.record import decode_message, fold
 from shoal.records.table import Table
 
 MOST_NICKS = 100  # for one person: more than anybody shows, but a bot may take a new one for each message
+SHOWN_S = 2e-6  # `held_until` is early by less than this
 
 # No folded name holds a capital T or Z, so nobody can take a former holder's name.
 _FORMER = re.compile(r"(.+)( \(until [0-9-]{10}T[0-9:.]{8,15}Z\))", re.DOTALL)

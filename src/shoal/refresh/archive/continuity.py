@@ -4,10 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 
-from shoal.identity.names import former_holder, founding_name, held_until
+from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
 from shoal.refresh.result import Result
-
-_SHOWN_S = 2e-6  # a former holder's name shows the time to a microsecond
 
 
 class Continuity:
@@ -29,7 +27,7 @@ class Continuity:
         if name != founding and name in self._members:
             return name
         for member in dict.fromkeys((*self._holders.get(founding, ()), *{founding} & self._members)):
-            if self._since.get(member, -math.inf) < held_at <= (held_until(member) or math.inf) + _SHOWN_S:
+            if self._since.get(member, -math.inf) < held_at <= (held_until(member) or math.inf) + SHOWN_S:
                 return member
         return former_holder(name, self._since[name]) if name in self._since else name
 
