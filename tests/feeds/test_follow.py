@@ -287,3 +287,10 @@ def test_a_damaged_rotated_file_is_named_and_stops_nothing(log, reader, monkeypa
     log.write(5)
     assert reader.ids() == log.written
     assert "cannot read" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(("ending", "suffix"), [(".gz", ".xz"), (".zstd", ".zst"), ("", ".gz")])
+def test_a_rotated_file_is_unpacked_by_its_bytes_and_not_its_name(log, reader, ending, suffix):
+    log.path.with_name(f"chat.jsonl.1{ending}").write_bytes(PACKERS[suffix](log.lines(5)))
+    log.write(5)
+    assert reader.ids() == log.written

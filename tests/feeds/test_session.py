@@ -164,3 +164,17 @@ def test_any_error_about_a_named_room_is_a_trouble(numeric):
     assert requests(session) == ["JOIN #a"]
     hear(session, f":s {numeric} me #a :not now")
     assert session.troubles == ["it is kept out of #a"]
+
+
+def test_an_invitation_just_after_a_refusal_is_taken_up():
+    session = Session("irc.test:6667", Login("me"), [], {}, ["#den"])
+    hear(session, ":s CAP * LS :message-tags", ":s 001 me :hi")
+    assert requests(session) == ["JOIN #den", "LIST"]
+    hear(session, ":s 473 me #den :invite only", ":op!i@h INVITE me #den")
+    assert requests(session) == ["JOIN #den"]
+
+
+@pytest.mark.parametrize(("program", "asked"), [("InspIRCd-3", ["JOIN #a^"]), ("solanum-1", [])])
+def test_rooms_are_told_apart_as_the_server_does(session, program, asked):
+    hear(session, f":s 004 me s {program} i n", ":s 005 me CASEMAPPING=rfc1459 :ok", ":me!i@h JOIN #a~")
+    assert listing(session, "#a~ 2", "#a^ 2") == asked

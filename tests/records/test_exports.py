@@ -288,26 +288,38 @@ def row(number, **more):
     return {"ts": TS + number, "user": f"u{number}", "text": f"line {number}"} | more
 
 
-def test_a_greeting_that_arrives_alone_does_not_swallow_a_pipe():
-    for greeting, inside in (({"rooms": [{"name": "#a"}]}, 0), ({"event": "ready", "messages": [row(9)]}, 1)):
-        arrivals = iter([json_lines([greeting]), json_lines([row(0)]), "oops\n" + json_lines([row(1)])])
-        reading, writing = os.pipe()
+def piped(*arrivals):
+    """Each chunk of a pipe whose bytes arrive in these pieces, with how many of them had arrived."""
+    waiting = list(arrivals)
+    reading, writing = os.pipe()
+    os.write(writing, b"{}")
+    with mock.patch.object(files, "_arrived", lambda *_: waiting.pop(0).encode() if waiting else b""):
+        read = [(each, len(arrivals) - len(waiting)) for each in chunks(f"/dev/fd/{reading}", 1 << 20, on_note=len)]
+    os.close(reading)
+    os.close(writing)
+    return read
 
-        def arrived(stream, most, arrivals=arrivals):
-            return next(arrivals, "").encode()
 
-        os.write(writing, b"{}")
-        with mock.patch.object(files, "_arrived", arrived):
-            read = list(chunks(f"/dev/fd/{reading}", 1 << 20, on_note=lambda _: None))
-        for end in (reading, writing):
-            os.close(end)
-        assert sum(len(parse(each.body).records) for each in read) == 2 + inside
-        assert [each.file_line(bad.line) for each in read for bad in parse(each.body).rejected] == [3]
+def counts(read):
+    return [(len(parse(each.body).records), arrived) for each, arrived in read if parse(each.body).records]
+
+
+@pytest.mark.parametrize("greeting", [{"rooms": [{"name": "#a"}]}, {"event": "ready", "messages": [row(9)]}])
+def test_a_greeting_that_arrives_alone_does_not_swallow_a_pipe(greeting):
+    read = piped(json_lines([greeting]), json_lines([row(0)]), "oops\n" + json_lines([row(1)]))
+    assert counts(read) == [(1, 1)] * ("messages" in greeting) + [(1, 2), (1, 3)]
+    assert [each.file_line(bad.line) for each, _ in read for bad in parse(each.body).rejected] == [3]
 
 
 def test_a_pipe_may_start_with_many_other_lines():
-    chatter = "starting up, please wait for a moment\n" * 5000  # more than a pipe holds
-    assert shoal_json("analyze", "-", "--central", stdin=chatter + json_lines([OWN]))["messages"] == 1
+    assert counts(piped("starting up\n" * 500, json_lines([OWN]))) == [(1, 2)]
+
+
+@pytest.mark.parametrize(("start", "between", "end"), [("", "\n", "\n"), ("[\n", ",\n", "]"), ("[", "]\n[", "]")])
+def test_a_documents_messages_are_given_as_they_arrive(start, between, end):
+    text = start + between.join(json.dumps(row(number), indent=1) for number in range(4)) + end
+    cut = text.index("line 2")
+    assert sum(count for count, arrived in counts(piped(text[:cut], text[cut:])) if arrived == 1) == 2
 
 
 def test_replies_inside_their_thread_count_once_and_quotations_are_named(read, notes):

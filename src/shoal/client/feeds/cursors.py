@@ -20,9 +20,28 @@ OLD_BYTES = 1 << 20  # of a log that is not to be sent, this much is marked
 COPY_SLACK_S = 2.0  # a copy may be closed a little after its last byte was read
 UNFINISHED = (EOFError, zlib.error, lzma.LZMAError, zstandard.ZstdError, gzip.BadGzipFile)
 
-_UNPACKERS: dict[str, Callable[..., Any]] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
-_UNPACKERS[".zst"] = lambda file: zstandard.open(file, closefd=False)
-PACKED_SUFFIXES = tuple(_UNPACKERS)
+_UNPACKERS: dict[bytes, Callable[..., Any]] = {
+    b"\x1f\x8b": gzip.open,
+    b"BZh": bz2.open,
+    b"\xfd7zXZ": lzma.open,
+    b"\x28\xb5\x2f\xfd": lambda file: zstandard.open(file, closefd=False),
+}
+# Some of these cannot be unpacked, and are here so that such a file is named.
+PACKED_SUFFIXES = (
+    ".gz",
+    ".gzip",
+    ".bz2",
+    ".bzip2",
+    ".xz",
+    ".zst",
+    ".zstd",
+    ".lz4",
+    ".lzma",
+    ".lz",
+    ".br",
+    ".zip",
+    ".Z",
+)
 
 
 class FileMark(msgspec.Struct, frozen=True, array_like=True):
@@ -70,7 +89,6 @@ class LogFile:
         self.read_at: tuple[int, int] | None = None  # its size and time when it last had nothing more
         self.live_at = -math.inf  # when it was last the log itself
         self._file = path.open("rb", buffering=0)
-        self._unpack = _UNPACKERS.get(path.suffix)
         self._unpacked: IO[bytes] | None = None
         self._held, self._held_from = b"", 0
 
@@ -85,13 +103,17 @@ class LogFile:
         return time.time() - max(self.stat().st_mtime, self.live_at)
 
     def read(self, offset: int, count: int) -> bytes:
-        """Raises one of UNFINISHED if the file is still being compressed."""
-        if self._unpack is None:
+        """Raises one of UNFINISHED if the file is still being compressed. Its first bytes say how it is."""
+        front = os.pread(self._file.fileno(), 8, 0)
+        unpack = next((unpack for mark, unpack in _UNPACKERS.items() if front.startswith(mark)), None)
+        if unpack is None:
+            if self.path.suffix in PACKED_SUFFIXES and not front.startswith(b"{"):
+                raise EOFError("it is not compressed with gzip, bzip2, xz or zstd")
             return os.pread(self._file.fileno(), count, offset)
         stream, self._unpacked = self._unpacked, None  # one that has failed is not used again
         if stream is None or offset < self._held_from:
             self._file.seek(0)
-            stream, self._held, self._held_from = self._unpack(self._file), b"", 0
+            stream, self._held, self._held_from = unpack(self._file), b"", 0
         if offset > self._held_from + len(self._held):
             stream.seek(offset)
         held = self._held[offset - self._held_from :]

@@ -72,11 +72,11 @@ def chunks(
             line = text.line
             for row in traversal.next_value():
                 batch.append(row)
-                if len(batch) >= ITEMS_AT_ONCE:
+                if len(batch) >= ITEMS_AT_ONCE or text.runs_dry():
                     yield from converter.chunks(batch)
                     batch = []
             line_before = line if text.line == line else None
-            if not text.has_more_ready():
+            if text.runs_dry() or not text.has_more_ready():
                 yield from converter.chunks(batch)
                 batch = []
     except NotJson as error:

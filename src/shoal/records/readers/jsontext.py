@@ -20,6 +20,7 @@ _LONGEST_TOKEN = 16  # but for strings and numbers; an error this near the end m
 _MOST_DIGITS = 4000  # Python refuses to read many more
 _READ_BYTES = 1 << 20
 _SPACE = re.compile(r"[ \t\r\n]*")
+_BETWEEN_VALUES = re.compile(r"[ \t\r\n,\]}]*")
 _NUMBER_GOES_ON = re.compile(r"[0-9.eE+-]*\Z")
 
 
@@ -81,6 +82,8 @@ class JsonText:
         self._text, self._has_ended = self._utf8.decode(head), False
         self._at = self._value_end = self._counted = 0
         self._line = 1
+        self._decoded: tuple[int, Any, int] | None = None  # where it starts, a value, and where it ends
+        self._dry_at: int | None = None
 
     @property
     def line(self) -> int:
@@ -91,6 +94,16 @@ class JsonText:
     def has_more_ready(self) -> bool:
         self._at = _SPACE.match(self._text, self._at).end()  # type: ignore[union-attr]
         return self._at < len(self._text)
+
+    def runs_dry(self) -> bool:
+        """Whether reading on may wait, since the next value has not arrived whole. It says so once in a place."""
+        if self._dry_at == self._at:
+            return False
+        try:
+            self._decode(_BETWEEN_VALUES.match(self._text, self._at).end())  # type: ignore[union-attr]
+        except (json.JSONDecodeError, RecursionError):
+            self._dry_at = self._at
+        return self._dry_at == self._at
 
     def peek(self) -> str:
         """The next character that is not a space. It is empty at the end."""
@@ -110,7 +123,7 @@ class JsonText:
         is_container = self.peek() in ("{", "[")
         while True:
             try:
-                value, self._value_end = _LENIENT.raw_decode(self._text, self._at)
+                value, self._value_end = self._decode(self._at)
                 is_open = not is_container and _NUMBER_GOES_ON.match(self._text, self._value_end)
                 if not is_open or not self._read_more():
                     return value
@@ -180,6 +193,11 @@ class JsonText:
         """What has been read and not passed."""
         return self._text[self._at :].encode(errors="surrogateescape") + self._utf8.getstate()[0]
 
+    def _decode(self, start: int) -> tuple[Any, int]:
+        if not self._decoded or self._decoded[0] != start:
+            self._decoded = start, *_LENIENT.raw_decode(self._text, start)
+        return self._decoded[1:]
+
     def _waiting(self) -> int:
         return len(self._text) - self._at
 
@@ -190,6 +208,7 @@ class JsonText:
         self._has_ended, self._line = not more, self.line
         self._text = self._text[self._at :] + self._utf8.decode(more, final=not more)
         self._value_end, self._at, self._counted = self._value_end - self._at, 0, 0
+        self._decoded = self._dry_at = None
         return bool(more)
 
 

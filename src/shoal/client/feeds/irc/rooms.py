@@ -67,6 +67,11 @@ class JoinedRooms:
         if not self._named:
             self._waiting.append(room)
 
+    def invited(self, room: str) -> None:
+        """An invitation may undo a refusal, so it is taken up at once."""
+        self._asked_at.pop(self._fold(room), None)
+        self.found(room)
+
     def in_list(self, room: str, users: int) -> None:
         if room == "*" or self._named:  # "*" stands for a private room
             return

@@ -63,6 +63,7 @@ class Session:
         self._supported = {"CASEMAPPING": "rfc1459", "CHANTYPES": "#&"}
         self._replayed: set[str] = set()
         self._gives_ids = False
+        self._casemaps = _CASEMAPS
         self.welcomed = False
         self.records: list[Record] = []
         self.replies = [build("CAP", ["LS", "302"])]
@@ -81,12 +82,13 @@ class Session:
             "NICK": self._rename,
             "CHGHOST": self._readdress,
             "BATCH": self._batch,
-            "INVITE": lambda line, _: self.rooms.found(line.params[1]),
+            "INVITE": lambda line, _: self.rooms.invited(line.params[1]),
             "PING": lambda line, _: self.replies.append(build("PONG", line.params)),
             "CAP": self._negotiate,
             "AUTHENTICATE": self._authenticate,
             "ERROR": self._closed,
             "001": self._welcome,
+            "004": self._note_program,
             "005": self._note_supported,
             "322": lambda line, _: self.rooms.in_list(line.params[1], _users(line.params[2])),
             "323": lambda *_: self.rooms.listed(),
@@ -116,7 +118,7 @@ class Session:
             handler(line, epoch_seconds(tags["time"]) if "time" in tags else round(time.time(), 3))
 
     def _fold(self, name: str) -> str:
-        table = _CASEMAPS.get(self._supported["CASEMAPPING"])
+        table = self._casemaps.get(self._supported["CASEMAPPING"])
         return name.translate(table) if table else name.casefold()
 
     def _who(self, mask: Hostmask) -> tuple[str, str]:
@@ -240,6 +242,11 @@ class Session:
         if self._login.operator:
             self.replies.append(build("OPER", list(self._login.operator)))
         note(f"listening on {self._server} as {self._nick}")
+
+    def _note_program(self, line: Line, _: float) -> None:
+        """InspIRCd announces rfc1459, and yet keeps ^ and ~ apart."""
+        if line.params[2].startswith("InspIRCd"):
+            self._casemaps = _CASEMAPS | {"rfc1459": _CASEMAPS["strict-rfc1459"]}
 
     def _note_supported(self, line: Line, _: float) -> None:
         self._supported.update(token.partition("=")[::2] for token in line.params[1:-1])
