@@ -2,6 +2,7 @@
 
 import gzip
 import io
+import itertools
 import json
 import os
 import random
@@ -417,3 +418,23 @@ def test_a_column_may_be_there_both_flattened_and_plain(read):
 @pytest.mark.xfail(strict=True, reason="a name is folded before it is saved, and its spelling is not kept")
 def test_an_id_keeps_its_case(read):
     assert len({each.user for each in read(json_lines([row(0, user="UCab"), row(1, user="UCAB")]))}) == 2
+
+
+def test_documents_and_lines_may_follow_each_other_in_any_order(read):
+    parts = [json.dumps([row(0)], indent=1), json.dumps({"messages": [row(1)]}), json.dumps(row(2))]
+    assert {len(read("\n".join(order))) for order in itertools.permutations(parts[1:])} == {2}
+    assert len(read("\n".join(parts))) == len(read("\n".join([parts[1], parts[0], parts[2]]))) == 3
+
+
+def test_cells_and_numbers_are_read_as_they_are_in_a_record(read):
+    (expected,) = read(json_lines([OWN | {"room": 1234, "text": "  hi"}]))
+    assert read(f"id,ts,room,user,text\n1,{TS},1234.0,ann,  hi\n") == [expected]
+    assert read('{"room": 1234, "messages": [{"id": 1, "ts": 1.7684712E9, "user": "ann", "text": "  hi"}]}') == [
+        expected
+    ]
+
+
+@pytest.mark.xfail(strict=True, reason="a file's reader drops the spaces around a name, and a node keeps them")
+def test_a_padded_name_is_the_same_in_a_file_as_in_a_request(read):
+    lines = json_lines([OWN | {"user": "ann "}])
+    assert read(lines) == list(map(decode, parse(lines.encode()).records))

@@ -203,3 +203,8 @@ def test_linked_folders_are_read_once_and_a_broken_link_is_named(tmp_path):
 def test_a_flood_that_fills_two_rooms_counts_in_each(tmp_path):
     spam = table([(50, f"bot{n}", "free coins") for n in range(5)])
     assert len(read(write(tmp_path, {"docks.csv": spam, "inn.csv": spam}))[0]) == 10
+
+
+def test_a_room_whose_name_starts_with_a_dot_is_read(tmp_path):
+    write(tmp_path, {name: table(talk(name, range(3))) for name in (".gg.csv", ".net/a.csv", "._a.csv")})
+    assert len(read([tmp_path])[0]) == 6

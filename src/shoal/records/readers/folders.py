@@ -25,7 +25,11 @@ def files_in(paths: Iterable[str], layout: Layout, on_note: OnNote = note) -> li
 
 
 def _of_folder(folder: str, layout: Layout, on_note: OnNote) -> list[str]:
-    problems = {path: _why_no_messages(path, layout) for path in _data_files(folder, on_note)}
+    problems = {
+        path: _why_no_messages(path, layout)
+        for path in _data_files(folder, on_note)
+        if _is_wanted(path, folder, layout)
+    }
     if not problems:
         raise BadFile(f"the folder {folder} has no file that ends in {', '.join(ENDINGS)}, gzipped or not")
     passed_over = {path: why for path, why in problems.items() if why}
@@ -38,12 +42,18 @@ def _of_folder(folder: str, layout: Layout, on_note: OnNote) -> list[str]:
     return [path for path in problems if path not in passed_over]
 
 
+def _is_wanted(path: str, folder: str, layout: Layout) -> bool:
+    """Hidden files are mostly other programs', but a room's name may start with a dot too."""
+    is_hidden = any(name.startswith(".") for name in os.path.relpath(path, folder).split(os.sep))
+    return not is_hidden or (os.path.isfile(path) and _may_be_chat(path, layout))
+
+
 def _data_files(folder: str, on_note: OnNote) -> Iterator[str]:
     """Links are followed, to each folder once. What cannot be listed or followed is given too, so that it is named."""
     root, unlisted = os.path.realpath(folder), list[OSError]()
     walked = [root]
     for parent, folders, names in os.walk(folder, onerror=unlisted.append, followlinks=True):
-        folders[:] = sorted(name for name in folders if not name.startswith((".", "__MACOSX")))
+        folders[:] = sorted(name for name in folders if name != "__MACOSX")
         for name in [name for name in folders if os.path.islink(os.path.join(parent, name))]:
             target = os.path.realpath(link := os.path.join(parent, name))
             if any(os.path.commonpath([target, each]) in (target, each) for each in walked):
@@ -52,7 +62,7 @@ def _data_files(folder: str, on_note: OnNote) -> Iterator[str]:
                     on_note(f"passed over {link}, a link to a folder around one that is being read")
             else:
                 walked.append(target)
-        for name in sorted(name for name in names if name[0] != "."):
+        for name in sorted(name for name in names if not name.startswith("._")):  # those are what macOS adds to a copy
             path = os.path.join(parent, name)
             is_wanted = name.lower().removesuffix(".gz").endswith(ENDINGS)
             if (is_wanted and os.path.isfile(path)) or ((is_wanted or "." not in name) and not os.path.exists(path)):
@@ -79,7 +89,7 @@ def _why_no_messages(path: str, layout: Layout) -> str | None:
 
 
 def _may_be_chat(path: str, layout: Layout) -> bool:
-    """Of a file that cannot be parsed: whether it starts by naming a time, and a user or a text, as any chat does."""
+    """Whether it starts by naming a time, and a user or a text, as any chat does."""
     try:
         with open(path, "rb") as file:
             head = (gzip.GzipFile(fileobj=file) if file.peek(2).startswith(GZIP_MARK) else file).read(LOOK_BYTES)

@@ -24,6 +24,7 @@ Row = tuple[int, Fields | RejectedLine | bytes]  # its number in the file; bytes
 
 PADDING = " \t\n\v\f\r\u00a0"  # around a name, an id or a room, in any format; the parser looks for the same
 NESTED = "nested"  # a key in the fields of a reply that was inside its thread, and may be beside it too
+_MOST_TIME_DIGITS = 20
 _NAMES = ("id", "user", "same_as", "room", "relay", "nick")
 
 
@@ -88,6 +89,8 @@ class Converter:
 
     def _line(self, number: int, fields: Fields, last: bool) -> bytes:
         if type(ts := fields.get("ts")) in (str, int, Decimal):
+            if isinstance(ts, Decimal) and abs(ts.adjusted()) < _MOST_TIME_DIGITS:
+                ts = f"{ts:f}"  # a JSON number with an exponent is how Java writes it, and was not rounded
             if not isinstance(time := time_cell(str(ts).strip(), self.layout.day_order), str):
                 if len(time) == 1:
                     self._orders.update(time)

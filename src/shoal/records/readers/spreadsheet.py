@@ -3,7 +3,7 @@
 import csv
 import re
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -29,12 +29,18 @@ class _Header:
     delimiter: str
     names: list[str]
     places: Places
+    is_spaced: bool = False  # a space follows each delimiter, and is no part of the cell
 
     @classmethod
     def best_reading(cls, line: str, layout: Layout) -> "_Header":
         """The line, split at whichever delimiter gives the most known columns, or else the most columns."""
         readings = [
-            cls(delimiter, names := [cell.strip(' \t"') for cell in cells], layout.places(names))
+            cls(
+                delimiter,
+                names := [cell.strip(' \t"') for cell in cells],
+                layout.places(names),
+                f"{delimiter} " in line,
+            )
             for delimiter in _DELIMITERS
             for cells in csv.reader([line[: csv.field_size_limit()].strip("\r\n")], delimiter=delimiter)
         ]
@@ -43,6 +49,9 @@ class _Header:
     @cached_property
     def columns(self) -> dict[str, list[int]]:
         return {field: list(map(self.names.index, names)) for field, names in self.places.items()}
+
+    def reader(self, lines: Iterable[str], strict: bool = True) -> Iterator[list[str]]:
+        return csv.reader(lines, delimiter=self.delimiter, strict=strict, skipinitialspace=self.is_spaced)
 
     def checked(self, source: str, layout: Layout) -> "_Header":
         """Names that differ only in case leave a doubt, unless --map spells one exactly."""
@@ -148,7 +157,7 @@ def _find_header(source: str, lines: _Lines, layout: Layout) -> _Header:
 
 def _rows(converter: Converter, lines: _Lines, header: _Header) -> Iterator[Fields | RejectedLine | bytes]:
     """For each row, its fields, its rejection, or no bytes if it holds no record."""
-    reader = csv.reader(lines, delimiter=header.delimiter, strict=True, skipinitialspace=True)
+    reader = header.reader(lines)
     while True:
         lines.start_row()
         try:
@@ -159,8 +168,7 @@ def _rows(converter: Converter, lines: _Lines, header: _Header) -> Iterator[Fiel
             cells, fault = [], str(error)
         has_time = _MAY_BE_TIME.search(_cell("ts", cells, header.columns["ts"]))
         if not has_time and (later := _later_header(converter, lines, header)):
-            header = later
-            reader = csv.reader(lines, delimiter=header.delimiter, strict=True, skipinitialspace=True)
+            header, reader = later, later.reader(lines)
             yield b""
             continue
         if fault or _swallows_rows(lines.of_row(), cells, header):
@@ -194,11 +202,7 @@ def _swallows_rows(taken: list[bytes], cells: list[str], header: _Header) -> boo
         return False
     own_time, rows = header.time_in(cells), 0
     for line in inner:
-        alone = next(
-            csv.reader(
-                [line[: csv.field_size_limit()].rstrip("\r\n")], delimiter=header.delimiter, skipinitialspace=True
-            )
-        )
+        alone = next(header.reader([line[: csv.field_size_limit()].rstrip("\r\n")], strict=False))
         if len(alone) >= len(header.names) and (time := header.time_in(alone)) is not None:
             rows += own_time is None or abs(time - own_time) < _NEAR_S
     return 2 * rows > len(inner)
@@ -223,7 +227,7 @@ def _fields(cells: list[str], header: _Header) -> Fields | None:
             fields[field] = cell if field == "text" else cell.strip(PADDING)
     if not any(map(str.strip, fields.values())):
         return None
-    for field in ("id", "user", "same_as"):
+    for field in ("id", "user", "same_as", "room", "relay"):
         if fields.get(field, "")[:1].isdigit():
             fields[field] = name_cell(field, fields[field])
     return fields
