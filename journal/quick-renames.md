@@ -13,7 +13,33 @@ Our first idea was to keep a repeat whenever another alias of the name lay betwe
 relays see it: the second relay's "b is now a" comes after the first relay's freeing of a, and so leads to a's next holder. A repeat
 is therefore kept, but resolved at the time of its first occurrence. Both readings then give the same person.
 
-Clocks that differ by more than the gap between four renames can still split a person. We found one such case among 105 tried.
+## A freeing that is not a repeat
+
+That still split a person when clocks differed by more than the gap between renames. Take a to b, back to a, and on to c, 0.3 s
+apart, with a second clock 0.4 s behind. The second clock's first freeing of a lands after the person has come back. The real
+freeing, for the rename to c, then looks like its repeat, so c was given a's next holder.
+
+I had thought this one odd case. Trying every path of up to six renames among four names, at six gaps and on five sets of
+clocks, showed that it was a kind, and that three renames were enough. The same dropped freeing also joined strangers: of six
+people who each connected as `guest` and renamed, 0.1 s apart, only two were told apart, even on one clock.
+
+| Option | Outcome |
+|---|---|
+| Count a name's givings against its freeings | It cannot work for the example, where the person's first hold on a had no giving. By reasoning. |
+| Keep every freeing | A message that two relays stamp on either side of a late freeing counts twice. By reasoning. |
+| Read a dropped freeing's rename at the first freeing | It joins all six strangers. By reasoning. |
+| **Let that rename take whoever was given the name within a second, or else a newcomer** | Built. |
+
+| Trial | Before | After |
+|---|---|---|
+| One person is split, of 5,550 paths | 400 | 0 |
+| Six newcomers, fewest told apart | 2 | 6 |
+| Two people trade names 0.05 to 0.5 s apart: split, of 12,000 | 192 | 0 |
+| The same: taken for the other | 102 | 109 |
+| Two people trade names over 0.5 s apart: either fault, of 24,000 | 0 | 0 |
+
+In 98 of those 109, the same rename was made twice within the burst, which is exactly what two relays report of one rename.
+Stored aliases do not say which relay stamped them, so no rule can tell the two apart. I did not look into the other 11.
 
 ## One instant
 

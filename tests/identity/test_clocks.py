@@ -3,9 +3,36 @@ import random
 import pytest
 
 from shoal.collectives.threads import run_team
-from shoal.identity.clocks import MOST_ERRORS, joined, outvoted
-from shoal.records.record import Heard, Stamp
+from shoal.identity import vote
+from shoal.identity.clocks import WrongClock, adopted, errors_in, gained
+from shoal.records.record import Heard, Message, Stamp, encode, stable_hash
+from shoal.records.stamps import stamp_key
+from shoal.records.stubs import Stubs
 from shoal.refresh.work.hearing import Relays, hear
+
+LONG = "claim your free lantern tokens before midnight"
+
+
+def old_key(each):
+    return stable_hash("\0".join((each.user, each.id, each.room, each.text[:12])))
+
+
+def found(sightings, seats=1, key=stamp_key):
+    """From (message's number, relay, ts, text)."""
+
+    def work(team):
+        own = [
+            (Message(f"u{n}", "m", float(ts), "", text), r) for n, r, ts, text in sightings if n % seats == team.seat
+        ]
+        stamps = [Stamp(key(each), relay, each.ts, stable_hash(each.user)) for each, relay in own]
+        ballots = vote.ballots([Stubs.of([encode(each) for each, _ in own])], stamps, ((10, 900),))
+        return vote.outvoted(hear([], ballots, [0], team).ballots, stamps, ((10, 900),), 0, team)
+
+    return run_team(seats, work)[0]
+
+
+def errors_of(sightings, **options):
+    return errors_in(found(sightings, **options), 0, 900)
 
 
 @pytest.mark.parametrize(
@@ -22,22 +49,51 @@ from shoal.refresh.work.hearing import Relays, hear
     ],
 )
 def test_a_clock_is_wrong_only_against_a_majority(times, errors):
-    assert outvoted([Stamp(1, each[0], float(each[1:])) for each in times.split()], ((10, 200),)) == errors
+    sightings = [(n, each[0], float(each[1:]), "hi") for n in (1, 2) for each in times.split()]
+    assert errors_of(sightings) == errors_of(sightings, key=old_key) == errors
+    assert errors_of(sightings[: len(sightings) // 2]) == {}, "one odd message decides nothing"
 
 
-def test_the_largest_errors_are_kept_however_the_stamps_are_split():
-    stamps = [
-        Stamp(n, relay, ts) for n in range(3, 200) for relay, ts in (("a", 500.0), ("b", 500.0), ("c", 500.0 - n))
-    ]
-    parts = [outvoted([each for each in stamps if each.message % 5 == part], ((0, 900),)) for part in range(5)]
-    assert joined(parts) == outvoted(stamps, ((0, 900),)) == {"c": list(range(-199, -199 + MOST_ERRORS))}
+def test_every_error_is_kept_however_the_stamps_are_split():
+    offsets = [(n, relay, error) for n in range(3, 200) for relay, error in {"a": 0, "b": 0, "c": 0, "d": n}.items()]
+    sightings = [(n, relay, 500 + error, "hi") for n, relay, error in [*offsets, (3, "e", -20), (4, "e", -20)]]
+    assert found(sightings) == found(sightings, seats=5)
+    assert errors_of(sightings) == {"d": [3, 199], "e": [-20]}
+
+
+@pytest.mark.parametrize("key", [stamp_key, old_key])
+@pytest.mark.parametrize("alone", [LONG + " and more", LONG[:20], LONG[:-1] + "x"])
+def test_a_relay_that_alone_sees_one_side_of_some_edits_is_not_outvoted(alone, key):
+    edits = [each for n in range(9) for each in ((n, "a", 100, LONG), (n, "b", 100, LONG), (n, "c", 130, alone))]
+    assert errors_of([*edits, (10, "a", 50, "hi"), (10, "c", 50, "hi")], seats=3, key=key) == {}
+
+
+def test_a_relay_that_cuts_every_text_is_outvoted_all_the_same():
+    cuts = [each for n in range(9) for each in ((n, "a", 100, LONG), (n, "b", 100, LONG), (n, "c", 70, LONG[:20]))]
+    assert found(cuts, seats=3) == [WrongClock("c", -30, -30, 70, 71, alters=True)]
+
+
+def test_findings_only_grow_and_say_what_they_gained():
+    known = (WrongClock("c", -31, -29, 100, 200),)
+    assert adopted(known, [WrongClock("c", -30, -30, 120, 180)]) == (known, False)
+    longer, _ = adopted(known, [WrongClock("c", -30, -30, 150, 300)])
+    assert gained(known, longer) == [WrongClock("c", -31, -29, 200, 300)]
+    wider, _ = adopted(known, [WrongClock("c", -33, -30, 150, 300)])
+    assert gained(known, wider) == [WrongClock("c", -33, -29, 150, 300)]
+    assert set(known) < set(wider)
+
+
+def test_lagging_relays_leave_room_for_a_slow_clock_and_the_cap_is_reported():
+    known, is_capped = adopted((), [WrongClock(f"{n:0200}", 5, 9) for n in range(400)])
+    assert is_capped
+    assert adopted(known, [WrongClock("slow", -9, -9)]) == ((*known, WrongClock("slow", -9, -9)), False)
 
 
 def test_any_team_lists_the_same_relays_when_there_are_too_many():
     draw, starts = random.Random(1), [0, 150, 300]
     heard = [Heard(f"r{draw.randrange(9000)}", float(draw.choice(starts))) for _ in range(20_000)]
     alone, shared = (
-        Relays.merged(run_team(seats, lambda team: hear(heard[team.seat :: team.size], {}, starts, team).relays))
+        Relays.merged(run_team(seats, lambda team: hear(heard[team.seat :: team.size], [], starts, team).relays))
         for seats in (1, 5)
     )
     assert alone == shared

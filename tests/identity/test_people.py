@@ -3,12 +3,14 @@
 import itertools
 import math
 import random
+import time
 
 import pytest
 
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
 from shoal.identity import aliases as resolving
+from shoal.identity.clocks import from_errors
 from shoal.identity.names import as_shown, founding_name
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
@@ -19,6 +21,7 @@ from shoal.records.table import UNREAD, Table
 from tests.promises.oracle import resolve
 
 QUESTION = Question(100, 200)
+GAPS_S = 0.001, 0.3, 0.45, 0.7, 2
 
 
 def by_the_rules(messages, aliases, question, retain_s, since):
@@ -45,7 +48,7 @@ def count(messages, aliases, seats=1, question=QUESTION, retain_s=1000, since=QU
     def work(team):
         mine = [m for m in messages if team.seat_of(stable_hash(m.user)) == team.seat]
         stubs = Stubs.of([encode(m) for m in mine if m.ts < question.start - 10])
-        nearby = Nearby(since, question.end + (100 if clocks else 0), [stubs], {"relay": clocks})
+        nearby = Nearby(since, question.end + (100 if clocks else 0), [stubs], from_errors({"relay": clocks}))
         mine = [encode(m) for m in mine if m.ts >= question.start - 10]
         my_aliases = [a for a in aliases if team.seat_of(stable_hash(a.user)) == team.seat]
         result = counted([Table.of(mine[part::3]) for part in range(3)], my_aliases, question, retain_s, team, nearby)
@@ -180,12 +183,12 @@ def path(names, start, gap):
 
 
 @pytest.mark.parametrize("seats", [1, 5])
-@pytest.mark.parametrize("gap", [0, 0.001, 0.3, 0.45, 2])
+@pytest.mark.parametrize("other_clock", [0, 0.04, 0.4, 0.9])
 @pytest.mark.parametrize(
-    ("names", "other_clock"),
+    ("names", "gap"),
     [
-        *itertools.product(["abc", "abcd", "aba", "abab", "ababa", "abcab"], [0, 0.04, 0.4]),
-        *itertools.product(["ababc"], [0, 0.04]),  # clocks further apart than these renames make them ambiguous
+        *itertools.product(["abc", "abcd", "aba", "abac", "abab", "ababa", "abcab", "ababc"], (0, *GAPS_S)),
+        *itertools.product(["abcbcd"], GAPS_S),  # at one instant, b would be given to two people
     ],
 )
 def test_quick_renames_keep_one_person(names, gap, other_clock, seats):
@@ -216,6 +219,14 @@ def test_quick_renames_keep_one_person(names, gap, other_clock, seats):
 )
 def test_a_name_that_changes_hands_at_once_parts_two_people(aliases, speeches, people, seats):
     assert who_spoke(aliases, speeches, seats, since=90) == people
+
+
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize("other_clock", [0, 0.04, 0.4])
+def test_newcomers_who_leave_one_name_within_a_second_stay_apart(other_clock, seats):
+    turns = itertools.product(enumerate("abc"), (0, other_clock))
+    aliases = [alias for (turn, name), error in turns for alias in renames(120 + 0.3 * turn + error, "g", name)]
+    assert who_spoke(aliases, "g110 a130 b131 c132 g133", seats) == "PPQRS"
 
 
 @pytest.mark.parametrize("frees", [False, True])
@@ -265,13 +276,27 @@ ALIKE = [
         pytest.param([(150, "#a", "**Win** now"), (150.1, "#a", "<b>win</b> now")], (), [0], id="restyled"),
         pytest.param([(110, "#a", "\x0304Hi\x03  there "), (150, "#a", "hi there")], (), [0], id="colour, later"),
         pytest.param([(110, "#a", "**win** now"), (150, "#a", "win now")], (-40,), [1], id="slow and restyled"),
+        pytest.param([(110, "#a", "f r e e  c o i n s"), (150, "#a", "f r e e c o i n s")], (), [0], id="spaced out"),
+        pytest.param([(110, "#a", "it is 10\u00b2"), (150, "#a", "it is 102")], (), [0, 1], id="a power"),
+        pytest.param([(110, "#a", "free"), (150, "#a", "\uff46\uff52\uff45\uff45")], (), [0, 1], id="wide letters"),
+        pytest.param([(150, "#a", "a s.example/Ab"), (150, "#a", "a s.example/ab")], (), [0, 1], id="paths at once"),
+        pytest.param(
+            [(150, "#a", LONG.title()), (150.1, "#a", LONG), (150.2, "#a", LONG[:9])], (), [0], id="cut in another case"
+        ),
+        pytest.param(
+            [(150, "#a", "*claim* your"), (150.1, "#a", LONG[:10]), (150.2, "#a", LONG)], (), [2], id="cut and restyled"
+        ),
+        pytest.param(
+            [(150, "#a", "buy"), (150.1, "#a", "buy this"), (150.2, "#a", "buy that")], (), [1, 2], id="starts two"
+        ),
         pytest.param([(110, "#a", "claim"), (150, "#a", LONG)], (), [0, 1], id="an edit that adds"),
         pytest.param([(150.04, "#a", "hi"), (150, "#a", "hi")], (), [1], id="jitter"),
         pytest.param([(150, "#a", "\x0304,01hi\x03 there"), (150.1, "#a", "hi there")], (), [0], id="colour"),
         pytest.param([(150, "#a", LONG[:19]), (150.1, "#a", LONG)], (), [1], id="cut in a word"),
         pytest.param([(150, "#a", LONG[:9] + "…"), (150, "#a", LONG[:22]), (150, "#a", LONG)], (), [2], id="two cuts"),
         pytest.param([(150, "#a", LONG[:19]), (150, "#a", "\x0304" + LONG)], (), [1], id="cut and stripped"),
-        pytest.param([(99.9, "#a", LONG[:19]), (100.1, "#a", LONG)], (), [], id="cut before the start"),
+        pytest.param([(99.9, "#a", LONG[:19]), (100.1, "#a", LONG)], (), [1], id="cut before the start"),
+        pytest.param([(199.9, "#a", LONG[:19]), (200.1, "#a", LONG)], (1000,), [], id="cut before the end"),
         pytest.param([(110, "#a", "hi"), (150, "#a", "hi")], (), [0], id="a clock that nobody outvotes"),
         pytest.param([(110, "#a", "hi"), (150, "#a", "hi")], (40,), [0], id="a fast clock"),
         pytest.param([(110, "#a", "hi"), (150.3, "#a", "hi"), (150.2, "#a", "hi")], (-40,), [2], id="a slow clock"),
@@ -296,6 +321,48 @@ def test_a_wrong_clock_moves_no_message_across_a_rename(seats, error, renames_to
     aliases = renames(150, "a", "b") + renames(150 + error, "a", "b") * renames_too
     found = sorted(row[:3] for row in rows(count(messages + copies, aliases, seats, clocks=[error])))
     assert found == [("a", "3", 165), (until("a", 150), "1", 140), (until("a", 150), "2", 160)]
+
+
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize("lag", [0.5, 1, 1.9])
+def test_a_line_just_before_a_rename_is_one_message_by_one_person(seats, lag):
+    messages = [said("a", 150.0), said("a", 150.0 + lag), said("b", 170.0, "n")]
+    found = rows(count(messages, renames(150.2, "a", "b") + renames(150.2 + lag, "a", "b"), seats))
+    assert [row[:3] for row in found] == [
+        (until("a", 150).replace("Z", ".200000Z"), *e) for e in (("m", 150), ("n", 170))
+    ]
+
+
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize("stamps", [(120, 121), (120, 121, 122), (120, 121.5)])
+def test_one_rename_in_different_whole_seconds_keeps_one_person(stamps, seats):
+    aliases = [alias for ts in stamps for alias in renames(ts, "a", "b")]
+    assert who_spoke(aliases, "a110 b130 a131", seats) == "PPQ"
+
+
+def test_a_slow_clock_gives_nobody_the_messages_of_a_names_last_holder():
+    true = renames(150, "a", "b") + renames(155, "x", "a")
+    aliases = true + [Alias(each.user, each.ts - 25, each.same_as) for each in true]
+    messages = [said(name, float(ts), name + str(ts)) for name, ts in (("a", 140), ("x", 141), ("b", 160), ("a", 161))]
+    people = {row[1]: row[0] for row in rows(count(messages, aliases, clocks=[-25]))}
+    assert people["a140"] == people["b160"] != people["x141"] == people["a161"]
+
+
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize("error", [-20, 20])
+def test_a_wrong_clock_drops_no_rename_that_really_happened_again(seats, error):
+    away = renames(110, "a", "b") + renames(115, "b", "a") + renames(130, "a", "b")
+    guests = [Alias("g", 105.0, "x"), Alias("g", 110.0, "g"), Alias("g", 120.0, "y"), Alias("g", 130.0, "g")]
+    messages = [said(name, float(ts), name + str(ts)) for name, ts in (("a", 105), ("b", 140), ("g", 115), ("g", 140))]
+    assert rows(count(messages, away + guests, seats, clocks=[error])) == rows(count(messages, away + guests, seats))
+
+
+def test_stacked_marks_are_compared_in_linear_time():
+    marks = "a" + "\u0301" * 65_000 + "\u0316" * 65_000
+    began = time.process_time()
+    (part,) = count([said("a", 110.0 + 10 * n, text=f"take {n} {marks}") for n in range(4)], [])
+    assert part.messages == 4
+    assert time.process_time() - began < 5  # normalising one of them takes 13 s
 
 
 def test_copies_under_two_names_count_once_and_both_names_are_known():

@@ -53,7 +53,7 @@ def resolve(name, at, aliases, life_s, end=math.inf, since=math.inf, spoke=lambd
         """Each is (ts, same_as, when `same_as` is resolved)."""
         kept = []
         for ts, same_as in sorted(each for each in set(aliases.get(name, ())) if each[0] < end):
-            same = [each for each in kept if each[1] == same_as and ts - each[0] < 1]
+            same = [each for each in kept if each[1] == same_as and ts - each[0] <= (1 if same_as == name else 2)]
             if not same or any(same[-1][0] < each[0] < ts for each in kept):
                 kept.append((ts, same_as, same[-1][2] if same else ts))
         for ts in sorted(ts for ts, to, _ in kept if to == name and ts >= since):
@@ -70,11 +70,19 @@ def resolve(name, at, aliases, life_s, end=math.inf, since=math.inf, spoke=lambd
             or any(before <= at < after and at != ts for at in spoke(name))
         )
 
+    def is_freed_again(name, at):
+        """Whether a freeing at this time is ignored as a repeat."""
+        is_kept = any(each[1] == name and at in (each[0], each[2]) for each in events(name))
+        return at < end and (at, name) in aliases.get(name, ()) and not is_kept
+
     def lent(name, at):
         """The alias in force as another alias finds it, to which a freeing at that very time is still to come."""
         known = events(name)
         is_freed = any(each[:2] == (at, name) for each in known)
         live = [each for each in known if at < each[0] + life_s and (each[0] < at if is_freed else each[0] <= at)]
+        if is_freed_again(name, at):
+            was_just_given = any(to != name and 0 < at - ts <= 1 for ts, to in aliases[name])
+            live = [each for each in known if was_just_given and each[1] != name and each[0] < at]
         latest = min(live, key=lambda alias: (-alias[0], alias[1] == name, alias[1]), default=None)
         return latest if latest and latest[1] != name else None
 
@@ -86,9 +94,11 @@ def resolve(name, at, aliases, life_s, end=math.inf, since=math.inf, spoke=lambd
             _, name, at = alias
         if (name, at) in path:
             name = min(looped for looped, _ in path[path.index((name, at)) :])
+        if is_freed_again(name, at):
+            return name, at
         return name, min((ts for ts, to, _ in events(name) if to == name and ts >= at), default=math.inf)
 
-    is_freed = any(each[:2] == (at, name) for each in events(name))
+    is_freed = any(each[:2] == (at, name) for each in events(name)) or is_freed_again(name, at)
     name, until = person(name, math.nextafter(at, math.inf) if is_freed else at)
     holder = person(name, end)
     if holder == (name, until) or (until == math.inf and holder[0] != name):

@@ -16,10 +16,11 @@ from shoal.identity.names import founding_name
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, decode_message, stable_hashes
+from shoal.records.record import Alias, Stamp, decode_message, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
+from shoal.refresh.work.prepared import Loaded
 from shoal.refresh.work.reading import Reader, Scope, look_ahead
 from shoal.refresh.work.tables import Tables
 from shoal.runtime.network import Call, Handlers, Messenger
@@ -41,6 +42,7 @@ WINDOWS_AT_ONCE = 4
 class Excerpt(msgspec.Struct, array_like=True):
     messages: list[bytes]
     aliases: list[Alias]
+    stamps: list[Stamp] = []
 
 
 class ReadNames(Call[Excerpt]):
@@ -89,7 +91,7 @@ class Excerpts:
         }
         excerpts = await self._ask(asked, result, rooms, with_messages=True)
         records = [record for excerpt in excerpts for record in excerpt.messages]
-        aliases: list[Alias] = []
+        aliases, stamps = list[Alias](), [stamp for excerpt in excerpts for stamp in excerpt.stamps]
         while excerpts:
             reached = [alias for excerpt in excerpts for alias in excerpt.aliases]
             aliases += reached
@@ -98,11 +100,12 @@ class Excerpts:
             excerpts = await self._ask(further, result, rooms, with_messages=False)
         for excerpt in await self._ask(contested(aliases), result, None, with_messages=True):
             records += excerpt.messages  # whether such a name spoke, in any room, decides who was who
+            stamps += excerpt.stamps
 
         def count() -> Table:
             settings, question = self._calendar.settings, Question(result.start, result.end, rooms)
             until = look_ahead(result.end, result.read_through, settings)
-            nearby = Nearby(result.since, until, (), result.coverage.wrong_clocks, result.coverage.copies_elsewhere)
+            nearby = Nearby(result.since, until, (), result.coverage.clocks, result.coverage.copies_elsewhere, stamps)
             table = counted([Table.of(records)], aliases, question, settings.alias_life, Team.solo(), nearby).table
             return table.take(is_of(table, set(people)))
 
@@ -147,12 +150,14 @@ class Excerpts:
         aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
         stretches = scope.stretches(settings) if call.with_messages else []
         sources = {source for slots in stretches for source in sources_of(seals, slots, settings)}
-        runs = await together(self._messages(source, names, call.rooms) for source in sources)
+        found = await together(self._messages(source, names, call.rooms) for source in sources)
+        runs, stamps = [each.messages for each in found], [stamp for each in found for stamp in each.stamps]
         peeked = scope if call.with_messages else replace(scope, since=scope.end)
         open_slots = settings.slots_with(call.lane, scope.open.slots)
         for late in await together(self._reader.late(Window(call.lane, slot), peeked) for slot in open_slots):
             aliases.append(late.aliases)
             runs += (messages_among(late.messages, name) for name in names if call.with_messages)
+            stamps += _stamps_of(names, late.stamps)
         return Excerpt(
             [record for run in runs for record in run],
             [
@@ -161,6 +166,7 @@ class Excerpts:
                 for alias in some
                 if alias.user in names or (call.both_ways and alias.same_as in names) or type(call) is ReadEveryAlias
             ],
+            stamps,
         )
 
     async def _seals_for(self, call: ReadNames) -> list[Seal]:
@@ -174,23 +180,33 @@ class Excerpts:
         await self._seals.catch_up(call.lane, slots)
         return [without_lost(await self._sealer.settled(Window(call.lane, slot))) for slot in slots]
 
-    async def _messages(self, source: Source, names: Set[str], rooms: tuple[str, ...] | None) -> list[bytes]:
+    async def _messages(self, source: Source, names: Set[str], rooms: tuple[str, ...] | None) -> Excerpt:
         """A table that a refresh has left in memory is ten times as quick to search as the sealed object."""
 
         def from_table(table: Table) -> list[bytes]:
             in_rooms = rooms is None or np.isin(table.room, stable_hashes(rooms))
             return table.records(np.flatnonzero(is_of(table, names) & in_rooms))
 
-        def from_object(blob: bytes) -> list[bytes]:
-            messages = unpack(blob).messages
+        def from_shards(shards: list[Loaded]) -> Excerpt:
+            stamps = _stamps_of(names, (stamp for shard in shards for stamp in shard.stamps))
+            return Excerpt([record for shard in shards for record in from_table(shard.table)], [], stamps)
+
+        def from_object(blob: bytes) -> Excerpt:
+            messages = (contents := unpack(blob)).messages
             theirs = [record for name in names for record in messages_among(messages, name)]
-            return theirs if rooms is None else [record for record in theirs if decode_message(record).room in rooms]
+            theirs = theirs if rooms is None else [record for record in theirs if decode_message(record).room in rooms]
+            return Excerpt(theirs, [], _stamps_of(names, contents.stamps))
 
         async with self._room:
             if ready := self._tables.if_ready(source):
-                return await asyncio.to_thread(lambda: [r for shard in ready.tables() for r in from_table(shard.table)])
+                return await asyncio.to_thread(lambda: from_shards(ready.tables()))
             blob = await source.fetch(self._objects)
             return await asyncio.to_thread(from_object, blob)
+
+
+def _stamps_of(names: Set[str], stamps: Iterable[Stamp]) -> list[Stamp]:
+    hashes = set(stable_hashes(names).tolist())
+    return [each for each in stamps if each.name_hash in hashes]
 
 
 def is_of(table: Table, people: Set[str]) -> NDArray[np.bool_]:

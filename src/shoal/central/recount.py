@@ -12,12 +12,12 @@ from numpy.typing import NDArray
 
 from shoal.central.shelf import mapped, shelved
 from shoal.collectives.team import Team
-from shoal.identity import clocks
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
 from shoal.native import blobs
 from shoal.records.question import Question
 from shoal.records.record import Alias, Stamp, encode
+from shoal.records.seconds import first_in_each_second
 from shoal.records.stubs import Stubs
 from shoal.records.table import RecordStore, Table
 from shoal.records.workers import Workers
@@ -27,7 +27,7 @@ from shoal.runtime.mapped import Mapped
 from shoal.runtime.terminal import progress
 from shoal.windows.lanes import Lanes
 from shoal.windows.rows import times_of
-from shoal.windows.seal.contents import pack, unpack
+from shoal.windows.seal.contents import Contents, pack, records_in, unpack
 from shoal.windows.seal.shares import shares_of
 from shoal.windows.settings import Settings, Window
 
@@ -47,7 +47,7 @@ class RecountScope(NamedTuple):
     def of(cls, result: Result, settings: Settings, folder: Path) -> "RecountScope":
         until = look_ahead(result.end, result.read_through, settings)
         lanes = settings.lanes_in(settings.slots(result.start, result.end)[-1])
-        nearby = Nearby(result.since, until, elsewhere=result.coverage.copies_elsewhere)
+        nearby = Nearby(result.since, until, (), result.coverage.clocks, result.coverage.copies_elsewhere)
         return cls(Question(result.start, result.end), nearby, settings, lanes, folder)
 
 
@@ -97,9 +97,7 @@ def _on_disk(table: Table, folder: Path) -> Table:
 
 def _counted(lanes: Sequence[list[Path]], scope: RecountScope, team: Team) -> Counted:
     read = [_read_lane(files, scope, team.seat) for files in lanes if files]
-    stamps = (stamp for lane in read for stamp in lane.outside.stamps)
-    wrong_clocks = team.agree(clocks.outvoted(stamps, scope.nearby.spans), clocks.joined)
-    nearby = scope.nearby._replace(stubs=[lane.outside for lane in read], clocks=wrong_clocks)
+    nearby = scope.nearby._replace(stubs=[lane.outside for lane in read])
     aliases = [alias for lane in read for alias in lane.aliases]
     return counted([lane.table for lane in read], aliases, scope.question, scope.settings.alias_life, team, nearby)
 
@@ -113,7 +111,7 @@ class _Lane(NamedTuple):
 def _read_lane(files: list[Path], scope: RecountScope, seat: int) -> _Lane:
     inside, outside, stamps, aliases = list[bytes](), list[bytes](), list[Stamp](), list[Alias]()
     for file in files:
-        contents = unpack(file.read_bytes())
+        contents = Contents.of(first_in_each_second(records_in(file.read_bytes())))
         file.unlink()
         ts = times_of(contents.blob)
         in_range = (ts >= scope.question.start) & (ts < scope.question.end)

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -55,8 +56,10 @@ def _examine(
     tables, aliases = [lane.table.open() for lane in lanes], [alias for lane in lanes for alias in lane.aliases]
     nearby = Nearby(look_back(question.start, question.end, settings), question.end)
     windows = _windows(tables, aliases, settings, settings.slots(question.start, question.end), team)
+    is_own = team.seats_of(np.array([each.name_hash for each in stamps], np.uint64)) == team.seat
+    stamps = list(compress(stamps, is_own.tolist()))
     if not team.is_root:
-        heard, stamps, windows = [], [], []
+        heard, windows = [], []
     return examine(Holdings(tables, aliases, heard, stamps, nearby, windows), question, settings, team)
 
 

@@ -68,5 +68,6 @@ def replay_plan(first_ts: float | None, last_ts: float | None) -> tuple[Settings
         retain_s=2 * (end - start) + USUAL.retain_s,
         alias_s=USUAL.retain_s,
         clock=float(start),
+        single_use=True,
     )
     return settings, start, end

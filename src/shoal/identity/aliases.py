@@ -25,6 +25,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
+from shoal.identity.clocks import AGREE_S
 from shoal.identity.names import former_holder, founding_name, held_until
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hashes
@@ -34,7 +35,7 @@ from shoal.records.record import Alias, stable_hashes
 _LAZY_ROUNDS = 3
 MOST_AT_ROOT = 20_000  # walks, which take the root about as long as a round takes a large team
 
-SAME_EVENT_S = 1.0  # relays that each stamp one rename with their own clock differ by less
+SAME_EVENT_S = 1.0  # as whole-second stamps may differ; a later one may well be a new holder's, and so is kept
 
 _time_of = attrgetter("ts")
 
@@ -161,6 +162,7 @@ class Aliases:
         self._by_name: dict[str, list[Alias]] = {}
         self._freed_at: dict[str, list[float]] = {}
         self._first_given: dict[Alias, float] = {}
+        self._freed_again: dict[Holder, Alias | None] = {}  # each dropped freeing, and the giving that it ends
         for alias in aliases:
             self._by_name.setdefault(alias.user, []).append(alias)
         for name, some in self._by_name.items():
@@ -173,22 +175,29 @@ class Aliases:
     def _history(self, aliases: list[Alias]) -> list[Alias]:
         """One name's aliases as they take effect. Of a tie, a freeing is first and the smallest name last.
 
-        Within a second, an alias that repeats the one before it is dropped. If others came between, it is kept, and
-        gives the name to the same person as it did the first time.
+        An alias that repeats the one before it, as soon as relays' clocks may differ, is dropped. If others came
+        between, it is kept, and gives the name to the same person as it did the first time.
+
+        A freeing that is dropped may still be half of a rename of its own. That one takes away whoever was given the
+        name within the last second, since another relay's clock has freed it too soon. If nobody was, it is a newcomer.
         """
         aliases.sort(key=attrgetter("same_as"), reverse=True)
         aliases.sort(key=lambda alias: (alias.ts, not _frees(alias)))
         history, latest = list[Alias](), dict[str, Alias]()
+        given, given_at = None, -math.inf
         for ts, together in groupby(dict.fromkeys(aliases), _time_of):
             previous_ts = history[-1].ts if history else None
             for alias in together:
-                if (same := latest.get(alias.same_as)) and ts - same.ts < SAME_EVENT_S:
+                given_at = given_at if (frees := _frees(alias)) else ts
+                if (same := latest.get(alias.same_as)) and ts - same.ts <= (SAME_EVENT_S if frees else AGREE_S):
+                    if not frees:
+                        self._first_given[alias] = self._first_given.get(same, same.ts)
+                    elif same.ts == previous_ts:
+                        self._freed_again[Holder(alias.user, ts)] = given if ts - given_at <= SAME_EVENT_S else None
                     if same.ts == previous_ts:
                         continue
-                    if not _frees(alias):
-                        self._first_given[alias] = self._first_given.get(same, same.ts)
                 history.append(alias)
-                latest[alias.same_as] = alias
+                latest[alias.same_as], given = alias, given if frees else alias
         return history
 
     def _walk(self, alias: Alias) -> _Walk:
@@ -198,7 +207,7 @@ class Aliases:
 
     def of_names(self, numbers: Mapping[str, int]) -> list[Alias]:
         """The aliases of these names, by the name's number and then in the order that they take effect."""
-        names = sorted(self._by_name.keys() & numbers.keys(), key=numbers.__getitem__)
+        names = sorted(filter(numbers.__contains__, self._by_name), key=numbers.__getitem__)
         return [alias for name in names for alias in self._by_name[name]]
 
     def applying(
@@ -220,6 +229,8 @@ class Aliases:
 
     def in_force(self, name: str, ts: float) -> Alias | None:
         """The alias that gives the name to another at this time. A freeing just then is taken not to have happened."""
+        if self._freed_again and (holder := Holder(name, ts)) in self._freed_again:
+            return self._freed_again[holder]
         history, freed_at = self._by_name.get(name, []), self._freed_at.get(name, [math.inf])
         is_freed_then = freed_at[bisect_left(freed_at, ts)] == ts
         begun = (bisect_left if is_freed_then else bisect_right)(history, ts, key=_time_of)
@@ -236,11 +247,11 @@ class Aliases:
         A name that has been freed stands alone only for its last holder, or for an earlier one who has taken it back.
         """
         name = holder.name
-        if (freed_at := self._freed_at.get(name)) is None:
+        if name not in self._freed_at:
             return name
-        until, present = freed_at[bisect_left(freed_at, holder.ts)], math.inf
+        until, present = self.tenure(holder)[1], math.inf
         if (last := self.in_force(name, end)) and people[last].name == name:
-            present = freed_at[bisect_left(freed_at, people[last].ts)]
+            present = self.tenure(people[last])[1]
         if until == present:
             return name
         return former_holder(name, last.ts if last and until == math.inf else until)
@@ -258,9 +269,11 @@ class Aliases:
 
     def tenure(self, holder: Holder) -> tuple[float, float]:
         """The freeings between which the name was the holder's own."""
-        freed_at = [-math.inf, *self._freed_at.get(holder.name, [math.inf])]
+        if holder in self._freed_again:
+            return holder.ts, holder.ts
+        freed_at = self._freed_at.get(holder.name, [math.inf])
         place = bisect_left(freed_at, holder.ts)
-        return freed_at[place - 1], freed_at[place]
+        return freed_at[place - 1] if place else -math.inf, freed_at[place]
 
     def people(self, wanted: Iterable[Alias], team: Team) -> dict[Alias, Holder]:
         """The person at the end of each wanted alias's chain. A collective operation."""

@@ -1,93 +1,103 @@
-"""Which relays' clocks are wrong, by a vote among the relays that stamped the same messages."""
+"""What has been found of relays' wrong clocks.
+
+A range's vote (vote.py) adds to the findings, the lead stores them with its result, and every later range, query and
+listing is given the same ones. So neighbouring ranges never disagree on whose message a disputed one is.
+"""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import chain, groupby
-from operator import attrgetter
+from collections.abc import Iterable, Mapping, Sequence
 
-import numpy as np
-from numpy.typing import NDArray
-
-from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import runs
-from shoal.records.record import Alias, Stamp
+import msgspec
+from msgspec.structs import replace
 
 AGREE_S = 2.0  # times this close differ by rounding and by the way to the relay, not by a wrong clock
-MOST_ERRORS = 64  # they go to every seat, and into the result
+MOST_BYTES = 128 << 10  # of findings, which go into the head and each result, and to every seat
+FINDING_BYTES = 96  # beyond its relay's name
+FOREVER = 1 << 40
 
-ClockErrors = Mapping[str, Sequence[int]]
-"""For each outvoted relay, the seconds by which it was ahead of the others. A slow clock's are negative."""
 Spans = tuple[tuple[int, int], ...]
 """Stretches of time, each from its start to just before its end."""
 
 
-def outvoted(stamps: Iterable[Stamp], spans: Spans) -> dict[str, list[int]]:
-    """Of the stamps in these spans, which must not overlap. All those of one message must be passed together."""
-    within = (each for each in _disputed(list(stamps)) for since, until in spans if since <= each.ts < until)
-    return _largest({(relay, error) for relay, error, _ in mistimed(within)})
+class WrongClock(msgspec.Struct, frozen=True, order=True):
+    """A relay whose times from `since` to `until` may be `least` to `most` seconds ahead. A slow clock's are negative.
+
+    It `alters` texts if it was also seen to cut or restyle them.
+    """
+
+    relay: str
+    least: int
+    most: int
+    since: int = 0
+    until: int = FOREVER
+    alters: bool = False
+
+    def explains(self, ts: float, true_ts: float) -> bool:
+        """Whether this clock may have given `ts` to what the others stamped `true_ts`."""
+        error = ts - true_ts
+        is_as_found = self.least - AGREE_S <= error <= self.most + AGREE_S
+        return is_as_found and abs(error) > AGREE_S and self.since <= ts < self.until
+
+    def is_near(self, other: "WrongClock") -> bool:
+        """Whether both are one error of one relay."""
+        gap = max(self.least - other.most, other.least - self.most)
+        return self.relay == other.relay and (self.most < 0) == (other.most < 0) and gap <= 2 * AGREE_S
+
+    def touches(self, start: int, end: int) -> bool:
+        """Whether the range may hold this clock's copies, or the others' copies of the same messages."""
+        earliest, latest = self.since - self.most - AGREE_S, self.until - self.least + AGREE_S
+        return (self.since < end and start < self.until) or (earliest < end and start < latest)
 
 
-def _disputed(stamps: list[Stamp]) -> Iterator[Stamp]:
-    """The stamps of the messages whose times disagree. There are usually none, so this spares a loop in Python."""
-    message = np.fromiter(map(attrgetter("message"), stamps), np.uint64, len(stamps))
-    ts = np.fromiter(map(attrgetter("ts"), stamps), np.float64, len(stamps))
-    order, message = in_order(message)
-    starts, lengths = runs(message)
-    spread = np.maximum.reduceat(ts[order], starts) - np.minimum.reduceat(ts[order], starts)
-    return map(stamps.__getitem__, order[np.repeat(spread > AGREE_S, lengths)].tolist())
+Clocks = tuple[WrongClock, ...]
 
 
-def mistimed(stamps: Iterable[Stamp]) -> Iterator[tuple[str, int, float]]:
-    """The relay, error and time of each stamp that most of its message's relays disagree with."""
-    by_message = defaultdict[int, list[tuple[float, str]]](list)
-    for each in stamps:
-        by_message[each.message].append((each.ts, each.relay))
-    for votes in by_message.values():
-        votes.sort()
-        if votes[-1][0] - votes[0][0] <= AGREE_S:
+def adopted(known: Clocks, found: Iterable[WrongClock]) -> tuple[Clocks, bool]:
+    """The findings with these added, and whether any did not fit. They only grow, so reissues come to an end.
+
+    An error that is known gets more time. A wider one is a finding of its own, so that it changes nothing earlier.
+    Fast clocks and lags move no message, and may fill only half of the room.
+    """
+    clocks, is_capped = list(known), False
+    for new in sorted(found, key=lambda each: (each.most > 0, each)):
+        near = [each for each in clocks if each.is_near(new)]
+        wide = [
+            each for each in near if each.least <= new.least and new.most <= each.most and each.alters >= new.alters
+        ]
+        if wide:
+            old = min(wide, key=lambda each: max(each.since - new.since, 0) + max(new.until - each.until, 0))
+            clocks[clocks.index(old)] = replace(old, since=min(old.since, new.since), until=max(old.until, new.until))
             continue
-        own = dict[str, float]()
-        if any(ts - own.setdefault(relay, ts) > AGREE_S for ts, relay in votes):
-            continue  # one relay saw it twice, so it is no single message
-        median = list(own.values())[len(own) // 2]
-        wrong = [(relay, round(ts - median), ts) for relay, ts in own.items() if abs(ts - median) > AGREE_S]
-        if 2 * len(wrong) < len(own):
-            yield from wrong
+        all_ = [new, *(each for each in near if each.since < new.until and new.since < each.until)]
+        least, most = min(each.least for each in all_), max(each.most for each in all_)
+        size = sum(FINDING_BYTES + len(each.relay.encode()) for each in (*clocks, new))
+        if size > (MOST_BYTES if most < 0 else MOST_BYTES // 2):
+            is_capped = True
+        else:
+            clocks.append(replace(new, least=least, most=most, alters=any(each.alters for each in all_)))
+    return tuple(sorted(clocks)), is_capped
 
 
-def joined(parts: Iterable[ClockErrors]) -> dict[str, list[int]]:
-    """The same however the stamps were split."""
-    return _largest({(relay, error) for part in parts for relay, errors in part.items() for error in errors})
+def gained(before: Clocks, after: Clocks) -> list[WrongClock]:
+    """What `adopted` has added, each with only its new times."""
+    gains = list[WrongClock]()
+    for new in set(after).difference(before):
+        timeless = replace(new, since=0, until=0)
+        same = (each for each in set(before).difference(after) if replace(each, since=0, until=0) == timeless)
+        old = min((each for each in same if new.since <= each.since and each.until <= new.until), default=None)
+        gains += [replace(new, until=old.since), replace(new, since=old.until)] if old else [new]
+    return [each for each in gains if each.since < each.until]
 
 
-def _largest(errors: set[tuple[str, int]]) -> dict[str, list[int]]:
-    kept = sorted(sorted(errors, key=lambda each: (-abs(each[1]), each))[:MOST_ERRORS])
-    return {relay: [error for _, error in own] for relay, own in groupby(kept, lambda each: each[0])}
+def errors_in(clocks: Clocks, start: int, end: int) -> dict[str, list[int]]:
+    """For each relay that may be wrong in the range, the least and the most of each of its errors."""
+    errors = defaultdict[str, set[int]](set)
+    for each in clocks:
+        if each.touches(start, end):
+            errors[each.relay] |= {each.least, each.most}
+    return {relay: sorted(own) for relay, own in errors.items()}
 
 
-def all_errors(errors: ClockErrors) -> NDArray[np.float64]:
-    return np.unique(np.fromiter(chain.from_iterable(errors.values()), np.float64))
-
-
-def matches(gaps: NDArray[np.float64], errors: NDArray[np.float64]) -> NDArray[np.bool_]:
-    """Which of the `gaps` agree with one of the sorted `errors`."""
-    return np.asarray(np.searchsorted(errors, gaps - AGREE_S) < np.searchsorted(errors, gaps + AGREE_S, side="right"))
-
-
-def without_mistimed(aliases: list[Alias], clocks: ClockErrors) -> list[Alias]:
-    """Less those that repeat another by a wrong clock. A slow clock's rename stays, since its messages need it."""
-    if not len(errors := all_errors(clocks)):
-        return aliases
-    times = defaultdict[tuple[str, str], set[float]](set)
-    for alias in aliases:
-        times[alias.user, alias.same_as].add(alias.ts)
-    kept = []
-    for (user, same_as), some in times.items():
-        ts = np.array(sorted(some))
-        if len(ts) > 1:
-            is_wrong = np.zeros(len(ts), np.bool_)
-            for error in errors if user == same_as else errors[errors > 0]:
-                is_wrong |= matches(ts - error, ts) & (abs(error) > AGREE_S)
-            ts = ts if is_wrong.all() else ts[~is_wrong]
-        kept += [Alias(user, each, same_as) for each in ts.tolist()]
-    return kept
+def from_errors(errors: Mapping[str, Sequence[int]]) -> Clocks:
+    """The findings behind a result of release 0.3.0 or earlier, which listed only errors."""
+    return tuple(WrongClock(relay, error, error, alters=True) for relay, own in errors.items() for error in own)

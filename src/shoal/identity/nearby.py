@@ -7,8 +7,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.identity.clocks import ClockErrors, Spans
+from shoal.identity.clocks import Clocks, Spans
 from shoal.records.question import Question
+from shoal.records.record import Stamp
 from shoal.records.stubs import Stubs
 from shoal.records.table import Stack
 
@@ -22,8 +23,12 @@ class Nearby(NamedTuple):
     since: int
     until: int
     stubs: Sequence[Stubs] = ()
-    clocks: ClockErrors = {}  # noqa: RUF012 (it is never changed, and a read-only view would not pickle)
+    clocks: Clocks = ()
     elsewhere: Spans = ()
+    stamps: Sequence[Stamp] = ()  # beyond those of the stubs
+
+    def all_stamps(self) -> list[Stamp]:
+        return list(chain(self.stamps, *(each.stamps for each in self.stubs)))
 
     @property
     def spans(self) -> Spans:

@@ -5,17 +5,20 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases, Holder, Spoken, contested
-from shoal.identity.clocks import without_mistimed
-from shoal.identity.copies import copies_among, message_keys, roughly_among
+from shoal.identity.copies import Copies, copies_among, message_keys, repeated, roughly_among, true_times
+from shoal.identity.mistimed import without_mistimed
 from shoal.identity.nearby import Nearby, Outside
+from shoal.identity.same_message import CopyRules
 from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
-from shoal.records.record import Alias, decode_stub, mixed, stable_hashes
+from shoal.records.record import Alias, Stamp, decode_stub, mixed, stable_hash, stable_hashes
+from shoal.records.stamps import Witnesses
 from shoal.records.stubs import Stubs
 from shoal.records.table import Stack, Table
 
@@ -27,7 +30,8 @@ _HALF = np.uint64(32)
 class Counted:
     """One seat's. The counts add up to the team's, and so, modulo 2**64, do the `fingerprint`s of the messages.
 
-    `counted_earlier` messages have a copy in the range, but are left out for one before it.
+    `counted_earlier` messages have a copy in the range, but are left out for one before it. Those `taken_over` count
+    here despite a copy before the range, which an earlier range may have counted for want of this one's.
     """
 
     table: Table
@@ -36,16 +40,22 @@ class Counted:
     users: int
     counted_earlier: int
     fingerprint: int
+    taken_over: int
     held_since: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass
 class _Seat:
-    """One seat's rows. `inside` marks those of the stack that are in the range, and still this seat's."""
+    """One seat's rows. `inside` marks those of the stack that are in the range, and still this seat's.
+
+    `said_at` has the times at which names are resolved, for the stack and for `outside`, where any name has an alias.
+    """
 
     stack: Stack
     inside: NDArray[np.bool_]
     outside: Outside
+    stamps: list[Stamp]
+    said_at: tuple[NDArray[np.float64], NDArray[np.float64]] = (np.empty(0), np.empty(0))
     other_names: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
 
     def add(self, records: list[bytes], people: NDArray[np.int32], *, inside: bool) -> None:
@@ -61,8 +71,8 @@ class _Aliased(NamedTuple):
     which: NDArray[np.intp]
 
 
-_Arrival = tuple[str, float, str, list[bytes], list[bytes]]
-"""A `Holder`'s two fields, a name that they spoke under, and its records inside the range and outside."""
+_Arrival = tuple[str, float, str, list[bytes], list[bytes], list[Stamp]]
+"""A `Holder`'s two fields, a name that they spoke under, its records inside the range and outside, and their stamps."""
 
 
 def counted(
@@ -77,22 +87,47 @@ def counted(
     with team.phase("people", "aliases"):
         stack, nearby = Stack(tables), nearby or Nearby(question.start, question.end)
         inside = stack.each(lambda part: (part.ts >= question.start) & (part.ts < question.end))
-        seat = _Seat(stack, inside, Outside([*map(Stubs.of_table, tables), *nearby.stubs], stack, nearby, question))
+        outside = Outside([*map(Stubs.of_table, tables), *nearby.stubs], stack, nearby, question)
+        seat = _Seat(stack, inside, outside, nearby.all_stamps())
         earliest = Lifetime.of(alias_life).oldest_at(nearby.since)
-        known = without_mistimed([alias for alias in aliases if earliest <= alias.ts < question.end], nearby.clocks)
+        known = without_mistimed([each for each in aliases if earliest <= each.ts < nearby.until], nearby.clocks, team)
+        known = [alias for alias in known if alias.ts < question.end]  # later ones only show that these are mistimed
+        _find_times_said(seat, {alias.user for alias in known}, nearby)
         resolver = Aliases(known, alias_life, _spoken(seat, contested(known), nearby.since, question.end))
-        # A wrong time may give a copy to another of its name's holders, so those are dropped first.
-        counted_earlier = _drop_copies(seat, nearby) if any(nearby.clocks.values()) else 0
         holders = _put_under_people(seat, resolver, question.end, team)
-        counted_earlier += _drop_copies(seat, nearby)
+        copies = _drop_copies(seat, question.start, nearby)
         if question.rooms is not None:
             rooms = stable_hashes(question.rooms)
             seat.inside &= stack.each(lambda part: np.isin(part.room, rooms))
         table = stack.take(seat.inside).within_rate()
-        totals = len(table), len(table.names), counted_earlier, _hash(table)
+        totals = len(table), len(table.names), copies.counted_earlier, _hash(table), copies.taken_over
     held_since = resolver.held_since(table.names, holders, question.end)
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
     return Counted(table, {person: names for person, names in others.items() if names}, *totals, held_since)
+
+
+def _find_times_said(seat: _Seat, aliased: set[str], nearby: Nearby) -> None:
+    """Copies may lie on both sides of a rename, so all go to whoever held the name at the earliest right one."""
+    stack, outside = seat.stack, seat.outside
+    has_alias = np.zeros(len(stack.numbers), np.bool_)
+    has_alias[[stack.numbers[name] for name in aliased if name in stack.numbers]] = True
+    if not has_alias.any():
+        return
+    now, around = np.flatnonzero(has_alias[stack.user] & seat.inside), np.flatnonzero(has_alias[outside.user])
+    user = np.append(stack.user[now], outside.user[around])
+    rivals = repeated(message_keys(user, np.append(stack.at("id", now), outside.id[around])))
+    now, around = now[rivals[rivals < len(now)]], around[rivals[rivals >= len(now)] - len(now)]
+    seat.said_at = stack.each(lambda part: part.ts), outside.ts.copy()
+    records, rules = [*stack.records(now), *outside.records(around)], _rules(seat, nearby)
+    for place, ts in true_times(user[rivals].tolist(), records, rules).items():
+        if place < len(now):
+            seat.said_at[0][now[place]] = ts
+        else:
+            seat.said_at[1][around[place - len(now)]] = ts
+
+
+def _rules(seat: _Seat, nearby: Nearby) -> CopyRules:
+    return CopyRules(nearby.clocks, Witnesses(lambda: seat.stamps))
 
 
 def _spoken(seat: _Seat, names: set[str], since: float, end: float) -> Spoken:
@@ -102,12 +137,14 @@ def _spoken(seat: _Seat, names: set[str], since: float, end: float) -> Spoken:
         return Spoken(since)
     now = np.flatnonzero(np.isin(stack.user, list(numbers)) & seat.inside)
     before = np.flatnonzero(np.isin(outside.user, list(numbers)) & (outside.ts >= since) & (outside.ts < end))
-    user, ts = np.append(stack.user[now], outside.user[before]), np.append(stack.at("ts", now), outside.ts[before])
+    user, ts = (
+        np.append(stack.user[now], outside.user[before]),
+        np.append(seat.said_at[0][now], seat.said_at[1][before]),
+    )
     return Spoken.of(since, zip(map(numbers.__getitem__, user.tolist()), ts.tolist(), strict=True))
 
 
-def _drop_copies(seat: _Seat, nearby: Nearby) -> int:
-    """Returns how many messages counted before the range."""
+def _drop_copies(seat: _Seat, start: int, nearby: Nearby) -> Copies:
     stack, outside = seat.stack, seat.outside
     keys = message_keys(stack.user, stack.each(lambda part: part.id))[seat.inside]
     theirs = message_keys(outside.user, outside.id)
@@ -118,12 +155,12 @@ def _drop_copies(seat: _Seat, nearby: Nearby) -> int:
     first_rival = len(seat.inside)
     seat.add(outside.records(rivals), outside.user[rivals], inside=False)
 
-    copies = copies_among(stack, seat.inside, np.arange(len(seat.inside)) >= first_rival, nearby.clocks)
+    copies = copies_among(stack, seat.inside, np.arange(len(seat.inside)) >= first_rival, start, _rules(seat, nearby))
     seat.inside[copies.spare] = False
     names, prevailing = list(stack.numbers), np.sort(copies.prevailing)
     for person, record in zip(stack.user[prevailing].tolist(), stack.records(prevailing), strict=True):
         seat.other_names[names[person]].add(decode_stub(record).user)  # a recount of this person has to find that copy
-    return copies.counted_earlier
+    return copies
 
 
 def _put_under_people(seat: _Seat, aliases: Aliases, end: int, team: Team) -> dict[Alias, Holder]:
@@ -146,18 +183,32 @@ def _put_under_people(seat: _Seat, aliases: Aliases, end: int, team: Team) -> di
         for number, record in zip(which[~stays[which]].tolist(), source(rows[~stays[which]]), strict=True):
             records[number][side].append(record)
     leaving: dict[int, list[_Arrival]] = defaultdict(list)
+    stamps = _stamps_by_second(seat.stamps, {in_force[number].user for number in records})
     for number, sides in records.items():
-        leaving[int(seats[number])].append((*own[number], in_force[number].user, *sides))
+        name_hash = stable_hash(name := in_force[number].user)
+        seconds = {int(decode_stub(record).ts) for side in sides for record in side} if name_hash in stamps else ()
+        theirs = [stamp for second in seconds for stamp in stamps[name_hash].get(second, ())]
+        leaving[int(seats[number])].append((*own[number], name, *sides, theirs))
 
     arrived = team.exchange(leaving)
     _take_in(seat, arrived, [aliases.shown(Holder(name, ts), holders, end) for name, ts, *_ in arrived])
     return holders
 
 
+def _stamps_by_second(stamps: list[Stamp], names: set[str]) -> dict[int, dict[int, list[Stamp]]]:
+    """For each of these names' hashes that has any."""
+    wanted, found = set(stable_hashes(names).tolist()), dict[int, dict[int, list[Stamp]]]()
+    for each in stamps if wanted else ():
+        if each.name_hash in wanted:
+            found.setdefault(each.name_hash, {}).setdefault(int(each.ts), []).append(each)
+    return found
+
+
 def _take_in(seat: _Seat, arrived: list[_Arrival], people: list[str]) -> None:
     if not arrived:
         return
-    _, _, names, inside, outside = zip(*arrived, strict=True)
+    _, _, names, inside, outside, stamps = zip(*arrived, strict=True)
+    seat.stamps += msgspec.convert([stamp for some in stamps for stamp in some], list[Stamp])
     for person, name, some in zip(people, names, inside, strict=True):
         if some:
             seat.other_names[person].add(name)
@@ -178,7 +229,7 @@ def _aliased_rows(seat: _Seat, aliases: Aliases) -> tuple[_Aliased, _Aliased, li
     now, around = np.flatnonzero(has_alias[stack.user] & seat.inside), np.flatnonzero(has_alias[outside.user])
     user, ts = (
         np.concatenate([stack.user[now], outside.user[around]]),
-        np.concatenate([stack.at("ts", now), outside.ts[around]]),
+        np.concatenate([seat.said_at[0][now], seat.said_at[1][around]]),
     )
     places = aliases.applying(known, owners, user, ts)
     used, which = np.unique(places[places >= 0], return_inverse=True)

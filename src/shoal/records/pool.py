@@ -4,7 +4,6 @@ Records are first dealt to their lanes on disk. All copies of a sighting then me
 once for each message, and memory never holds the copies of more than a few lanes.
 """
 
-import itertools
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
@@ -23,7 +22,8 @@ from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import ALIAS_PREFIX, Alias, Heard, Stamp
-from shoal.records.stamps import Sampler
+from shoal.records.seconds import first_in_each_second
+from shoal.records.stamps import sampled, share_after
 from shoal.records.table import Table
 from shoal.records.workers import Workers
 from shoal.runtime.mapped import Mapped
@@ -34,7 +34,7 @@ OnProgress = Callable[[int], object]  # how many more bytes of JSON Lines have b
 CHUNK_BYTES = 1 << 20
 _LENGTH_BYTES = 8
 _WAITING_BYTES = 64 << 20  # of a lane's sightings, before their copies are dropped
-_SLOT_SIGHTINGS = 1000  # about what a chunk adds to each of its slots
+_STAMPED_BYTES = 32 << 20  # of JSON Lines, which is about 250,000 sightings; of the rest, a sample is stamped
 
 _decode_alias = msgspec.msgpack.Decoder(Alias).decode
 
@@ -104,20 +104,25 @@ class _Dealt:
 
 
 def _every_chunk_dealt(
-    workers: Workers, inputs: Inputs, deal: Callable[[tuple[int, Chunk]], _Dealt]
+    workers: Workers, inputs: Inputs, deal: Callable[[tuple[float, Chunk]], _Dealt]
 ) -> Iterator[_Dealt]:
     """Parsing is left to the workers, so a rare line that needs converting comes back from one."""
-    by_source, numbers = {each.source: each for _, each in inputs.converters}, itertools.count()
-    for dealt in workers.map(deal, enumerate(inputs.own_chunks(samples=True)), lambda each: len(each[1].body)):
+    by_source, bytes_read = {each.source: each for _, each in inputs.converters}, 0
+
+    def with_share(chunk: Chunk) -> tuple[float, Chunk]:
+        nonlocal bytes_read
+        return share_after(bytes_read := bytes_read + len(chunk.body), _STAMPED_BYTES), chunk
+
+    for dealt in workers.map(deal, map(with_share, inputs.own_chunks(samples=True)), lambda each: len(each[1].body)):
         yield dealt
         if dealt.unconverted:
             again = JsonLines(by_source[dealt.source]).converted(dealt.unconverted)
-            yield from (deal((next(numbers), chunk)) for chunk in again)
-    yield from (deal((next(numbers), chunk)) for chunk in inputs.finish())
+            yield from (deal(with_share(chunk)) for chunk in again)
+    yield from (deal(with_share(chunk)) for chunk in inputs.finish())
 
 
-def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
-    number, chunk = numbered
+def _deal(lanes: int, window_s: int, with_share: tuple[float, Chunk]) -> _Dealt:
+    share, chunk = with_share
     parsed = parse(chunk.body, refuses_padding=chunk.is_sampled)
     hands = [list[bytes]() for _ in range(lanes)]
     dealt, sighted = parsed.deal((parsed.name_hash % np.uint64(lanes)).view(np.int64), parsed.spans(window_s))
@@ -130,7 +135,7 @@ def _deal(lanes: int, window_s: int, numbered: tuple[int, Chunk]) -> _Dealt:
         size_bytes=len(chunk.body),
         hands=[distinct(b"".join(hand)) for hand in hands],
         heard=list({Heard(relay, float(slot * window_s)) for _, slot, relay in sighted}),
-        stamps=[stamp for _, stamp in Sampler(window_s, number * _SLOT_SIGHTINGS).stamps(parsed)],
+        stamps=[stamp for _, stamp in sampled(parsed, share)],
         rejected=sorted(rejected + chunk.rejected, key=lambda each: each.line),
         unconverted=chunk.only(odd) if odd else None,
     )
@@ -142,9 +147,9 @@ def _tabulate(period_s: int, pile: Path) -> Lane:
         while length := int.from_bytes(file.read(_LENGTH_BYTES)):
             hands.append(file.read(length))
             if (waiting_bytes := waiting_bytes + length) > max(_WAITING_BYTES, len(records)):
-                records, hands, waiting_bytes = blobs.ordered(b"".join([records, *hands])), [], 0
+                records, hands, waiting_bytes = first_in_each_second(blobs.ordered(b"".join([records, *hands]))), [], 0
     pile.unlink()
-    records = blobs.ordered(b"".join([records, *hands]))
+    records = first_in_each_second(blobs.ordered(b"".join([records, *hands])))
     del hands
     table = Table.of_blob(records)
     aliases = list(map(_decode_alias, blobs.split(blobs.starting_with(records, ALIAS_PREFIX))))

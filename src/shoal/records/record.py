@@ -46,7 +46,7 @@ class Heard(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=2):
 
 
 class Stamp(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False, tag=3):
-    """`relay` gave the time `ts` to the message with this hash. Only a sample of sightings leave one.
+    """`relay` gave the time `ts` to the message with this hash. In heavy traffic only a sample of sightings leave one.
 
     It goes wherever the messages of `name_hash` do, so that all the stamps of one message meet.
     """

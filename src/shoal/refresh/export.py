@@ -3,23 +3,22 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Sequence
-from functools import partial
 
 import msgspec
 from msgspec.structs import asdict, replace
 
 from shoal.collectives.team import Team
-from shoal.identity import clocks
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, Message, decode_message, encode
+from shoal.records.record import Alias, Message, Stamp, decode_message, encode, stable_hashes
+from shoal.records.seconds import first_in_each_second
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.work.reading import Reader, Reading, Scope, look_ahead
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
-from shoal.windows.seal.contents import Contents, unpack
+from shoal.windows.seal.contents import Contents, records_in
 from shoal.windows.seal.shares import shares_of
 from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Settings
@@ -58,8 +57,8 @@ async def lines(
     aliases = [alias for lane in lanes for alias in lane.aliases]
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
     question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
-    around = Nearby(scope.since, until, elsewhere=scope.elsewhere)
-    waiting: list[Message] = []
+    around = Nearby(scope.since, until, (), scope.clocks, scope.elsewhere)
+    waiting, their_stamps, aliased_hashes = list[Message](), list[Stamp](), set(stable_hashes(aliased).tolist())
 
     sources = [source for lane in lanes for source in lane.nearby + lane.parts]
     cut = settings.lanes_in(min((source.slot for source in sources), default=settings.slot(scope.start)))
@@ -72,20 +71,13 @@ async def lines(
             late_of[number].append(share)
 
     def windows_of(lane: int, blobs: list[bytes]) -> list[Contents]:
-        windows = (shares_of(unpack(blob), cut.of) for blob in blobs)
+        windows = (shares_of(Contents.of(first_in_each_second(records_in(blob))), cut.of) for blob in blobs)
         return [*(each[lane] for each in windows if lane in each), *late_of[lane]]
 
-    def outvoted(lane: int, blobs: list[bytes]) -> clocks.ClockErrors:
-        stamps = (stamp for each in windows_of(lane, blobs) for stamp in each.stamps)
-        return clocks.outvoted(stamps, around.spans)
-
-    in_turn = partial(_lane_by_lane, objects, {lane: by_lane[lane] for lane in cut.all})
-    wrong_clocks = clocks.joined([await asyncio.to_thread(outvoted, *each) async for each in in_turn()])
-
-    def count(messages: list[Message], known: list[Alias]) -> list[Message]:
+    def count(messages: list[Message], known: list[Alias], stamps: list[Stamp]) -> list[Message]:
         inside = Table.of([encode(each) for each in messages if scope.start <= each.ts < scope.end])
         outside = Stubs.of([encode(each) for each in messages if not scope.start <= each.ts < scope.end])
-        nearby = around._replace(stubs=[outside], clocks=wrong_clocks)
+        nearby = around._replace(stubs=[outside], stamps=stamps)
         table = counted([inside], known, question, settings.alias_life, Team.solo(), nearby).table
         people = table.user.tolist()
         return [replace(table.message(row), user=table.names[person]) for row, person in enumerate(people)]
@@ -94,14 +86,17 @@ async def lines(
         return msgspec.json.Encoder().encode_lines(_listed(each) for each in messages if start <= each.ts < end)
 
     def of_lane(lane: int, blobs: list[bytes]) -> bytes:
-        messages = [decode_message(record) for each in windows_of(lane, blobs) for record in each.messages]
+        windows = windows_of(lane, blobs)
+        messages = [decode_message(record) for each in windows for record in each.messages]
+        stamps = [stamp for each in windows for stamp in each.stamps]
+        their_stamps.extend(each for each in stamps if each.name_hash in aliased_hashes)
         waiting.extend(each for each in messages if each.user in aliased)
         alone, rivals = _by_rivalry([each for each in messages if each.user not in aliased])
-        return written(alone + count(rivals, []))
+        return written(alone + count(rivals, [], stamps))
 
-    async for each in in_turn():
+    async for each in _lane_by_lane(objects, {lane: by_lane[lane] for lane in cut.all}):
         yield await asyncio.to_thread(of_lane, *each)
-    yield await asyncio.to_thread(lambda: written(count(waiting, aliases)))
+    yield await asyncio.to_thread(lambda: written(count(waiting, aliases, their_stamps)))
 
 
 async def _lane_by_lane(objects: Objects, by_lane: dict[int, list[Source]]) -> AsyncIterator[tuple[int, list[bytes]]]:

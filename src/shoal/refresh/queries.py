@@ -41,7 +41,7 @@ class Queries:
         """With the `last` answer to the question, the range is read again, but analysed only if it has changed."""
         scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
         question, unless = Question(start, end, rooms), last.signature if last else None
-        job = Job(question, scope.read_through, "query", unless, open=scope.open, elsewhere=scope.elsewhere)
+        job = Job(question, scope.read_through, "query", unless, None, scope.open, scope.elsewhere, scope.clocks)
         if (result := await self._run_job(job)) is None:
             assert last
             await self.confirm(scope, 0)
@@ -75,8 +75,11 @@ class Queries:
         if slots.start < kept_from:
             raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
         open_slots = OpenSlots(page.open_to_late_records(), page.roster)
-        elsewhere = look_elsewhere(start, end, closed_through, self._archive.head.far_clocks, page)
-        return Scope(start, end, closed_through, look_back_retained(start, end, page), open_slots, elsewhere)
+        head = await self._archive.fresh_head()
+        elsewhere = look_elsewhere(start, end, closed_through, head.far_clocks, page)
+        return Scope(
+            start, end, closed_through, look_back_retained(start, end, page), open_slots, elsewhere, head.clocks
+        )
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""

@@ -7,6 +7,7 @@ from msgspec import UNSET, UnsetType
 
 from shoal.detector.findings import Group, Rejected
 from shoal.detector.index.loud import Capped
+from shoal.identity.clocks import Clocks, from_errors
 from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings, Window
 
@@ -46,6 +47,9 @@ class Coverage(msgspec.Struct):
     others outvoted, and the seconds by which it was ahead of them. `copies_elsewhere` are the further stretches of time
     in which copies were looked for, because some relay's clock is wrong by a horizon or more.
 
+    `clock_findings` are what was known of wrong clocks, which a recount goes by. `clocks_capped` says that more were
+    found than can be kept. `taken_over` messages count here, though a slow or cut copy lies before the range.
+
     `outages` are the stretches of the range in which the cluster was down. `open_windows` lie after `read_through`, and
     are those from which a query took late records, or could not.
     """
@@ -60,6 +64,13 @@ class Coverage(msgspec.Struct):
     outages: list[Outage] = []
     open_windows: list[CoveredWindow] = []
     copies_elsewhere: tuple[tuple[int, int], ...] = ()
+    clock_findings: Clocks = ()
+    clocks_capped: bool = False
+    taken_over: int = 0
+
+    @property
+    def clocks(self) -> Clocks:
+        return self.clock_findings or from_errors(self.wrong_clocks)
 
     @property
     def sealed(self) -> int:

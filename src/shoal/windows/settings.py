@@ -56,6 +56,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     `oldest_s` tells clients how old a record may be at most. It is always `retain_s`, whatever was stored or given.
     `lanes` is for the slots that `earlier_lanes`, which ascends, does not speak of. In the same way, `every_s`,
     `horizon_s` and `retain_s` are for the ranges that end after all `earlier_timings`, and may not apply yet.
+
+    A `single_use` cluster gives one result for a user's own files. Nobody can be crowded out, so it has no quotas.
     """
 
     lanes: int
@@ -69,6 +71,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     clock: float | None = None
     earlier_lanes: tuple[FewerLanes, ...] = ()
     earlier_timings: tuple[EarlierTiming, ...] = ()
+    single_use: bool = False
 
     def __post_init__(self) -> None:
         if min(self.lanes, self.window_s, self.every_s, self.horizon_s) < 1 or self.grace_s < 0:

@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from shoal.identity.clocks import Clocks
 from shoal.windows.seal.seals import Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
@@ -62,6 +63,9 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     are looked at again.
 
     `skipped` has the first and last of each run of numbers that a restore has passed over, from format level 4 on.
+
+    `clocks` are the findings on wrong clocks that every range and query goes by. Releases up to 0.3.0 keep none, so
+    unless the head `has_voted`, the retained ranges are made again to find them.
     """
 
     format: Literal[1] = 1
@@ -84,6 +88,8 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     rechecked: int = 0
     far_clocks: tuple[FarClock, ...] = ()
     skipped: tuple[tuple[int, int], ...] = ()
+    clocks: Clocks = ()
+    has_voted: bool = False
 
     def number_after(self, version: int) -> int:
         return next((last for first, last in self.skipped if first <= version + 1 <= last), version) + 1

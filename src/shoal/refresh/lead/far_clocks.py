@@ -10,13 +10,16 @@ import contextlib
 import sys
 from collections.abc import Hashable, Iterable, Sequence
 from functools import partial
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from shoal.arrays import Array
-from shoal.identity.clocks import AGREE_S, mistimed
+from shoal.identity.clocks import AGREE_S
+from shoal.identity.vote import mistimed
 from shoal.records.record import Stamp
 from shoal.refresh.archive.entries import FarClock
 from shoal.runtime.network import Call, Handlers, Messenger
@@ -72,7 +75,8 @@ def combined(clocks: Iterable[FarClock]) -> tuple[FarClock, ...]:
 def _voted(new: Sequence[_Sample], retained: Sequence[_Sample], least_error_s: int) -> list[FarClock]:
     message, relay, ts = map(np.concatenate, zip(*retained, strict=True))
     rows = np.isin(message, np.concatenate([each.message for each in new]))
-    wrong = mistimed(map(Stamp, message[rows].tolist(), relay[rows].tolist(), ts[rows].tolist()))
+    stamps = sorted(map(Stamp, message[rows].tolist(), relay[rows].tolist(), ts[rows].tolist()))
+    wrong = (each for _, some in groupby(stamps, attrgetter("message")) for each in mistimed(some))
     far = (FarClock(relay, error, int(at), int(at)) for relay, error, at in wrong if abs(error) >= least_error_s)
     return list(combined(far))
 

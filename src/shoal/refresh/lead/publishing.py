@@ -4,6 +4,7 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
+from shoal.identity.clocks import gained
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.erasing import known_without
@@ -61,11 +62,31 @@ class Publisher:
             latest=version if end >= head.done else head.latest,
             done=max(head.done, end),
         )
-        if not result.failure and any(min(errors) < 0 for errors in result.coverage.wrong_clocks.values()):
-            # Earlier ranges may have counted a slow clock's copies of this one's messages.
-            after = after.with_overflow([settings.end_by(result.start), settings.end_by(end - 1)])
+        if not result.failure:
+            after = after.with_stale(await self._unsettled_by(result, head))
+            after = replace(after, clocks=result.coverage.clock_findings)
+        after = replace(after, has_voted=head.has_voted or not head.version)
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
         return await self._archive.advance(head, after, also)
+
+    async def _unsettled_by(self, result: Result, head: Head) -> list[int]:
+        """The other published ranges that may now disagree with this one on a message, newest first."""
+        page, coverage = self._calendar.page, result.coverage
+        gains = gained(head.clocks, coverage.clock_findings)
+        # A range that came before this one's messages did may have counted their slow or cut copies.
+        looks_back = coverage.taken_over or any(min(errors) < 0 for errors in coverage.wrong_clocks.values())
+        if not (gains or looks_back):
+            return []
+
+        def is_unsettled(end: int) -> bool:
+            start = page.settings.start_of(end)
+            is_before = bool(looks_back) and result.since < end < result.end
+            # A mistimed alias goes on applying, but for a clock that is off by hours that would be a day of ranges.
+            has_aliases = any(each.since < end and max(-each.least, each.most) < end - start for each in gains)
+            return is_before or has_aliases or any(each.touches(start, end) for each in gains)
+
+        ends = await self._archive.newest_versions(page.floor * page.settings.window_s, head.done)
+        return [end for end in reversed(ends) if end != result.end and page.retains(end) and is_unsettled(end)]
 
     async def _passed_on(self, head: Head, result: Result, memory: Memory) -> Memory:
         """Gives the result its ids. A ruled group that the new memory drops has its last members put in the ledger."""

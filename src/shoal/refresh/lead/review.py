@@ -66,8 +66,11 @@ class Review:
             deferred=tuple(end for end in head.deferred if page.retains(end)),
             failed=tuple(failure for failure in head.failed if page.retains(failure.end)),
             far_clocks=combined([*still_wrong, *far_clocks]),
+            clocks=tuple(each for each in head.clocks if settings.slot(each.until) >= page.alias_floor),
         )
         touched = [*await self._touched_by(seals, head, page), *await self._mistimed_by(far_clocks, head, settings)]
+        if not head.has_voted:
+            touched += reversed(await self._archive.newest_versions(page.floor * settings.window_s, head.done))
         queue = await self._queue(head, page, touched)
         is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
         held_since = int(self._liveness.now()) if head.held_since is None else head.held_since
@@ -78,6 +81,7 @@ class Review:
             stale=tuple(queue[:MOST_QUEUED]),
             overflow=(min(rest), max(rest)) if (rest := queue[MOST_QUEUED:]) else None,
             deferred=(),
+            has_voted=True,
             held_since=held_since if is_holding else None,
         )
 

@@ -8,8 +8,10 @@ import xxhash
 
 from shoal.collectives.team import Team
 from shoal.detector.index import loud
+from shoal.identity.clocks import errors_in
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted
+from shoal.records.question import Question
 from shoal.records.record import stable_hashes
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
 from shoal.refresh.work.hearing import Relays
@@ -27,6 +29,7 @@ class Census(msgspec.Struct, array_like=True):
     alias_gaps: list[AliasGap]
     relays: Relays
     capped: loud.Capped
+    taken_over: int
 
     @classmethod
     def of(
@@ -40,14 +43,16 @@ class Census(msgspec.Struct, array_like=True):
         said_in, wanted = np.sort(people.table.room if rooms else people.table.room[:0]), stable_hashes(rooms)
         in_rooms = (np.searchsorted(said_in, wanted, "right") - np.searchsorted(said_in, wanted)).tolist()
         counts = people.messages, people.users, people.counted_earlier, people.fingerprint
-        return cls(*counts, in_rooms, list(windows), list(alias_gaps), relays, loud.capped_in(people.table))
+        return cls(
+            *counts, in_rooms, list(windows), list(alias_gaps), relays, loud.capped_in(people.table), people.taken_over
+        )
 
     def collected(self, team: Team) -> "Census | None":
         """The whole team's, on the root."""
         whole = team.collect(_encode(self), lambda parts: _encode(_merged(list(map(_decode, parts)))))
         return None if whole is None else _decode(whole)
 
-    def coverage(self, starts: Sequence[int], nearby: Nearby) -> Coverage:
+    def coverage(self, starts: Sequence[int], question: Question, nearby: Nearby, clocks_capped: bool) -> Coverage:
         return Coverage(
             sorted(self.windows, key=lambda window: (window.start, window.lane)),
             self.relays.covered(starts),
@@ -55,8 +60,11 @@ class Census(msgspec.Struct, array_like=True):
             nearby.since,
             self.counted_earlier,
             relays_capped=self.relays.capped,
-            wrong_clocks={relay: list(errors) for relay, errors in nearby.clocks.items()},
+            wrong_clocks=errors_in(nearby.clocks, question.start, question.end),
             copies_elsewhere=nearby.elsewhere,
+            clock_findings=nearby.clocks,
+            clocks_capped=clocks_capped,
+            taken_over=self.taken_over,
         )
 
     def signature(self, coverage: Coverage) -> str:
@@ -78,4 +86,5 @@ def _merged(parts: list[Census]) -> Census:
         [gap for part in parts for gap in part.alias_gaps],
         Relays.merged([part.relays for part in parts]),
         loud.merged([part.capped for part in parts]),
+        sum(part.taken_over for part in parts),
     )

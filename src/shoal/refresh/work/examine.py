@@ -10,12 +10,14 @@ import xxhash
 from shoal import __version__
 from shoal.collectives.team import Team
 from shoal.detector.long_range import detect_in_range
-from shoal.identity import clocks
+from shoal.identity import vote
+from shoal.identity.clocks import adopted
 from shoal.identity.names import nicks_of
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
 from shoal.records.question import Question
 from shoal.records.record import Alias, Heard, Stamp, fold
+from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.result import AliasGap, Cost, CoveredWindow, Result
 from shoal.refresh.work.census import Census
@@ -37,19 +39,34 @@ class Holdings:
 
 
 def examine(
-    holdings: Holdings, question: Question, settings: Settings, team: Team, unless: str | None = None
+    holdings: Holdings,
+    question: Question,
+    settings: Settings,
+    team: Team,
+    unless: str | None = None,
+    votes: bool = True,
 ) -> Result | None:
-    """The result on the root, and None elsewhere. It is None everywhere if its signature would equal `unless`."""
+    """The result on the root, and None elsewhere. It is None everywhere if its signature would equal `unless`.
+
+    It goes by the findings on clocks that it is given. If it `votes`, it adds its own, which the caller must store.
+    """
     starts = [slot * settings.window_s for slot in settings.slots(question.start, question.end)]
+    nearby = holdings.nearby._replace(stamps=holdings.stamps)
     with team.phase("coverage", "counts"):
-        hearing = hear(holdings.heard, _outvoted(holdings), starts, team)
-    nearby = holdings.nearby._replace(clocks=hearing.wrong_clocks)
+        stamps, parts = nearby.all_stamps() if votes else [], [*map(Stubs.of_table, holdings.tables), *nearby.stubs]
+        hearing = hear(holdings.heard, vote.ballots(parts, stamps, nearby.spans), starts, team)
+        found = vote.outvoted(hearing.ballots, stamps, nearby.spans, settings.at(question.end).horizon_s, team)
+        clocks, clocks_capped = adopted(nearby.clocks, found)
+    if clocks != nearby.clocks:
+        nearby, unless = nearby._replace(clocks=clocks), None  # only a new version can store them
     people = counted(holdings.tables, holdings.aliases, question, settings.alias_life, team, nearby)
     with team.phase("coverage", "counts"):
         own = Census.of(people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or ())
         if unless is not None:
             census = own.collected(team)
-            if team.broadcast(census and census.signature(census.coverage(starts, nearby)) == unless):
+            if team.broadcast(
+                census and census.signature(census.coverage(starts, question, nearby, clocks_capped)) == unless
+            ):
                 return None
     members = set[str]()
     findings = detect_in_range(people.table, question, team, members)
@@ -64,7 +81,7 @@ def examine(
         group.id = "g-" + xxhash.xxh3_64_hexdigest(msgspec.json.encode([group.members, group.keywords]))[:10]
     reported = {name for group in findings.groups for name in group.members}
     named = sorted(each for some, _ in endings for each in some if each[0] in reported)
-    coverage = census.coverage(starts, nearby)
+    coverage = census.coverage(starts, question, nearby, clocks_capped)
     return Result(
         version=None,
         release=__version__,
@@ -85,12 +102,6 @@ def examine(
         signature=census.signature(coverage),
         cost=_cost(team, [received for _, received in endings]),
     )
-
-
-def _outvoted(holdings: Holdings) -> dict[str, list[int]]:
-    nearby = holdings.nearby
-    stamps = chain(holdings.stamps, *(stubs.stamps for stubs in nearby.stubs))
-    return clocks.outvoted(stamps, nearby.spans)
 
 
 def _other_names(people: Counted, members: set[str]) -> list[tuple[str, list[str], list[str], float | None]]:

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from shoal.collectives.team import Team
-from shoal.identity import clocks
+from shoal.identity import vote
 from shoal.identity.relays import listable
 from shoal.records.record import Heard, stable_hashes
 from shoal.refresh.result import CoveredRelays
@@ -39,13 +39,13 @@ class Relays(msgspec.Struct, array_like=True):
 
 
 class RelayReport(NamedTuple):
-    """Each relay is in one seat's `relays`, with all its slots. The `wrong_clocks` are the team's."""
+    """Each relay is in one seat's `relays`, with all its slots. The `ballots` on clocks are the team's."""
 
     relays: Relays
-    wrong_clocks: dict[str, list[int]]
+    ballots: bytes
 
 
-def hear(heard: Iterable[Heard], wrong_clocks: dict[str, list[int]], starts: Sequence[int], team: Team) -> RelayReport:
+def hear(heard: Iterable[Heard], ballots: list[vote.Ballot], starts: Sequence[int], team: Team) -> RelayReport:
     """Each seat passes what its own lanes hold, and `starts` are the range's slots. A collective operation."""
     own = defaultdict[str, int](int)
     bits = {float(start): 1 << place for place, start in enumerate(starts)}
@@ -55,12 +55,12 @@ def hear(heard: Iterable[Heard], wrong_clocks: dict[str, list[int]], starts: Seq
     size, homes = -(-len(starts) // 8), defaultdict[int, list[Any]](list)
     for relay, seat in zip(own, team.seats_of(stable_hashes(own)).tolist(), strict=True):
         homes[seat] += relay, own[relay].to_bytes(size, "little")
-    arrived, wrong_clocks = team.exchange_and_agree(homes, wrong_clocks, clocks.joined)
+    arrived, everyones = team.exchange_and_agree(homes, vote.packed(ballots), vote.joined)
     whole = defaultdict[str, int](int)
     for relay, slots in zip(arrived[::2], arrived[1::2], strict=True):
         whole[relay] |= _bits(slots)
     relays = Relays({relay: slots.to_bytes(size, "little") for relay, slots in whole.items()})
-    return RelayReport(Relays.merged([relays]), wrong_clocks)
+    return RelayReport(Relays.merged([relays]), everyones)
 
 
 def _bits(slots: bytes) -> int:

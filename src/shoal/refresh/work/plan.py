@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.clocks import Spans
+from shoal.identity.clocks import Clocks, Spans
 from shoal.records.question import Question
 from shoal.refresh.work.reading import Scope, look_back_retained
 from shoal.runtime.grid import Grid
@@ -22,7 +22,7 @@ JobKind = Literal["refresh", "reissue", "query"]
 
 
 class Job(msgspec.Struct, frozen=True):
-    """`unless` is the signature of a result that need not be made again. The last three are as in `Scope`."""
+    """`unless` is the signature of a result that need not be made again. The last four are as in `Scope`."""
 
     question: Question
     read_through: int
@@ -31,6 +31,7 @@ class Job(msgspec.Struct, frozen=True):
     since: int | None = None
     open: OpenSlots = OpenSlots()
     elsewhere: Spans = ()
+    clocks: Clocks = ()
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""
@@ -40,7 +41,7 @@ class Job(msgspec.Struct, frozen=True):
     def scope(self) -> Scope:
         start = self.question.start
         since = start if self.since is None else self.since
-        return Scope(start, self.question.end, self.read_through, since, self.open, self.elsewhere)
+        return Scope(start, self.question.end, self.read_through, since, self.open, self.elsewhere, self.clocks)
 
 
 class Plan(msgspec.Struct, frozen=True):

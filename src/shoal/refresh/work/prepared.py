@@ -9,11 +9,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.records.record import Heard, Stamp
+from shoal.records.seconds import first_in_each_second
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.runtime.mapped import Mapped, MemoryFile
 from shoal.runtime.processes.pool import Pool
-from shoal.windows.seal.contents import Contents, unpack
+from shoal.windows.seal.contents import Contents, records_in
 from shoal.windows.seal.shares import shares_of
 
 MOST_UNMADE_BYTES = 32 << 10
@@ -82,7 +83,7 @@ def _write(path: Path, stored: bytes, shards: int, with_words: bool) -> list[Map
 
 
 def _contents(stored: bytes) -> Contents:
-    return unpack(stored)
+    return Contents.of(first_in_each_second(records_in(stored)))
 
 
 def _made(part: Contents, with_words: bool) -> Loaded | Stubs:

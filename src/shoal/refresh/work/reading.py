@@ -11,7 +11,7 @@ from typing import Generic, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.clocks import AGREE_S, Spans
+from shoal.identity.clocks import AGREE_S, Clocks, Spans
 from shoal.native import blobs
 from shoal.records.record import Alias
 from shoal.refresh.archive.entries import FarClock
@@ -38,13 +38,13 @@ RETRY_PAUSE_S = 0.25
 WARM_UP_S = 6.0
 MOST_AT_ONCE = 16
 LISTED_FOR_S = 3_600
-MOST_FAR_ERRORS = 4  # each has a range read as many messages again, though without their keywords
 
 
 class Scope(msgspec.Struct, frozen=True):
     """The range of `ts` to count, the end of the last slot to read, and how far back earlier copies are sought.
 
     A query also takes the late records of the `open` slots. Copies are also sought `elsewhere`: see `look_elsewhere`.
+    `clocks` are the stored findings on wrong ones.
     """
 
     start: int
@@ -53,6 +53,7 @@ class Scope(msgspec.Struct, frozen=True):
     since: int
     open: OpenSlots = OpenSlots()
     elsewhere: Spans = ()
+    clocks: Clocks = ()
 
     def stretches(self, settings: Settings) -> list[range]:
         """The slots that may hold the range's messages or their copies."""
@@ -86,7 +87,7 @@ def look_elsewhere(start: int, end: int, read_through: int, clocks: Sequence[Far
     errors = [each.error for each in clocks if each.touches(start, end, settings.at(end).horizon_s)]
     errors = [one for at, one in enumerate(errors) if all(abs(one - other) > AGREE_S for other in errors[:at])]
     slack_s, since = math.ceil(4 * AGREE_S), look_back(start, end, settings)
-    spans = (settings.slots(start - error - slack_s, end - error + slack_s) for error in errors[:MOST_FAR_ERRORS])
+    spans = (settings.slots(start - error - slack_s, end - error + slack_s) for error in errors)
     readable = range(max(page.floor, settings.first_alias_slot(since)), settings.slot(read_through))
     usual = settings.slots(since, look_ahead(end, read_through, settings))
     slots = sorted({slot for span in spans for slot in span if slot in readable and slot not in usual})
@@ -199,7 +200,8 @@ class Reader:
                 await calendar.until_closed(scope.read_through)
             async with room:
                 seal = await (sealer.drafted if is_draft else sealer.settled)(Window(lane, slot))
-                aliases = await self.aliases(seal) if slot < own.stop or seal.has_late_for(own) else []
+                is_needed = slot < stretches[0].stop or seal.has_late_for(stretches[0])
+                aliases = await self.aliases(seal) if is_needed else []
                 sources = dict.fromkeys(source for each in stretches for source in sources_in(seal, each, settings))
                 its_late = [source for source in sources if source.is_late]
                 for source in its_late:

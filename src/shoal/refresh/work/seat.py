@@ -32,11 +32,14 @@ def sit(
         aliases=own.aliases,
         heard=[heard for part in own.parts for heard in part.heard],
         stamps=[stamp for part in own.parts for stamp in part.stamps],
-        nearby=Nearby(scope.since, until, own.nearby, elsewhere=scope.elsewhere),
+        nearby=Nearby(scope.since, until, own.nearby, scope.clocks, scope.elsewhere),
         windows=own.windows,
         alias_gaps=own.alias_gaps,
     )
-    result = examine(holdings, job.question, settings, team, job.unless)
+    # What a query found would be stored nowhere, and its neighbours could disagree with it.
+    result = examine(
+        holdings, job.question, settings, team, job.unless, votes=job.kind != "query" or settings.single_use
+    )
     if job.kind == "refresh":  # it read drafts, and the root must hear from every seat that they were sealed
         post.await_release()
         team.collect(True, all)  # this follows each seat's last payload up the tree, so the root hardly waits for it

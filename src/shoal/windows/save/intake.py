@@ -18,7 +18,7 @@ from shoal.windows.clock import Clock
 from shoal.windows.save.batching import Limit, Parcels
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
-from shoal.windows.save.quota import accounts_of, reason_for
+from shoal.windows.save.quota import accounts_of, exemption, reason_for
 from shoal.windows.save.routing import Router
 from shoal.windows.settings import MOST_SKIPPED, Window
 
@@ -52,8 +52,10 @@ class Intake:
             with contextlib.suppress(LanesGrew):
                 late, over = await self._deal_and_save(parsed)
                 break
-        reasons = {limit: reason_for(limit, self._calendar.settings) for limit in set(over.values())}
-        refused += [RejectedLine(parsed.rows["line"].item(row), reasons[limit]) for row, limit in over.items()]
+        settings = self._calendar.settings
+        for row, limit in over.items():
+            reason = reason_for(limit, settings, settings.slot(parsed.ts.item(row)))
+            refused.append(RejectedLine(parsed.rows["line"].item(row), reason))
         rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
         return Receipt(len(parsed.rows) - len(over), late, rejected, len(untimely), len(over))
 
@@ -80,7 +82,9 @@ class Intake:
         over = dict[int, Limit]()
         if refused:
             accounts = accounts_of(parsed.name_hash, ~parsed.is_message, slots).tolist()
-            over = {row: refused[account] for row, account in enumerate(accounts) if account in refused}
+            rows = [row for row, account in enumerate(accounts) if account in refused]
+            records = zip(rows, parsed.only(np.array(rows, np.intp)).records, strict=True)
+            over = {row: refused[accounts[row]] for row, record in records if exemption(record) not in refused}
             kept = np.delete(np.arange(len(parsed.rows)), list(over))
             hands, _ = parsed.only(kept).deal(lanes[kept], slots[kept])
         if "later" in over.values():

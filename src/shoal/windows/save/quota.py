@@ -6,15 +6,25 @@
 | is over half full | if it would pass `FAIR_BYTES` | crowded |
 | is full | at once | lane |
 
+A message is charged to its name once, however many times relays stamp it. Its copies in other seconds are rows in the
+analysis, so they take room in the lane. Those in the same second take only their own bytes, until the window is read.
+
 So loud senders, under however many names, take only half of a lane, and ordinary users keep the rest.
 
 Aliases stay in memory for their whole life, so a window may also take only half of the room that its lane's earlier
 windows have left for them.
 """
 
+from collections.abc import Callable
+from functools import partial
+
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
+from shoal.native import blobs
+from shoal.native.copies import RecordSet
+from shoal.records.seconds import messages_at
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 from shoal.windows.save.batching import Limit
 from shoal.windows.seal.contents import DECODED_ALIAS_BYTES
@@ -29,20 +39,22 @@ SLOT_SHARE = 1 / 6  # of a node's memory, since a horizon usually has six slots
 ALIAS_SHARE = 1 / 8  # of a node's memory
 LEAST_ALIAS_BYTES = 256 << 10  # a window takes about 800 aliases, however little room is left
 MOST_COST_A_BYTE = TIMES_HELD + ROW_BYTES // 15 + 1  # no record that is charged is shorter
+QUIET_NAME, QUIET_LANE = 1 / 64, 1 / 16  # of their limits; below both, telling copies apart is not worth its cost
+UNLIMITED = 1 << 60
 
 _SLOT_MIXER = np.uint64(0x9E3779B97F4A7C15)
 
 
-def name_bytes(settings: Settings) -> int:
-    return max(BYTES_A_HORIZON * settings.window_s // settings.horizon_s, LEAST_BYTES)
+def name_bytes(settings: Settings, slot: int) -> int:
+    horizon_s = settings.at((slot + 1) * settings.window_s).horizon_s
+    return max(BYTES_A_HORIZON * settings.window_s // horizon_s, LEAST_BYTES)
 
 
-def reason_for(limit: Limit, settings: Settings) -> str:
+def reason_for(limit: Limit, settings: Settings, slot: int) -> str:
     span = f"for {settings.window_s} s of chat"
     if limit == "name":
-        return (
-            f"this user has reached the limit of {name_bytes(settings) / 2**20:.0f} MiB that one name may save {span}"
-        )
+        most = f"{name_bytes(settings, slot) / 2**20:.0f} MiB"
+        return f"this user has reached the limit of {most} that one name may save {span}"
     if limit == "crowded":
         return f"this user's lane is over half full, so one name may save only {FAIR_BYTES >> 10} KiB {span}"
     if limit == "aliases":
@@ -57,63 +69,119 @@ def accounts_of(
     return name_hashes + is_alias + slots.view(np.uint64) * _SLOT_MIXER
 
 
-class Bill:
-    """What a blob of one slot's records would cost each account. Heard relays and stamps are bounded elsewhere."""
+def exemption(record: bytes) -> int:
+    """Listed among the refused accounts, it says that this record of one of them is saved all the same."""
+    return xxhash.xxh3_64_intdigest(record)
+
+
+class _Charged:
+    """A blob's messages and aliases. Heard relays and stamps are bounded elsewhere."""
 
     def __init__(self, blob: bytes, slot: int) -> None:
-        self._blob, self._rows = blob, rows_of(blob)
-        tags = tags_of(blob, self._rows)
-        self._charged = np.flatnonzero((tags == MESSAGE_TAG) | (tags == ALIAS_TAG))
-        sizes, names = self._rows["size"][self._charged], self._rows["name_hash"][self._charged]
-        is_alias = tags[self._charged] == ALIAS_TAG
-        accounts = accounts_of(names, is_alias, np.array([slot], np.int64))
-        self.accounts, self._places = np.unique(accounts, return_inverse=True)
-        self.bytes = np.bincount(self._places, sizes + ROW_BYTES).astype(np.int64)
-        self.lane_bytes = TIMES_HELD * int(sizes.sum()) + ROW_BYTES * len(sizes)
-        self.of_aliases = self._places[is_alias]  # places among the accounts
-        self.alias_bytes = int(sizes[is_alias].sum()) + DECODED_ALIAS_BYTES * len(self.of_aliases)
+        self.all_rows = rows_of(blob)
+        tags = tags_of(blob, self.all_rows)
+        self.places = np.flatnonzero((tags == MESSAGE_TAG) | (tags == ALIAS_TAG))
+        self.rows, self.is_alias = self.all_rows[self.places], tags[self.places] == ALIAS_TAG
+        self.accounts = accounts_of(self.rows["name_hash"], self.is_alias, np.array([slot], np.int64))
 
-    def without(self, is_refused: NDArray[np.bool_]) -> bytes:
+
+class Bill:
+    """What a blob of one slot's records would cost each account.
+
+    `bytes` are for the messages and aliases that are new, and `held_bytes` for all that the records add to memory.
+    """
+
+    def __init__(self, blob: bytes, slot: int, unmet: Callable[[bytes], bytes] | None) -> None:
+        """`unmet` picks the distinct records that have not been charged yet. Without it, copies cost in full."""
+        self._blob, self._own = blob, (own := _Charged(blob, slot))
+        self.accounts, self._places = np.unique(own.accounts, return_inverse=True)
+        self._timeless, self._new = b"", b""
+        messages = seconds = own
+        if unmet:
+            rows = own.rows[~own.is_alias]
+            self._timeless = messages_at(blob, rows, np.full(len(rows), -1.0))
+            self._new = unmet(self._timeless)
+            messages = _Charged(self._new, slot)
+            seconds = _Charged(unmet(messages_at(blob, rows, np.floor(rows["ts"]))), slot)
+        self.bytes = self._sums(messages, ROW_BYTES)
+        self.held_bytes = self._sums(own, 0) + self._sums(seconds, ROW_BYTES) - self._sums(seconds, 0)
+        self.lane_bytes = int(self.held_bytes.sum() + (TIMES_HELD - 1) * seconds.rows["size"].sum())
+        self.of_aliases = self._places[own.is_alias]  # places among the accounts
+        self.alias_bytes = int(own.rows["size"][own.is_alias].sum()) + DECODED_ALIAS_BYTES * len(self.of_aliases)
+
+    def _sums(self, some: _Charged, extra: int) -> NDArray[np.int64]:
+        places = self.accounts.searchsorted(some.accounts)
+        return np.bincount(places, some.rows["size"] + extra, len(self.accounts)).astype(np.int64)
+
+    def without(self, is_refused: NDArray[np.bool_], but_copies: bool) -> bytes:
         """The blob, less the records of some accounts."""
         if not is_refused.any():
             return self._blob
-        return joined(self._blob, np.delete(self._rows, self._charged[is_refused[self._places]]))
+        own, goes = self._own, is_refused[self._places]
+        if but_copies and self._timeless:
+            new, timeless = set(blobs.split(self._new)), blobs.split(self._timeless)
+            goes &= own.is_alias | np.array([timeless[place] in new for place in own.places.tolist()])
+        return joined(self._blob, np.delete(own.all_rows, own.places[goes]))
+
+
+def exemptions(offered: bytes, fresh: bytes, taken: bytes, slot: int, refused: dict[int, Limit]) -> dict[int, Limit]:
+    """For the records of refused accounts that were saved before, or are copies."""
+    own, gone = _Charged(offered, slot), set(blobs.split(fresh)).difference(blobs.split(taken))
+    spans = zip(own.accounts.tolist(), own.rows[["start", "size"]].tolist(), strict=True)
+    theirs = ((account, offered[start : start + size]) for account, (start, size) in spans if account in refused)
+    return {exemption(record): refused[account] for account, record in theirs if record not in gone}
 
 
 class Quota:
     """One lane's, for one slot. The batch in which a name or the lane passes its limit is its last."""
 
-    def __init__(self, most_of_name: int, most_of_lane: int) -> None:
-        self._most_of_name, self._most_of_lane, self._lane_bytes = most_of_name, most_of_lane, 0
-        self._loudest_bytes = 0
+    def __init__(self, slot: int, most_of_name: int, most_of_lane: int) -> None:
+        self._slot, self._most_of_name, self._most_of_lane = slot, most_of_name, most_of_lane
+        self._lane_bytes = self._loudest_bytes = 0
         self._accounts = np.array([2**64 - 1], np.uint64)  # ascending, and ending in one that every search can find
-        self._spent = np.zeros(1, np.int64)
+        self._spent = np.zeros((1, 2), np.int64)  # each one's bytes, and held bytes
+        self._met: RecordSet | None = None  # each message without its time, and with each of its whole seconds
 
     @property
     def nbytes(self) -> int:
-        return self._accounts.nbytes + self._spent.nbytes
+        return self._accounts.nbytes + self._spent.nbytes + (self._met.nbytes if self._met is not None else 0)
 
     def surely_takes(self, size: int) -> bool:
         """Whether no records of so many bytes could be refused, whoever's they are."""
         most = size * MOST_COST_A_BYTE
         return self._loudest_bytes + most < self._most_of_name and 2 * (self._lane_bytes + most) <= self._most_of_lane
 
+    def bill(self, blob: bytes) -> Bill:
+        """What the records would cost."""
+        return self._bill(blob, RecordSet.lacking)
+
+    def _bill(self, blob: bytes, unmet: Callable[[RecordSet, bytes], bytes]) -> Bill:
+        if self._met is None:
+            bill = Bill(blob, self._slot, None)
+            is_quiet = self._loudest_bytes + bill.bytes.max(initial=0) < QUIET_NAME * self._most_of_name
+            if is_quiet and self._lane_bytes + bill.lane_bytes < QUIET_LANE * self._most_of_lane:
+                return bill
+            self._met = RecordSet()
+        return Bill(blob, self._slot, partial(unmet, self._met))
+
     def refusals(self, bill: Bill) -> tuple[NDArray[np.bool_], Limit]:
         """Which of the bill's accounts are refused, and why."""
         if self._lane_bytes >= self._most_of_lane:
             return np.ones(len(bill.accounts), np.bool_), "lane"
         places = self._accounts.searchsorted(bill.accounts)
-        spent = np.where(self._accounts[places] == bill.accounts, self._spent[places], 0)
+        spent, held = np.where((self._accounts[places] == bill.accounts)[:, None], self._spent[places], 0).T
         if 2 * (self._lane_bytes + bill.lane_bytes) > self._most_of_lane:
-            return spent + bill.bytes > FAIR_BYTES, "crowded"
-        return spent >= self._most_of_name, "name"
+            return held + bill.held_bytes > FAIR_BYTES, "crowded"
+        return (spent >= self._most_of_name) & (bill.bytes > 0), "name"
 
-    def charge(self, bill: Bill) -> None:
+    def charge(self, blob: bytes) -> Bill:
+        bill = self._bill(blob, RecordSet.add)
         self._lane_bytes += bill.lane_bytes
-        places = self._accounts.searchsorted(bill.accounts)
+        places, costs = self._accounts.searchsorted(bill.accounts), np.column_stack([bill.bytes, bill.held_bytes])
         is_new = self._accounts[places] != bill.accounts
-        self._spent[places[~is_new]] += bill.bytes[~is_new]
+        self._spent[places[~is_new]] += costs[~is_new]
         if is_new.any():
             self._accounts = np.insert(self._accounts, places[is_new], bill.accounts[is_new])
-            self._spent = np.insert(self._spent, places[is_new], bill.bytes[is_new])
-        self._loudest_bytes = int(self._spent.max())
+            self._spent = np.insert(self._spent, places[is_new], costs[is_new], axis=0)
+        self._loudest_bytes = int(self._spent[:, 0].max())
+        return bill

@@ -18,7 +18,16 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.rows import by_slot
 from shoal.windows.save.backlog import is_backlog
 from shoal.windows.save.batching import Limit
-from shoal.windows.save.quota import ALIAS_SHARE, LEAST_ALIAS_BYTES, SLOT_SHARE, Bill, Quota, name_bytes
+from shoal.windows.save.quota import (
+    ALIAS_SHARE,
+    LEAST_ALIAS_BYTES,
+    SLOT_SHARE,
+    UNLIMITED,
+    Bill,
+    Quota,
+    exemptions,
+    name_bytes,
+)
 from shoal.windows.seal.contents import records_in
 from shoal.windows.seal.sealing import STORED_BYTES_A_SECOND
 from shoal.windows.seal.seals import LATE_PARTS_LEVEL, Seals
@@ -55,7 +64,10 @@ class SlotTally:
         refused: dict[int, Limit] = {}
         if is_put_off or not has_alias_room or not self.quota.surely_takes(len(self._unbilled) + len(fresh)):
             self._charge()
-            fresh, refused = self._within_limits(Bill(fresh, self.slot), is_put_off, has_alias_room)
+            taken, refused = self._within_limits(self.quota.bill(fresh), is_put_off, has_alias_room)
+            if refused and not is_put_off:
+                refused |= exemptions(records, fresh, taken, self.slot, refused)
+            fresh = taken
         self._unbilled += self.saved.meet(fresh)  # the others are under way already, or were in a save that failed
         if len(self._unbilled) > MOST_UNBILLED_BYTES:
             self._charge()
@@ -69,12 +81,11 @@ class SlotTally:
         if not (has_alias_room or is_put_off):
             is_refused[bill.of_aliases] = True
             refused.update((account, "aliases") for account in bill.accounts[bill.of_aliases].tolist())
-        return bill.without(is_refused), refused
+        return bill.without(is_refused, but_copies=limit == "name"), refused
 
     def _charge(self) -> None:
         if self._unbilled:
-            self.quota.charge(bill := Bill(bytes(self._unbilled), self.slot))
-            self.alias_bytes += bill.alias_bytes
+            self.alias_bytes += self.quota.charge(bytes(self._unbilled)).alias_bytes
             self._unbilled.clear()
 
 
@@ -129,12 +140,13 @@ class SlotTallies:
 
     def _tally(self, state: _OpenWindow, slot: int) -> SlotTally:
         if slot not in state.tallies:
-            most_of_lane = int(self._memory * SLOT_SHARE / self._lanes_a_node())
-            state.tallies[slot] = SlotTally(slot, Quota(name_bytes(self._calendar.settings), most_of_lane))
+            settings, most_of_lane = self._calendar.settings, int(self._memory * SLOT_SHARE / self._lanes_a_node())
+            limits = (UNLIMITED, UNLIMITED) if settings.single_use else (name_bytes(settings, slot), most_of_lane)
+            state.tallies[slot] = SlotTally(slot, Quota(slot, *limits))
         return state.tallies[slot]
 
     def _has_alias_room(self, window: Window, state: _OpenWindow) -> bool:
-        if state.alias_bytes < LEAST_ALIAS_BYTES:
+        if state.alias_bytes < LEAST_ALIAS_BYTES or self._calendar.settings.single_use:
             return True
         taken = sum(seal.alias_bytes for seal in self._seals.known.values() if seal.lane == window.lane)
         taken += sum(other.alias_bytes for each, other in self._windows.items() if each.lane == window.lane)
@@ -205,7 +217,7 @@ class SlotTallies:
             async with self._one_at_a_time:
                 if state.tallies.get(tally.slot) is tally and (stored := await or_none(source.fetch(self._objects))):
                     blob, before = await asyncio.to_thread(self._of_slot, stored, tally.slot), tally.nbytes
-                    tally.quota.charge(Bill(tally.saved.add(blob), tally.slot))
+                    tally.quota.charge(tally.saved.add(blob))
                     self._bytes += tally.nbytes - before
                     self._forget()
 

@@ -1,0 +1,93 @@
+"""Drops the aliases that repeat another by a wrong clock. They carry no stamps, so this goes by the gaps alone."""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+
+from shoal.collectives.team import Team
+from shoal.identity.clocks import AGREE_S, Clocks, WrongClock
+from shoal.records.record import Alias, stable_hashes
+
+TrueTimes = dict[float, float]
+"""For each of one alias's times, the one that it repeats, or itself."""
+
+
+def without_mistimed(aliases: list[Alias], clocks: Clocks, team: Team) -> list[Alias]:
+    """A collective operation, if any clock is wrong.
+
+    Each freeing of a name looks like the last, so one that is half of a rename goes by the other half.
+
+    A slow clock's giving of a name stays, since the messages that only that relay saw need it, unless the name still
+    had another holder then.
+    """
+    if not clocks:
+        return aliases
+    times = defaultdict[str, dict[str, set[float]]](lambda: defaultdict(set))
+    for alias in aliases:
+        times[alias.user][alias.same_as].add(alias.ts)
+    histories = {name: _History(own, clocks) for name, own in times.items()}
+    given = {(name, to): histories[name].true_times(to) for name, own in times.items() for to in own if to != name}
+    renamed_at, kept = _renames(given, team), list[Alias]()
+    for name, own in times.items():
+        halves = {ts: renamed_at[name, ts] for ts in own.pop(name, ()) if (name, ts) in renamed_at}
+        freed = histories[name].true_times(name) | halves
+        kept += (Alias(name, ts, name) for ts, true in freed.items() if ts == true or true not in freed)
+        events = sorted({*freed.values(), *(true for to in own for true in given[name, to].values())})
+        for to in own:
+            for ts, true in given[name, to].items():
+                is_vacant = bisect_left(events, ts) == bisect_left(events, true - AGREE_S) and freed.get(true) != true
+                kept += [Alias(name, ts, to)] * (ts == true or (ts < true and is_vacant))
+    return kept
+
+
+def _renames(given: dict[tuple[str, str], TrueTimes], team: Team) -> dict[tuple[str, float], float]:
+    """The true time of each rename from one of this seat's names, by that name and the time that a relay gave."""
+    leaving = defaultdict[int, list[tuple[str, float, float]]](list)
+    for seat, ((_, to), some) in zip(team.seats_of(stable_hashes(to for _, to in given)), given.items(), strict=True):
+        leaving[int(seat)] += ((to, ts, true) for ts, true in some.items())
+    arrived = sorted(team.exchange(leaving), key=lambda each: (each[1] == each[2], each[2]))
+    return {(name, ts): true for name, ts, true in arrived}  # a time that is right for any rename is right
+
+
+class _History:
+    """One name's aliases, as the sorted times of each `same_as`."""
+
+    def __init__(self, times: dict[str, set[float]], clocks: Clocks) -> None:
+        self._times, self._clocks = {to: sorted(some) for to, some in times.items()}, clocks
+        self._unrepeated = dict[WrongClock, list[float]]()
+
+    def true_times(self, same_as: str) -> TrueTimes:
+        """The times that most wrong clocks point to are taken for true first."""
+        if not (times := self._times.get(same_as, [])) or times[-1] - times[0] <= AGREE_S:
+            return {ts: ts for ts in times}
+        of, true_of = {true: self._repeats(true, times) for true in times}, TrueTimes()
+        for true in sorted(times, key=lambda ts: (-len({relay for relay, _ in of[ts]}), ts)):
+            if true_of.setdefault(true, true) == true:
+                true_of |= {ts: true for _, ts in of[true] if ts not in true_of}
+        return true_of
+
+    def _repeats(self, true: float, times: list[float]) -> set[tuple[str, float]]:
+        """Each relay gives one time, so more times than wrong relays show that the same thing happened again."""
+        pairs = ((clock, ts) for clock in self._clocks for ts in _copies(clock, true, times))
+        blamed = {(clock.relay, ts) for clock, ts in pairs if not self._happened_between(clock, true, ts)}
+        relays = Counter(ts for _, ts in blamed)
+        return {(relay, ts) for relay, ts in blamed if len(_around(ts, ts, times)) <= relays[ts]}
+
+    def _happened_between(self, clock: WrongClock, one: float, other: float) -> bool:
+        """Whether the name has an alias in between that this clock did not repeat. The two are then two events."""
+        if clock not in self._unrepeated:
+            self._unrepeated[clock] = sorted(ts for some in self._times.values() for ts in self._alone(clock, some))
+        first, last = min(one, other) + AGREE_S, max(one, other) - AGREE_S
+        return bisect_right(self._unrepeated[clock], first) < bisect_left(self._unrepeated[clock], last)
+
+    def _alone(self, clock: WrongClock, times: list[float]) -> list[float]:
+        copies = {ts for each in self._clocks for true in times for ts in _copies(each, true, times)}
+        return [ts for ts in times if ts not in copies and not _copies(clock, ts, times)]
+
+
+def _copies(clock: WrongClock, true: float, times: list[float]) -> list[float]:
+    """Those of the times that this clock may have given to what happened at `true`."""
+    return [ts for ts in _around(true + clock.least, true + clock.most, times) if clock.explains(ts, true)]
+
+
+def _around(first: float, last: float, times: list[float]) -> list[float]:
+    return times[bisect_left(times, first - AGREE_S) : bisect_right(times, last + AGREE_S)]

@@ -1,0 +1,169 @@
+"""Tells apart the messages among the sightings under one person, id and room, and picks the copy of each that counts.
+
+| Sightings | Are one message |
+|---|---|
+| Whose texts read the same | At any times |
+| Of which one is cut short or restyled | If their times agree, or one's relay has a clock that accounts for the gap |
+
+The earliest whole copy counts, of those that no wrong clock stamped. All this goes only by the sightings, their own
+stamps and the stored findings. Every range that holds one of them has the same, and so picks the same copy.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from itertools import chain
+from typing import NamedTuple
+
+from shoal.identity import texts
+from shoal.identity.clocks import AGREE_S, Clocks, WrongClock
+from shoal.records.record import Message
+from shoal.records.stamps import Witnesses
+
+MOST_SLOW = 8  # clocks among one message's relays; with more, a majority of its own stamps must decide
+
+
+class OneMessage(NamedTuple):
+    """`mistimed` are those of its `copies` that bear a wrong clock's time."""
+
+    counting: Message
+    copies: list[Message]
+    mistimed: set[Message]
+
+
+@dataclass(slots=True)
+class _Wording:
+    """The sightings of one text, in `moments` whose times agree. `in_time` is the first that no wrong clock stamped."""
+
+    moments: list[list[Message]]
+    in_time: list[Message]
+    mistimed: set[Message] = field(default_factory=set)
+    is_cut: bool = False
+    is_outvoted: bool = False
+
+    @property
+    def ts(self) -> float:
+        return self.in_time[0].ts
+
+    @property
+    def copies(self) -> list[Message]:
+        return list(chain.from_iterable(self.moments))
+
+
+class CopyRules:
+    def __init__(self, clocks: Clocks, witnesses: Witnesses) -> None:
+        self._clocks, self._witnesses = clocks, witnesses
+
+    def messages(self, sightings: Sequence[Message]) -> list[OneMessage]:
+        wordings = [self._timed(some) for some in texts.wordings(sightings)]
+        if len(wordings) == 1:
+            return [OneMessage(wordings[0].in_time[0], wordings[0].copies, wordings[0].mistimed)]
+        firsts = [each.in_time[0] for each in wordings]
+        cuts, restyled = list(texts.cut_from(firsts)), list(texts.restyled(firsts))
+        joins = _Joins(len(wordings))
+        # First what a wrong clock altered. A whole text from such a clock may also have only cut copies beside it.
+        either_way = [*restyled, *((other, one) for one, other in restyled)]
+        for pairs, is_altered in (cuts, True), (either_way, True), ([(whole, cut) for cut, whole in cuts], False):
+            for odd, right in pairs:
+                is_free = not (wordings[odd].is_outvoted or wordings[right].is_outvoted)
+                if is_free and self._is_mistimed_copy(wordings[odd], wordings[right], is_altered):
+                    wordings[odd].is_outvoted = True
+                    joins.join(odd, right)
+        for one, other in restyled:
+            if _agree(wordings[one], wordings[other]):
+                joins.join(one, other)
+        # A text may start several others, but was cut from only one.
+        styles, cut_styles = [joins.root(place) for place in range(len(wordings))], set[int]()
+        for cut, whole in cuts:
+            if _agree(wordings[cut], wordings[whole]) and styles[cut] not in cut_styles:
+                wordings[cut].is_cut = True
+                cut_styles |= {styles[cut]} - {styles[whole]}
+                joins.join(cut, whole)
+        by_message = dict[int, list[_Wording]]()
+        for place, wording in enumerate(wordings):
+            wording.is_cut |= styles[place] in cut_styles
+            by_message.setdefault(joins.root(place), []).append(wording)
+        return list(map(_message_of, by_message.values()))
+
+    def _timed(self, copies: list[Message]) -> _Wording:
+        if len(moments := _moments(copies)) == 1:
+            return _Wording(moments, copies)
+        relays = [self._witnesses.relays(each) for each in moments]
+        votes = list(map(len, relays))
+        if sum(votes) == len(set().union(*relays)) and 1 < max(votes) > sum(votes) / 2:
+            right = moments[votes.index(max(votes))]
+            return _Wording(moments, right, set(copies).difference(right))
+        ts = [each[0].ts for each in moments]
+        places = range(min(len(ts), MOST_SLOW + 1))
+        at = max(at for at in places if self._follows_slow_clocks(at, ts, relays))
+        later = (moments[i] for i in range(at + 1, len(ts)) if self._is_fast(ts[i], relays[i], ts[at]))
+        return _Wording(moments, moments[at], set(chain(*moments[:at], *later)))
+
+    def _follows_slow_clocks(self, at: int, ts: list[float], relays: list[set[str]]) -> bool:
+        """Whether every earlier moment is a slow relay's, and this one is not known to be a wrong relay's.
+
+        A moment without stamps is taken for a slow relay's if that one's error accounts for it, and for no other.
+        """
+        if at and relays[at] and (self._is_slow(ts[at], relays[at]) or self._blamed(ts[at], relays[at], ts[0])):
+            return False
+        unknown = [self._blamed(ts[i], set(), ts[at]) for i in range(at) if not relays[i]]
+        is_enough = all(unknown) and len({each.relay for some in unknown for each in some}) >= len(unknown)
+        return is_enough and all(self._is_slow(ts[i], relays[i]) for i in range(at) if relays[i])
+
+    def _is_slow(self, ts: float, relays: set[str]) -> bool:
+        return relays <= {each.relay for each in self._clocks if each.most < 0 and each.since <= ts < each.until}
+
+    def _is_fast(self, ts: float, relays: set[str], true_ts: float) -> bool:
+        fast = {each.relay for each in self._clocks if each.most > 0 and each.since <= ts < each.until}
+        return relays <= fast if relays else bool(self._blamed(ts, relays, true_ts))
+
+    def _blamed(self, ts: float, relays: set[str], true_ts: float) -> list[WrongClock]:
+        """The clocks that may have given this time. A copy that any other relay is known to have sent is right."""
+        clocks = [each for each in self._clocks if each.explains(ts, true_ts) and (not relays or each.relay in relays)]
+        return clocks if relays <= {each.relay for each in clocks} else []
+
+    def _is_mistimed_copy(self, one: _Wording, other: _Wording, is_altered: bool) -> bool:
+        """Without a stamp of its own, a text is taken for such a copy only if a relay with that error alters texts."""
+        if not any(each.explains(one.ts, other.ts) for each in self._clocks):
+            return False
+        relays = self._witnesses.relays(one.in_time)
+        blamed = self._blamed(one.ts, relays, other.ts)
+        if relays:
+            return bool(blamed) and relays.isdisjoint(self._witnesses.relays(other.in_time))
+        return is_altered and not (one.mistimed or other.mistimed) and any(each.alters for each in blamed)
+
+
+class _Joins:
+    """Disjoint sets of places."""
+
+    def __init__(self, size: int) -> None:
+        self._parents = list(range(size))
+
+    def root(self, place: int) -> int:
+        while (parent := self._parents[place]) != place:
+            self._parents[place] = self._parents[parent]
+            place = parent
+        return place
+
+    def join(self, one: int, other: int) -> None:
+        self._parents[self.root(one)] = self.root(other)
+
+
+def _agree(one: _Wording, other: _Wording) -> bool:
+    return abs(one.ts - other.ts) <= AGREE_S and not (one.is_outvoted or other.is_outvoted)
+
+
+def _moments(copies: list[Message]) -> list[list[Message]]:
+    """Runs of copies whose times agree. One second's stay together, as if only its first had been kept."""
+    moments = [[copies[0]]]
+    for each in copies[1:]:
+        if each.ts - moments[-1][0].ts > AGREE_S and int(each.ts) != int(moments[-1][-1].ts):
+            moments.append([])
+        moments[-1].append(each)
+    return moments
+
+
+def _message_of(wordings: list[_Wording]) -> OneMessage:
+    right = [each for each in wordings if not each.is_outvoted] or wordings
+    best = min(right, key=lambda each: (each.is_cut, texts.preference(each.in_time[0])))
+    mistimed = {copy for each in wordings for copy in (each.copies if each.is_outvoted else each.mistimed)}
+    return OneMessage(best.in_time[0], [copy for each in wordings for copy in each.copies], mistimed)

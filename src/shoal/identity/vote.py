@@ -1,0 +1,148 @@
+"""Finds wrong clocks, by a vote among the relays that stamped the same messages."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
+from operator import attrgetter
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import runs
+from shoal.collectives.team import Team
+from shoal.identity import texts
+from shoal.identity.clocks import AGREE_S, Spans, WrongClock
+from shoal.records.record import Message, Stamp, decode_message, stable_hashes
+from shoal.records.stamps import TEXT_BITS, Witnesses
+from shoal.records.stubs import Stubs
+
+LEAST_MESSAGES = 2  # one odd message decides nothing
+LEAST_ERRORS = 3  # of a relay that is off by another amount each time
+
+
+class Ballot(NamedTuple):
+    """How many messages showed an error with the same text as the majority's, and how many with an altered one."""
+
+    clock: WrongClock
+    same: int
+    altered: int
+
+
+def ballots(parts: Sequence[Stubs], stamps: Sequence[Stamp], spans: Spans) -> list[Ballot]:
+    """Of the messages in these spans. All of one name's records and stamps must be passed together."""
+    if not (disputed := _disputed(stamps)):
+        return []
+    witnesses, under_id = Witnesses(lambda: disputed), defaultdict[tuple[str, str, str], list[Message]](list)
+    names = np.unique(np.array([each.name_hash for each in disputed], np.uint64))
+    seconds = np.unique([int(each.ts) for each in disputed])
+    for part in parts:
+        rows = np.flatnonzero(np.isin(stable_hashes(part.names), names)[part.user])
+        for each in map(decode_message, part.records(rows[np.isin(part.ts[rows].astype(np.int64), seconds)])):
+            if any(since <= each.ts < until for since, until in spans):
+                under_id[each.user, each.id, each.room].append(each)
+    return _merged(each for some in under_id.values() if len(some) > 1 for each in _under_one_id(some, witnesses))
+
+
+def _disputed(stamps: Sequence[Stamp]) -> list[Stamp]:
+    """Those under an id whose times disagree. There are usually few, so this spares a loop in Python."""
+    keys = np.fromiter(map(attrgetter("message"), stamps), np.uint64, len(stamps)) >> np.uint64(TEXT_BITS)
+    ts = np.fromiter(map(attrgetter("ts"), stamps), np.float64, len(stamps))
+    order, keys = in_order(keys)
+    starts, lengths = runs(keys)
+    spread = np.maximum.reduceat(ts[order], starts) - np.minimum.reduceat(ts[order], starts)
+    return list(map(stamps.__getitem__, order[np.repeat(spread > AGREE_S, lengths)].tolist()))
+
+
+def _under_one_id(sightings: list[Message], witnesses: Witnesses) -> Iterator[Ballot]:
+    stamped = [(some[0], stamps) for some in texts.wordings(sightings) if (stamps := witnesses.stamps(some))]
+    for _, stamps in stamped:
+        yield from (Ballot(_clock_of(*each), 1, 0) for each in mistimed(stamps))
+    firsts = [first for first, _ in stamped]
+    alike = {pair for one, other in texts.restyled(firsts) for pair in ((one, other), (other, one))}
+    alike.update(texts.cut_from(firsts))
+    choices = Counter(odd for odd, _ in alike)
+    for odd, whole in (pair for pair in alike if choices[pair[0]] == 1):
+        theirs = {each.relay for each in stamped[odd][1]}.difference(each.relay for each in stamped[whole][1])
+        wrong = mistimed([*stamped[odd][1], *stamped[whole][1]])
+        yield from (Ballot(_clock_of(*each), 0, 1) for each in wrong if each[0] in theirs)
+
+
+def _clock_of(relay: str, error: int, ts: float) -> WrongClock:
+    return WrongClock(relay, error, error, int(ts), int(ts) + 1)
+
+
+def mistimed(stamps: Iterable[Stamp]) -> list[tuple[str, int, float]]:
+    """Of one message's stamps: the relay, error and time of each that most of the relays disagree with."""
+    own = dict[str, float]()
+    if any(ts - own.setdefault(relay, ts) > AGREE_S for ts, relay in sorted((s.ts, s.relay) for s in stamps)):
+        return []  # one relay saw it twice, so it is no single message
+    median = list(own.values())[len(own) // 2]
+    wrong = [(relay, round(ts - median), ts) for relay, ts in own.items() if abs(ts - median) > AGREE_S]
+    return wrong if 2 * len(wrong) < len(own) else []
+
+
+def _merged(some: Iterable[Ballot]) -> list[Ballot]:
+    """One for each run of a relay's errors. It is the same however the ballots were split."""
+    merged = list[Ballot]()
+    for each in sorted(some):
+        if merged and (last := merged[-1]).clock.is_near(each.clock):
+            one, other = last.clock, each.clock
+            since, until = min(one.since, other.since), max(one.until, other.until)
+            clock = replace(one, most=max(one.most, other.most), since=since, until=until)
+            merged[-1] = Ballot(clock, last.same + each.same, last.altered + each.altered)
+        else:
+            merged.append(each)
+    return merged
+
+
+def packed(some: list[Ballot]) -> bytes:
+    return msgspec.msgpack.encode(some)
+
+
+def joined(parts: list[bytes]) -> bytes:
+    return packed(_merged(chain.from_iterable(map(_unpacked, parts))))
+
+
+_unpacked = msgspec.msgpack.Decoder(list[Ballot]).decode
+
+
+def outvoted(everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: int, team: Team) -> list[WrongClock]:
+    """The findings from the team's `joined` ballots. A collective operation, which seldom needs a hop.
+
+    Only a sample shows when a clock was wrong, so a finding reaches `margin_s` further each way.
+
+    An altered text at another time may be an edit that only that relay missed. So such texts alone outvote only a
+    relay that is in time with nobody.
+    """
+    cast = _unpacked(everyones)
+    found, errors = (
+        [each for each in cast if each.same >= LEAST_MESSAGES],
+        Counter(e.clock.relay for e in cast if e.same),
+    )
+    unsteady = {relay for relay in errors if errors[relay] >= LEAST_ERRORS}.difference(e.clock.relay for e in found)
+    found += [each for each in cast if each.same and each.clock.relay in unsteady]
+    if doubtful := [each for each in cast if each.altered >= LEAST_MESSAGES and each not in found]:
+        in_time = _in_time({each.clock.relay for each in doubtful}, stamps, spans)
+        in_time = team.agree(in_time, _united)
+        found += [each for each in doubtful if each.clock.relay not in in_time]
+    return [
+        replace(clock, since=max(clock.since - margin_s, 0), until=clock.until + margin_s, alters=altered > 0)
+        for clock, _, altered in found
+    ]
+
+
+def _in_time(relays: set[str], stamps: Sequence[Stamp], spans: Spans) -> list[str]:
+    """Those of the relays that gave some message the time that another relay did."""
+    by_message = defaultdict[int, list[Stamp]](list)
+    for each in stamps:
+        if any(since <= each.ts < until for since, until in spans):
+            by_message[each.message].append(each)
+    pairs = ((one, other) for some in by_message.values() for one in some if one.relay in relays for other in some)
+    return sorted({one.relay for one, other in pairs if one.relay != other.relay and abs(one.ts - other.ts) <= AGREE_S})
+
+
+def _united(parts: list[Any]) -> list[str]:
+    return sorted(set(chain.from_iterable(parts)))

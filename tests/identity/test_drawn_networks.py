@@ -1,0 +1,43 @@
+"""The rules alone, on many more drawn networks than a cluster has time for."""
+
+import pytest
+
+from shoal.collectives.threads import run_team
+from shoal.identity import vote
+from shoal.identity.clocks import adopted
+from shoal.identity.nearby import Nearby
+from shoal.identity.people import counted
+from shoal.native import blobs
+from shoal.records.parse import parse
+from shoal.records.question import Question
+from shoal.records.record import Alias, Message, decode, encode, stable_hash
+from shoal.records.seconds import first_in_each_second
+from shoal.records.stamps import sampled
+from shoal.records.stubs import Stubs
+from shoal.records.table import Table
+from tests.identity.network import PERIOD_S, PERIODS, drawn
+from tests.support.cluster import json_lines
+from tests.support.scripted import START
+
+
+@pytest.mark.parametrize("seed", range(120))
+def test_adjoining_ranges_share_out_the_truth(seed):
+    chat = drawn(seed, START)
+    parsed = parse(json_lines(record for _, record in chat.reports).encode())
+    records = list(map(decode, blobs.split(first_in_each_second(blobs.ordered(parsed.blob)))))
+    stamps, spans = [stamp for _, stamp in sampled(parsed, 1.0)], ((0, 2 * START),)
+    ballots = vote.packed(vote.ballots([Stubs.of_blob(parsed.blob)], stamps, spans))
+    clocks, _ = adopted((), run_team(1, lambda team: vote.outvoted(ballots, stamps, spans, PERIOD_S, team))[0])
+    assert {each.relay for each in clocks} == set(chat.wrong)
+
+    def count(team):
+        own = [each for each in records if team.seat_of(stable_hash(each.user)) == team.seat]
+        own_stamps = [each for each in stamps if team.seat_of(each.name_hash) == team.seat]
+        nearby = Nearby(start - PERIOD_S, start + 2 * PERIOD_S, clocks=clocks, stamps=own_stamps)
+        table = Table.of([encode(each) for each in own if isinstance(each, Message)])
+        aliases = [each for each in own if isinstance(each, Alias)]
+        table = counted([table], aliases, Question(start, start + PERIOD_S), 86_400, team, nearby).table
+        return [(m.id, m.text, m.ts, table.names[u]) for row, u in enumerate(table.user) for m in [table.message(row)]]
+
+    for start in range(START, START + (PERIODS + 1) * PERIOD_S, PERIOD_S):
+        chat.check(start, start + PERIOD_S, [each for part in run_team(1 + seed % 3, count) for each in part])
