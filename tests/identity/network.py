@@ -72,7 +72,7 @@ def drawn(seed, start, is_far=False):
             chat.reports += [(ts, {"relay": relay, "ts": at, "user": name, "same_as": old}) for name in (new, old)]
 
     def live(person, name, ts):
-        while (ts := ts + draw.uniform(5, 150)) < end - 130:
+        while (ts := ts + draw.uniform(5, 150)) < end - 130 - error:
             edge = start + math.ceil((ts - start) / PERIOD_S) * PERIOD_S
             ts = edge - draw.random() if edge < end and edge - ts < 40 else ts
             id, text = (

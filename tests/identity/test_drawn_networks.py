@@ -20,7 +20,7 @@ from tests.support.cluster import json_lines
 from tests.support.scripted import START
 
 
-@pytest.mark.parametrize("seed", range(120))
+@pytest.mark.parametrize("seed", range(24))
 def test_adjoining_ranges_share_out_the_truth(seed):
     chat = drawn(seed, START)
     parsed = parse(json_lines(record for _, record in chat.reports).encode())

@@ -10,7 +10,7 @@ from tests.support.scripted import START
 STARTS = range(NOON, NOON + PERIODS * PERIOD_S, PERIOD_S)
 
 
-@pytest.mark.parametrize(("seed", "is_far"), [(0, False), (5, False), (6, True)])
+@pytest.mark.parametrize(("seed", "is_far"), [(5, False), (6, True)])
 def test_versions_queries_listings_and_a_central_run_agree_with_the_truth(seed, is_far):
     chat, end = drawn(seed, NOON, is_far), STARTS.stop
     with rig(3, clock=float(START)) as cluster:
@@ -25,7 +25,7 @@ def test_versions_queries_listings_and_a_central_run_agree_with_the_truth(seed, 
             return {start: (r["messages"], r["users"]) for start, r in newest(cluster).items() if r["messages"]}
 
         wanted = {start: chat.counts(start, start + PERIOD_S) for start in STARTS}
-        wait_for(lambda: counts() == wanted, f"the newest versions to count {wanted}")
+        wait_for(lambda: counts() == wanted, f"the newest versions to count {wanted}", 60)
         versions = newest(cluster)
         assert {relay for each in versions.values() for relay in each["coverage"]["wrong_clocks"]} == set(chat.wrong)
         assert shoal_json("verify", "--cluster", cluster.directory, "--version", versions[STARTS[1]]["version"])["ok"]

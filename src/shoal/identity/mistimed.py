@@ -11,8 +11,8 @@ TrueTimes = dict[float, float]
 """For each of one alias's times, the one that it repeats, or itself."""
 
 
-def without_mistimed(aliases: list[Alias], clocks: Clocks, team: Team) -> list[Alias]:
-    """A collective operation, if any clock is wrong.
+def without_mistimed(aliases: list[Alias], clocks: Clocks, until: int, team: Team) -> list[Alias]:
+    """Of the aliases from before `until`. A collective operation, if any clock is wrong.
 
     Each freeing of a name looks like the last, so one that is half of a rename goes by the other half.
 
@@ -24,7 +24,7 @@ def without_mistimed(aliases: list[Alias], clocks: Clocks, team: Team) -> list[A
     times = defaultdict[str, dict[str, set[float]]](lambda: defaultdict(set))
     for alias in aliases:
         times[alias.user][alias.same_as].add(alias.ts)
-    histories = {name: _History(own, clocks) for name, own in times.items()}
+    histories = {name: _History(own, clocks, until) for name, own in times.items()}
     given = {(name, to): histories[name].true_times(to) for name, own in times.items() for to in own if to != name}
     renamed_at, kept = _renames(given, team), list[Alias]()
     for name, own in times.items():
@@ -51,9 +51,9 @@ def _renames(given: dict[tuple[str, str], TrueTimes], team: Team) -> dict[tuple[
 class _History:
     """One name's aliases, as the sorted times of each `same_as`."""
 
-    def __init__(self, times: dict[str, set[float]], clocks: Clocks) -> None:
+    def __init__(self, times: dict[str, set[float]], clocks: Clocks, until: int) -> None:
         self._times, self._clocks = {to: sorted(some) for to, some in times.items()}, clocks
-        self._unrepeated = dict[WrongClock, list[float]]()
+        self._until, self._unrepeated = until, dict[WrongClock, list[float]]()
 
     def true_times(self, same_as: str) -> TrueTimes:
         """The times that most wrong clocks point to are taken for true first."""
@@ -81,7 +81,12 @@ class _History:
 
     def _alone(self, clock: WrongClock, times: list[float]) -> list[float]:
         copies = {ts for each in self._clocks for true in times for ts in _copies(each, true, times)}
-        return [ts for ts in times if ts not in copies and not _copies(clock, ts, times)]
+        alone = (ts for ts in times if ts not in copies and not _copies(clock, ts, times))
+        return [ts for ts in alone if ts + clock.most < self._until and not self._may_be_early(ts)]
+
+    def _may_be_early(self, ts: float) -> bool:
+        """Whether it may be a slow clock's copy of an alias that has not been read."""
+        return any(each.since <= ts < each.until and ts - each.least >= self._until for each in self._clocks)
 
 
 def _copies(clock: WrongClock, true: float, times: list[float]) -> list[float]:

@@ -45,6 +45,11 @@ class _Wording:
         return self.in_time[0].ts
 
     @property
+    def last_ts(self) -> float:
+        """Of those in time that are the first of their second."""
+        return next(each.ts for each in self.in_time if int(each.ts) == int(self.in_time[-1].ts))
+
+    @property
     def copies(self) -> list[Message]:
         return list(chain.from_iterable(self.moments))
 
@@ -149,7 +154,7 @@ class _Joins:
 
 
 def _agree(one: _Wording, other: _Wording) -> bool:
-    return abs(one.ts - other.ts) <= AGREE_S and not (one.is_outvoted or other.is_outvoted)
+    return max(one.ts - other.last_ts, other.ts - one.last_ts) <= AGREE_S and not (one.is_outvoted or other.is_outvoted)
 
 
 def _moments(copies: list[Message]) -> list[list[Message]]:

@@ -76,7 +76,7 @@ class Ranges:
     def _job(self, head: Head, end: int, read_through: int, kind: JobKind, unless: str | None = None) -> Job:
         start = self._calendar.settings.start_of(end)
         elsewhere = look_elsewhere(start, end, read_through, head.far_clocks, self._calendar.page)
-        return Job(Question(start, end), read_through, kind, unless, elsewhere=elsewhere)
+        return Job(Question(start, end), read_through, kind, unless, elsewhere=elsewhere, clocks=head.clocks)
 
     async def _examine(self, job: Job) -> Result | None:
         started = asyncio.get_running_loop().time()
@@ -90,6 +90,7 @@ class Ranges:
         settings = self._calendar.settings
         opened = list(self._calendar.page.opened_in(settings.slot(settings.start_of(end)), settings.slot(end)))
         is_empty = result and not (last or opened or result.messages or result.coverage.unread)
+        is_empty = is_empty and result and result.coverage.clock_findings == head.clocks  # a version stores new ones
         if result is None or is_empty or not (await self._calendar.refresh()).retains(end):
             return await self._pass_over(head, end, is_sound=bool(result is None and last and not last.failure))
         if last and (missing := set(result.coverage.unread_windows(settings))):

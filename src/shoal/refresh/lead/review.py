@@ -73,7 +73,7 @@ class Review:
             touched += reversed(await self._archive.newest_versions(page.floor * settings.window_s, head.done))
         queue = await self._queue(head, page, touched)
         is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
-        held_since = int(self._liveness.now()) if head.held_since is None else head.held_since
+        held_since = int(self._liveness.now()) if head.held_since is None or page.away else head.held_since
         return replace(
             head,
             reviewed=reviewed,
