@@ -43,6 +43,12 @@ def test_settings_that_clash_are_explained():
         settings("--window 7 --every 10")
 
 
+@pytest.mark.parametrize("flags", ["--every 900 --horizon 300", "--every 900 --retain 300"])
+def test_no_cluster_is_founded_that_leaves_chat_out_of_every_range(flags):
+    with pytest.raises(CommandError, match="in no result"):
+        settings(flags)
+
+
 @pytest.mark.parametrize("text", ["1767225600", "1767225600000", "2026-01-01", "2026-01-01T01:00:00+01:00"])
 def test_times_are_read_as_records_are(text):
     assert options.epoch(text) == 1767225600

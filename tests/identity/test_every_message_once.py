@@ -21,13 +21,14 @@ def test_versions_queries_listings_and_a_central_run_agree_with_the_truth(seed, 
                 cluster.close_through(start + PERIOD_S)
                 cluster.latest(lambda result, start=start: result["from"] >= start)
 
-        def counts():
-            return {start: (r["messages"], r["users"]) for start, r in newest(cluster).items() if r["messages"]}
+        def settled():
+            versions = newest(cluster)
+            counts = {start: (each["messages"], each["users"]) for start, each in versions.items() if each["messages"]}
+            named = {relay for each in versions.values() for relay in each["coverage"]["wrong_clocks"]}
+            return (counts, named) == (wanted, set(chat.wrong)) and versions
 
         wanted = {start: chat.counts(start, start + PERIOD_S) for start in STARTS}
-        wait_for(lambda: counts() == wanted, f"the newest versions to count {wanted}", 60)
-        versions = newest(cluster)
-        assert {relay for each in versions.values() for relay in each["coverage"]["wrong_clocks"]} == set(chat.wrong)
+        versions = wait_for(settled, f"the newest versions to count {wanted}, and to name {list(chat.wrong)}")
         assert shoal_json("verify", "--cluster", cluster.directory, "--version", versions[STARTS[1]]["version"])["ok"]
         for first, last in [*((start, start + PERIOD_S) for start in STARTS), (NOON, NOON + 1234), (NOON + 1234, end)]:
             chat.check(first, last, [(m["id"], m["text"], m["ts"], m["user"]) for m in cluster.messages(first, last)])

@@ -9,7 +9,8 @@ from shoal.native import blobs
 from shoal.records.record import Alias, Message, encode
 from shoal.windows.calendar import Page
 from shoal.windows.save import tallies
-from shoal.windows.settings import Settings, Window
+from shoal.windows.save.quota import name_bytes
+from shoal.windows.settings import EarlierTiming, Settings, Window
 
 SETTINGS = Settings(lanes=1)
 FIRST, LAST = Window(0, 600), Window(0, 605)  # of a period
@@ -97,3 +98,34 @@ async def test_a_last_window_takes_only_the_backlog_that_it_can_store_before_its
     assert answers == [(25, set())] * 3 + [(0, {"later"})]
     stored[0] = 5_000_000
     assert await save(LAST, said(3, ["ann"], 25, 100_000)) == (25, set())
+
+
+def restamped(names, each, ts, size=100):
+    return b"".join(encode(Message(name, str(n), ts, "#a", "x" * size)) for name in names for n in range(each))
+
+
+async def test_twenty_relays_that_stamp_their_own_copies_do_not_fill_the_lane(owner):
+    save, names = owner(64 << 20), [f"u{n}" for n in range(100)]  # half of the lane is 5,600 such records
+    answers = [await save(FIRST, restamped(names, 10, 90_000.9 - relay / 50)) for relay in range(20)]
+    assert answers == [(1000, set())] * 20
+
+
+async def test_a_name_pays_once_for_a_message_however_far_apart_its_copies_are(owner):
+    save = owner(64 << 30)
+    answers = [await save(FIRST, restamped(["ann"], 100, 90_000.0 + 5 * relay, 100_000)) for relay in range(8)]
+    assert answers == [(100, set())] * 8
+    assert await save(FIRST, said(600, ["ann"], 400, 100_000, "more")) == (400, set())
+    past_the_limit = said(600, ["ann"], 1, 10, "last") + restamped(["ann"], 3, 90_100.0, 100_000)
+    assert await save(FIRST, past_the_limit) == (3, {"name"})
+
+
+async def test_endless_copies_of_one_name_leave_half_of_the_lane_to_others(owner):
+    save = owner(600 << 20)
+    answers = [await save(FIRST, restamped(["ann"], 100, 90_000 + n / 1000, 100_000)) for n in range(8)]
+    assert answers[-1] == (0, {"crowded"})
+    assert await save(FIRST, said(600, ["bob"], 10)) == (10, set())
+
+
+def test_a_names_limit_follows_the_horizon_of_its_slot():
+    settings = replace(SETTINGS, horizon_s=3600, earlier_timings=(EarlierTiming(900, 900, 86_400, until=90_000),))
+    assert [name_bytes(settings, slot) >> 20 for slot in (599, 600)] == [42, 10]

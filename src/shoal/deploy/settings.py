@@ -35,6 +35,12 @@ def settings_for(nodes: int, **given: Any) -> Settings:
         "retain_s": max(usual.retain_s, 2 * horizon_s),
     }
     try:
-        return Settings(**fitted | given)
+        settings = Settings(**fitted | given)
     except ValueError as error:
         raise CommandError(str(error)) from None
+    if settings.horizon_s < settings.every_s and not settings.single_use:
+        raise CommandError(
+            f"horizon ({settings.horizon_s} s) must be at least every ({settings.every_s} s), "
+            "or some chat would be in no result"
+        )
+    return settings

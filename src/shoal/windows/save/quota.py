@@ -146,6 +146,11 @@ class Quota:
     def nbytes(self) -> int:
         return self._accounts.nbytes + self._spent.nbytes + (self._met.nbytes if self._met is not None else 0)
 
+    def forget_copies(self) -> int:
+        """Returns the bytes that it frees. The next copy of each message is then charged, which is safe for memory."""
+        before, self._met = self.nbytes, None
+        return before - self.nbytes
+
     def surely_takes(self, size: int) -> bool:
         """Whether no records of so many bytes could be refused, whoever's they are."""
         most = size * MOST_COST_A_BYTE

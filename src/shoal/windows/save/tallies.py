@@ -178,7 +178,10 @@ class SlotTallies:
             del self._windows[window]
         held = [(tally, state) for state in self._windows.values() for tally in state.tallies.values()]
         self._closed, self._bytes = closed, sum(tally.nbytes for tally, _ in held)
-        for tally, state in sorted(held, key=lambda each: each[0].slot):
+        held.sort(key=lambda each: each[0].slot)
+        for tally, _ in held:
+            self._bytes -= tally.quota.forget_copies() if self._bytes > most else 0
+        for tally, state in held:
             if self._bytes > most:
                 self._bytes -= state.tallies.pop(tally.slot).nbytes
 
