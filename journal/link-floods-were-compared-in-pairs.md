@@ -12,3 +12,6 @@ and `verify` a sparse matching.
 
 **Test.** `tests/detector/test_bounds.py` checks the campaigns against a comparison of every pair, and bounds the
 processor time for 3,000 floods and for 12,000 groups.
+
+My first version also joined a lockstep group to a loose one that ranks above it, which the old code did not. My reference in the
+test had the same mistake. It showed when the test failed on the old code, where it should have passed.

@@ -208,9 +208,22 @@ def test_a_look_up_knows_when_a_name_was_whose():
 def test_a_group_keeps_its_first_case_and_its_newest_whatever_their_ranges():
     with rig(3, clock=float(START)) as cluster:
         id = group_of(publish(cluster, 0, acting(0, BOTS)), BOTS[0])["id"]
-        ends = [END - 1, *range(END - 30, END - 9), END - 31]
+        ends = [END - 30, END - 32, *range(END - 28, END - 8), END - 31]
         for end in ends:
             body = {"verdict": "watch", "reason": str(end)}
             assert cluster.call("PUT", f"/v1/verdicts/{id}?from={START}&to={end}", body).status == 200
         kept = {ends[0], *ends[-19:]}
         wait_for(lambda: {each["to"] for each in read(cluster, "/v1/cases")} == kept, "the first and the 19 newest")
+
+
+def test_a_look_up_finds_a_person_in_the_ranges_that_they_spent_under_a_guest_name():
+    with rig(3, clock=float(START)) as cluster:
+        publish(cluster, 0, acting(0, BOTS))
+        away = [alias(name, END + 1, BOTS[0]) for name in ("guest", BOTS[0])]
+        second = publish(cluster, 1, away, acting(1, ["guest", *BOTS[1:]]))
+        rule(cluster, group_of(second, BOTS[1])["id"], "watch")
+        publish(cluster, 2, [alias(name, start_of(2) + 1, "guest") for name in (BOTS[0], "guest")], acting(2, BOTS))
+        (former,) = set(group_of(second, BOTS[1])["members"]) - set(BOTS)
+        for name in (BOTS[0], former):
+            found = read(cluster, "/v1/lookup", user=name)
+            assert ([each["result"]["version"] for each in found["matches"]], len(found["cases"])) == ([3, 2, 1], 1)

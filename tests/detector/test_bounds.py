@@ -73,7 +73,7 @@ def test_floods_at_one_site_join_as_if_every_pair_were_compared(seed):
     habits = np.float32(random.choice([0, 1, 1.25, 1.5, 2, 3, 5, 7], (150, 3)))
     is_loose = random.random(len(habits)) < 0.7
     pairs = np.stack(np.broadcast_arrays(habits[:, None], habits[None]))
-    alike = (pairs.max(0) <= SAME_HABITS * pairs.min(0)).all(2) & (is_loose[:, None] | is_loose)
+    alike = (pairs.max(0) <= SAME_HABITS * pairs.min(0)).all(2) & np.triu(np.tile(is_loose, (len(habits), 1)))
     count, labels = connected_components(scipy.sparse.csr_array(alike), directed=False)
     campaigns = campaigns_of(floods(habits, np.where(is_loose, "flood", "lockstep")))
     expected = [np.flatnonzero(labels == label).tolist() for label in range(count)]

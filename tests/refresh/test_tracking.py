@@ -194,3 +194,13 @@ def test_a_later_holder_who_has_renamed_too_is_not_the_first():
     shift, second = Shift(), formerly(people(0, 10), 1500)
     [(id, _)] = shift.publish(1, people(0, 10))
     assert shift.publish(2, second, held_since=dict.fromkeys(second, 1000))[0][0] != id
+
+
+@pytest.mark.parametrize(("ruled_end", "is_joined"), [(1700, True), (1800, True), (2000, False)])
+def test_a_group_that_was_ruled_on_in_a_query_while_a_version_named_it_is_joined_to_that(ruled_end, is_joined):
+    shift = Shift()
+    shift.publish(1, people(100, 110))
+    _, (id, _) = shift.publish(2, people(100, 110), people(0, 11))
+    group = Group(members=people(0, 10), keywords=["a", "b"], rooms=[], score=1)
+    ruled = tracking.Known("g-ruled", ruled_end).seen(group, tracking.Appearance(ruled_end, 0))
+    assert tracking.published_meanwhile([ruled], shift.memory.groups, 0) == ({"g-ruled": id} if is_joined else {})

@@ -38,9 +38,7 @@ class CaseSearch:
         """The cases that have the name, or one of the people behind it, and those that cannot be read just now."""
 
         def has_user(case: KeptCase, names: _Names) -> bool:
-            members = (
-                each for person in people for each in (person.shown, person.name) if person.is_member(each, case.end)
-            )
+            members = (each for person in people for each in person.labels if person.is_member(each, case.end))
             return np.uint64(stable_hash(name)) in names.every or bool(
                 np.isin(stable_hashes(members), names.members).any()
             )

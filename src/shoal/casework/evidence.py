@@ -14,6 +14,7 @@ from shoal.records.keywords import keyword_hash, keywords
 from shoal.records.record import fold, mixed, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result
+from shoal.windows.calendar import Outage
 
 MOST_BINS = 180
 MOST_SAMPLES = 20
@@ -118,6 +119,7 @@ class Evidence(msgspec.Struct, kw_only=True):
     renamed: int
     missing: list[MissingWindow]
     silent: list[SilentRelay]
+    outages: list[Outage] = []
 
 
 def marks_in(text: str, group: Group) -> list[tuple[int, int]]:

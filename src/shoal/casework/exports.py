@@ -104,6 +104,9 @@ def _of_report(report: Report) -> Facts:
         "users_hidden": len({name for hidden in report.hidden or () for name in hidden.members}),
         "query_rooms": " ".join(report.rooms or ()),
         "filter": msgspec.json.encode(report.filter).decode() if report.filter else "",
+        "windows_down": sum(window.state == "down" for window in report.coverage.windows),
+        "alias_gaps": len(report.coverage.alias_gaps),
+        "outages": " ".join(f"{_utc(each.start)}/{_utc(each.end)}" for each in report.coverage.outages),
     }
 
 

@@ -96,7 +96,7 @@ class History:
     ) -> Matches:
         page, following = await self._page(before, limit)
         same = await self._archive.restored.read()
-        names = tuple(sorted({name for person in people or () for name in (person.shown, person.name)}))
+        names = tuple(sorted({name for person in people or () for name in person.labels}))
         term = Term(term.kind, term.text, same.ids_of(term.text) if term.kind == "group" else names)
         found = await self._search.hits(term, [pointer for pointer, _ in page])
         matches = [

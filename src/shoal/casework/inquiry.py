@@ -87,6 +87,7 @@ class Inquiry:
             renamed=sum(each.is_renamed for each in members),
             missing=self._missing(result, group),
             silent=_silent(result, carriers),
+            outages=result.coverage.outages,
         )
 
     async def _messages(self, result: Result, members: Iterable[str], rooms: tuple[str, ...] | None) -> Table:

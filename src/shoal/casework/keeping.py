@@ -20,7 +20,7 @@ from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result
 from shoal.refresh.work.tables import TooLarge
-from shoal.runtime.tasks import PASSING, spawn
+from shoal.runtime.tasks import PASSING, or_none, spawn
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import STEPS
 
@@ -172,6 +172,8 @@ class Keeping:
         if not (members := [name for name in group.members if not erased.is_member(name, result.end)]):
             return
         await self._archive.ruled.note(result, replace(group, members=members))
+        if not result.version:  # a version may have given the group another id since the query
+            await or_none(self._archive.memory(await self._archive.fresh_head()))
         basis = Basis.of(result, group)
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
         if case := await self._case_of(result, group.id, origin):

@@ -11,7 +11,7 @@ from shoal.casework.excerpts import Excerpt, Excerpts, ReadNames
 from shoal.casework.nicks import Nicks
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases, Holder, Spoken, contested
-from shoal.identity.names import SHOWN_S, founding_name, held_until
+from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
 from shoal.records.record import Alias, Message, decode_message, fold
 from shoal.refresh.work.reading import Scope
 from shoal.runtime.tasks import together
@@ -27,10 +27,15 @@ class Person(NamedTuple):
     since: float = -math.inf
     until: float = math.inf
 
+    @property
+    def labels(self) -> set[str]:
+        """All that any result may call them. One who has taken their name back was a former holder in between."""
+        return {self.shown, self.name, *([former_holder(self.name, self.until)] if self.until < math.inf else [])}
+
     def is_member(self, member: str | None, end: int) -> bool:
         if member == self.shown:  # a bare name was somebody else's before it was freed
             return member != self.name or self.since < end
-        return member == self.name and self.since < end <= self.until
+        return self.since < end <= self.until if member == self.name else member in self.labels
 
 
 def all_retained(page: Page) -> Scope:
@@ -55,6 +60,10 @@ class _Saved(NamedTuple):
             if (person := self._person(holders[alias], holders)).shown != alias.user:
                 people[alias.user].add(person)
         return people
+
+    def of_aliases(self, aliases: Iterable[Alias]) -> set[Person]:
+        holders = self._holders(wanted := list(aliases))
+        return {self._person(holders[alias], holders) for alias in wanted}
 
     def at(self, speeches: Iterable[tuple[str, float]]) -> set[Person]:
         """Who spoke under these names at these times."""
@@ -81,8 +90,8 @@ class Names:
         """
         if (until := held_until(name)) is not None:
             saved = await self._saved({founding := founding_name(name)})
-            since, freed_at = saved.known.tenure(Holder(founding, until))
-            return {Person(name, founding, since, min(freed_at, until + SHOWN_S))}
+            (person,) = saved.at([(founding, until)])
+            return {person if name in person.labels else Person(name, founding, person.since, until + SHOWN_S)}
         showing = await self._nicks.names_showing(name)
         saved = await self._saved({name, *showing})
         passed_on = showing.intersection(alias.user for alias in saved.aliases)
@@ -90,7 +99,8 @@ class Names:
             (each.user, each.ts) for each in await self._messages(passed_on, saved.scope) if fold(each.nick) == name
         ]
         people = {Person(each, each) for each in showing - passed_on} | saved.at(shown_at)
-        return {person for person in people.union(*saved.behind({name}).values()) if person.shown != name}
+        people |= saved.of_aliases(each for each in saved.aliases if each.user == name)
+        return {person for person in people if person.labels != {name}}
 
     async def people_behind(self, names: Set[str]) -> dict[str, set[Person]]:
         """For each folded name that is or was an alias, the other people who have held it."""

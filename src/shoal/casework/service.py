@@ -95,7 +95,7 @@ class Casework:
 
     async def _members_known_as(self, user: str | None, end: int) -> set[str]:
         people = await self._names.people_known_as(as_shown(user)) if user else ()
-        return {name for each in people for name in (each.shown, each.name) if each.is_member(name, end)}
+        return {name for each in people for name in each.labels if each.is_member(name, end)}
 
     async def look_up(self, term: Term, before: int | None, limit: int) -> Matches:
         people = await self.history.people_of(term)

@@ -77,6 +77,7 @@ def _describe(report: Report, evidence: Evidence | None, most_members: int | Non
         *(["A conversation is not an accusation."] if group.pattern == "conversation" else []),
         harmless(f"Busiest rooms: {some(group.rooms, 10)}"),
         *render.reason_lines(group),
+        *render.outage_lines(report.coverage.outages),
     ]
     yield "\n".join(
         [*lines, *annotations.about(group.id, report), *annotations.hidden_lines(report), *_notes(evidence)]

@@ -141,7 +141,7 @@ def _by_site(groups: Sequence[Verdict]) -> Iterator[list[int]]:
     """Enough pairs to join all that share a site and behave alike, without trying every pair.
 
     Habits are put on a grid whose step is SAME_HABITS, so all in one cell are alike. Each group is then bound to a
-    cell if it is near any loose group in it.
+    cell if it is near any loose group in it. One that keeps its own waves takes in only those that rank below it.
     """
     by_site = defaultdict(list)
     for at, group in enumerate(groups):
@@ -156,7 +156,10 @@ def _by_site(groups: Sequence[Verdict]) -> Iterator[list[int]]:
         for inside in (loose[cell == each] for each in range(len(cells))):
             tree = KDTree(np.unique(steps[inside], axis=0))
             is_near = np.isfinite(tree.query(steps, p=np.inf, distance_upper_bound=1)[0])
-            yield from ([at, int(sharing[inside[0]])] for at in sharing[is_near].tolist())
+            for at in np.flatnonzero(is_near).tolist():
+                is_loose = groups[sharing[at]].pattern != "lockstep"
+                if is_loose or (np.abs(steps[inside[inside > at]] - steps[at]).max(1) < 1).any():
+                    yield [int(sharing[at]), int(sharing[inside[0]])]
 
 
 def _by_route(groups: Sequence[Verdict]) -> Iterator[list[int]]:

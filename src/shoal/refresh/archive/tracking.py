@@ -188,6 +188,20 @@ def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> tu
     return list(known.values()), {id: group.id for id, group in newcomers.items() if group.id != id}
 
 
+def published_meanwhile(ruled: Sequence[Known], known: Sequence[Known], since_version: int) -> dict[str, str]:
+    """The published id of each group that was ruled on in a query, while a lead that did not know was naming it."""
+    ids = {each.id for each in known}
+    orphans = [each for each in ruled if each.id not in ids and not any(one.version for one in each.appearances)]
+    pairs = list[tuple[str, str]]()
+    for orphan in orphans:
+        born = (each for each in known if orphan.last_seen <= each.first_seen == min(each.appearances).end)
+        newcomers = {each.id: each for each in born if min(each.appearances).version > since_version}
+        groups = [each.as_group(min(each.appearances)) for each in newcomers.values()]
+        recognise([orphan], groups, orphan.last_seen)
+        pairs += [(orphan.id, id) for id, group in zip(newcomers, groups, strict=True) if group.id == orphan.id]
+    return dict(pairs)
+
+
 def bounded(known: Sequence[Known], since: int) -> list[Known]:
     """Every group of the newest range, then the most recent of those seen since this time, while there is room."""
     ordered = sorted(known, key=lambda each: (-each.last_seen, each.id))

@@ -15,7 +15,7 @@ from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
-from shoal.refresh.archive.tracking import Known
+from shoal.refresh.archive.tracking import Known, published_meanwhile
 from shoal.refresh.result import Result
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
@@ -156,6 +156,9 @@ class Archive:
                 else:
                     memory, ids = memory.joined_by(found, earlier)
                     restored |= ids
+        restored |= published_meanwhile(
+            [each for each in ruled if each.id not in restored], memory.groups, max(version - MOST_UNREAD, 0)
+        )
         await self.restored.note(head.version, restored)
         passed_over = [each for each in head.versions if each > version] if version < head.version else []
         unread = [each for each in (*memory.unread, *passed_over) if each >= head.oldest]

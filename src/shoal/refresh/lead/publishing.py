@@ -67,7 +67,9 @@ class Publisher:
             after = replace(after, clocks=result.coverage.clock_findings)
         after = replace(after, has_voted=head.has_voted or not head.version)
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
-        return await self._archive.advance(head, after, also)
+        head = await self._archive.advance(head, after, also)
+        spawn(or_none(self._archive.memory(head)))  # it joins a group of this version to a verdict given meanwhile
+        return head
 
     async def _unsettled_by(self, result: Result, head: Head) -> list[int]:
         """The other published ranges that may now disagree with this one on a message, newest first."""
