@@ -10,7 +10,9 @@ that came back with damaged objects.
 A flag for "one pass has ended" would have fixed only the first of these. A flag that pauses and cuts reset needs a
 time-out to notice them. So status no longer asks what repair last found. It reads the ledger, sends each node the
 calendar's revision and the newest version and case, and each node compares its disk with at least that much
-(`windows/store/inventory.py`). A node that cannot finish in 2 s says so, and is not healthy. A node also reads every
+(`windows/store/inventory.py`). A node that cannot finish says so, and is not healthy. The first try allowed 2 s and no
+more, and a cluster on one starved core was then unhealthy for minutes, with comparisons piling up. Now one runs at a time, and
+when it is slow, one from the last 20 s with the same crews stands in (`node/comparisons.py`). A node also reads every
 object once at its start, and notices files that have gone from its folder.
 
 `tests/cluster/test_replacing_disks.py` shows it, on both ledgers.

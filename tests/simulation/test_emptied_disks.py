@@ -74,6 +74,20 @@ def test_disks_that_were_emptied_in_turn_are_witnesses_again_after_a_power_cut()
     perform(script)
 
 
+@pytest.mark.xfail(strict=True, reason="a restarted disk cannot be told from an older image of the same life")
+def test_a_window_seals_when_a_member_restarts_while_a_mate_is_down():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        stage.blame(stage.c)
+        stage.world.stop(stage.c)
+        await stage.restart(stage.a)
+        await stage.close()
+        await asyncio.sleep(30)
+        assert WINDOW in stage.history.seals
+
+    perform_with_loss(script)
+
+
 def test_a_node_that_returns_from_a_pause_copies_what_it_missed():
     async def script(stage):
         with stage.lost(stage.c, "Append", "Probe"):

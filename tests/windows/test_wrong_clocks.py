@@ -102,6 +102,24 @@ def test_the_only_machine_believes_a_long_outage_once_a_live_record_bears_it_out
     world.run(script)
 
 
+@pytest.mark.xfail(strict=True, reason="with no other clock, a fast one at the start looks just like a long outage")
+def test_the_only_machine_keeps_its_messages_when_it_starts_fast_and_so_does_its_feed():
+    async def script(world):
+        assert await send(world, machines[0], sent_at := world.wall())
+        await asyncio.sleep(15)
+        for machine in machines:
+            world.stop(machine)
+            machine.skew_s = 3 * DAY
+            world.start(machine)
+        await asyncio.sleep(2)
+        await send(world, machines[0], world.wall() + 3 * DAY)
+        await asyncio.sleep(5)
+        assert world.promises.history.page.readable_from <= world.settings.slot(sent_at)
+
+    world, machines = world_of("aaa")
+    world.run(script)
+
+
 @pytest.mark.parametrize("hosts", ["abc", "aaa"])
 def test_a_founder_with_a_fast_clock_is_outvoted(hosts):
     async def script(world):

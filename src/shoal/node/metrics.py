@@ -8,10 +8,11 @@ from dataclasses import dataclass
 from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
+from shoal.node.comparisons import Marks
 from shoal.node.listeners import deaf
 from shoal.node.parts import Parts
 from shoal.node.status import NodeStatus
-from shoal.node.survey import Marks, missing_windows, own_lack, own_status
+from shoal.node.survey import missing_windows, own_lack, own_status
 from shoal.runtime.tasks import PASSING
 
 LEDGER_PATIENCE_S = 1.0

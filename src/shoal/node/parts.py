@@ -8,6 +8,7 @@ from shoal.access.service import Access
 from shoal.casework.service import Casework
 from shoal.casework.webhooks import Webhooks
 from shoal.erasure.service import Eraser
+from shoal.node.comparisons import Comparisons
 from shoal.node.gauges import Gauges
 from shoal.node.listeners import Listeners
 from shoal.node.relays import RelayWatch
@@ -16,8 +17,7 @@ from shoal.node.self_check import SelfCheck
 from shoal.node.turns import Turns
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import Once
-from shoal.windows.keeper import Keeper, Lack
+from shoal.windows.keeper import Keeper
 
 
 @dataclass(frozen=True)
@@ -34,7 +34,7 @@ class Parts:
     eraser: Eraser
     parsing: Turns = field(default_factory=Turns)
     listeners: Listeners = field(default_factory=Listeners)
-    comparisons: Once[object, Lack] = field(default_factory=Once)
+    comparisons: Comparisons = field(default_factory=Comparisons)
 
 
 @dataclass

@@ -1,13 +1,13 @@
 """Gathers the cluster's status over the grid, from every node."""
 
 import asyncio
-import contextlib
 import sys
 
 import msgspec
 
 from shoal import __version__
 from shoal.ledger.interface import Ledger
+from shoal.node.comparisons import Marks
 from shoal.node.health import Signs, lately_stopped, silent_since, summary, troubles, unclosed_since, zones_caution
 from shoal.node.parts import Parts
 from shoal.node.relays import LastHeard, last_heard, silent
@@ -16,22 +16,13 @@ from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.lead import schedule
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 from shoal.runtime.network import Call, Handlers
-from shoal.runtime.tasks import PASSING, together
+from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Lack
 from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.settings import Window
 
 MOST_SLOTS = 24
-COMPARING_PATIENCE_S = 2.0
-
-
-class Marks(msgspec.Struct, frozen=True):
-    """How far the ledger had come when status was asked for. A node that was paused or cut off may know less."""
-
-    calendar: int = 0  # its revision
-    version: int = 0
-    case: int = 0
 
 
 class _Answer(msgspec.Struct, array_like=True):
@@ -50,20 +41,15 @@ class AskStatus(Call[list[_Answer]]):
 
 
 async def own_lack(parts: Parts, marks: Marks) -> Lack:
-    """A comparison that takes too long goes on, so that the next one has less to do."""
+    keeper, archive = parts.keeper, parts.refresher.archive
 
-    async def compare() -> Lack:
-        keeper, archive = parts.keeper, parts.refresher.archive
-        await keeper.calendar.require(lambda _: keeper.calendar.revision >= marks.calendar, "the ledger is behind")
-        if archive.head.version < marks.version:
-            await archive.fresh_head()
+    async def compare(marks: Marks) -> Lack:
+        page = keeper.calendar.require(lambda _: keeper.calendar.revision >= marks.calendar, "the ledger is behind")
+        await (asyncio.gather(page, archive.fresh_head()) if archive.head.version < marks.version else page)
         parts.casework.catalog.expect(marks.case)
         return await keeper.lack()
 
-    with contextlib.suppress(TimeoutError, *PASSING):
-        async with asyncio.timeout(COMPARING_PATIENCE_S):
-            return await parts.comparisons.run(marks, compare)
-    return Lack(parts.keeper.repair.copies_short, "comparing stored objects with the ledger")
+    return await parts.comparisons.lack(marks, compare)
 
 
 def own_status(parts: Parts, lack: Lack) -> NodeStatus:
@@ -152,7 +138,7 @@ async def cluster_status(parts: Parts) -> Status:
     stop = max(settings.slot(now), page.closed + 1) + 1
     slots = range(max(settings.slot(head.done), page.first, stop - MOST_SLOTS), stop)
     route = Route.from_node(keeper.name, keeper.calendar)
-    marks = Marks(keeper.calendar.revision, head.version, last_case)
+    marks = Marks(keeper.calendar.revision, head.version, last_case, (page.roster, page.epoch))
     answers = await keeper.network.call(keeper.name, AskStatus(route, slots.start, slots.stop, marks))
     heard, sealed = {each.node.name: each.node for each in answers}, {w for each in answers for w in each.sealed}
     members = keeper.calendar.placement().roster.members

@@ -1,8 +1,8 @@
 """What this node's disk lacks, by the ledger as it is now. It is asked afresh for every status."""
 
-import asyncio
 from collections.abc import Sequence
 
+from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.seals import Seals, Stored
 from shoal.windows.settings import Window
@@ -15,30 +15,31 @@ class Inventory:
 
     def __init__(self, name: str, calendar: Calendar, disk: Disk, seals: Seals, catalogs: Sequence[Catalog]) -> None:
         self._name, self._calendar, self._disk, self._seals, self._catalogs = name, calendar, disk, seals, catalogs
-        self._seal_catalog, self._one_at_a_time = SealCatalog(calendar, seals), asyncio.Lock()
+        self._seal_catalog = SealCatalog(calendar, seals)
         self._erasure_step, self._lanes = calendar.page.erasure_step, list[int]()
-        self._first = calendar.page.first
+        self._scope: object = None
         self._sealed, self._unsealed, self._next_slot = set[str](), list[Window](), 0
 
     async def lacking(self) -> int:
-        """How many of the objects that this node's crews keep are not on its disk, or cannot be read."""
-        async with self._one_at_a_time:
-            await self._disk.look_again()
-            lanes, step = self._calendar.placement().lanes_of(self._name), self._calendar.page.erasure_step
-            if step != self._erasure_step:
-                await self._seals.catch_up_on(list(self._seals.known), afresh=True)
-            first = self._calendar.page.first
-            if (lanes, step, first) != (self._lanes, self._erasure_step, self._first) or self._not_held(self._sealed):
-                self._sealed, self._unsealed, self._next_slot = set(), [], 0  # what is not held may have expired
-            self._lanes, self._erasure_step, self._first = lanes, step, first
-            await self._add_seals()
-            others = set[str]()
-            for catalog in (each for each in self._catalogs if not isinstance(each, SealCatalog)):
-                entries = await catalog.entries(lanes_kept(self._name, self._calendar, self._disk, catalog), False)
-                others |= self._digests(catalog, [item for item in entries if item.lane in lanes])
-            return self._not_held(self._sealed) + self._not_held(others)
+        """How many of the objects that this node's crews keep are not on its disk, or cannot be read.
 
-    async def _add_seals(self) -> None:
+        It takes one caller at a time.
+        """
+        await self._disk.look_again()
+        page, lanes = self._calendar.page, self._calendar.placement().lanes_of(self._name)
+        if page.erasure_step != self._erasure_step:
+            await self._seals.catch_up_on(list(self._seals.known), afresh=True)
+        if (scope := (lanes, page.erasure_step, page.first)) != self._scope or self._not_held(self._sealed):
+            self._sealed, self._unsealed, self._next_slot = set(), [], 0  # what is not held may have expired
+        self._lanes, self._erasure_step, self._scope = lanes, page.erasure_step, scope
+        others = [self._wanted_of(each) for each in self._catalogs if not isinstance(each, SealCatalog)]
+        return sum(map(self._not_held, await together([self._wanted_of_seals(), *others])))
+
+    async def _wanted_of(self, catalog: Catalog) -> set[str]:
+        entries = await catalog.entries(lanes_kept(self._name, self._calendar, self._disk, catalog), False)
+        return self._digests(catalog, [item for item in entries if item.lane in self._lanes])
+
+    async def _wanted_of_seals(self) -> set[str]:
         """A window that has just closed here is left to its sealer, since the ledger is at its busiest then."""
         page, known = self._calendar.page, self._seals.known
         slots = list(page.opened_in(max(self._next_slot, page.alias_floor), page.closed + 1))
@@ -48,6 +49,7 @@ class Inventory:
         await self._seals.catch_up_on(window for window in windows if window not in being_sealed)
         self._sealed |= self._digests(self._seal_catalog, [known[window] for window in windows if window in known])
         self._unsealed, self._next_slot = [window for window in windows if window not in known], page.closed + 1
+        return self._sealed
 
     def _digests(self, catalog: Catalog, items: Sequence[Stored]) -> set[str]:
         page = self._calendar.page
