@@ -438,3 +438,9 @@ def test_cells_and_numbers_are_read_as_they_are_in_a_record(read):
 def test_a_padded_name_is_the_same_in_a_file_as_in_a_request(read):
     lines = json_lines([OWN | {"user": "ann "}])
     assert read(lines) == list(map(decode, parse(lines.encode()).records))
+
+
+def test_a_date_finds_its_time_column_or_says_that_it_has_none(read, notes):
+    assert read("Date,Time (UTC),user,text\n2026-01-15,10:00,u,x\n")[0].ts == TS
+    assert read("Date,Uhr,user,text\n2026-01-15,10:00,u,x\n")[0].ts == TS - 36_000
+    assert "--map ts=DATE+TIME" in notes[-1]

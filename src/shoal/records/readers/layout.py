@@ -25,6 +25,7 @@ _USUAL_NAMES = {
     "same_as": "same_as",
 }
 FIELDS = tuple(_USUAL_NAMES)
+_TIMES_OF_DAY = ("time", "timeutc", "timegmt", "utctime", "timeofday")  # beside a date
 _MIDNIGHT = re.compile(
     r"[T ](?:0?0:00(?::00(?:[.,]0+)?)?|12:00(?::00)?\s?AM)(?=\s*(?:Z|UTC|GMT|[+-]|$))", re.IGNORECASE
 )
@@ -56,6 +57,7 @@ class Layout:
         """Where a row with these names has each field. A field that it lacks is left out."""
         spelt = {plain(name): name for name in names} | {name: name for name in names}
         places: Places = {}
+        times = [spelt[name] for name in _TIMES_OF_DAY if name in spelt]
         for each, wanted in self.names.items():
             parts = [wanted] if plain(wanted) in spelt else wanted.split("+")
             if wanted and all(plain(part) in spelt for part in parts):
@@ -64,7 +66,7 @@ class Layout:
             own_user = each == "nick" and plain(places.get("user", ("user",))[0]) == "user"
             for name in [] if each in self.names else [each] if own_user else usual.split():
                 if (found := spelt.get(name) or spelt.get(plain(name))) and (found,) not in places.values():
-                    places[each] = (found, spelt["time"]) if name == "date" and "time" in spelt else (found,)
+                    places[each] = (found, *times[:1]) if name == "date" else (found,)
                     break
         return places
 

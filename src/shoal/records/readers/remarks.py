@@ -19,7 +19,7 @@ def some_files(sources: Collection[str]) -> str:
 class Remarks:
     def __init__(self, on_note: OnNote) -> None:
         self.on_note = on_note
-        self.notices = Counter[str]()
+        self.notices, self.at_midnight = Counter[str](), Counter[str]()
         self.left_out = defaultdict[str, Counter[str]](Counter)  # for each kind of item, how many in each file
         self.without_text: list[str] = []
         self._readings: set[str] = set()
@@ -46,6 +46,12 @@ class Remarks:
         if self.notices:
             count = counted(self.notices.total(), "notice")
             self.on_note(f"{some_files(self.notices)}: left out {count} of joins, leaves and pins")
+        if self.at_midnight:
+            self.on_note(
+                f"warning: {some_files(self.at_midnight)}: read a date with no time of day as midnight "
+                f"({counted(self.at_midnight.total(), 'row')}); --map ts=DATE+TIME joins two columns"
+            )
+            self.at_midnight.clear()
         if self.without_text:
             files = some_files(self.without_text)
             self.on_note(

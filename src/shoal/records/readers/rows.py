@@ -99,6 +99,8 @@ class Converter:
                     return b""
                 time = self._in_order(time, str(ts))
             fields["ts"] = time
+            if len(time) == len("2026-01-31") and time[4] == "-":
+                self.remarks.at_midnight[self.source] += 1
         for name in _NAMES:
             if type(value := fields.get(name)) is str:
                 fields[name] = value.strip(PADDING)
