@@ -19,10 +19,10 @@ MIB = 1 << 20
 
 
 @contextlib.contextmanager
-def node_with(code, folder, monkeypatch, nodes=1):
+def node_with(code, folder, monkeypatch, nodes=1, **settings):
     (folder / "sitecustomize.py").write_text(code)
     monkeypatch.setenv("PYTHONPATH", str(folder))
-    with rig(nodes, clock=START) as cluster, contextlib.ExitStack() as clients:
+    with rig(nodes, clock=START, **settings) as cluster, contextlib.ExitStack() as clients:
         yield cluster, clients
 
 
@@ -95,6 +95,25 @@ def test_listings_that_are_not_read_are_few_and_are_cut_off(tmp_path, monkeypatc
             assert cluster.call("GET", path).status == 503
             clients.close()
         assert len(cluster.messages(START, END)) == 4000
+
+
+@pytest.mark.parametrize(
+    ("messages", "text", "is_aliased"), [(6000, "hi", False), (600, "." * 3000, False), (1800, "hi", True)]
+)
+def test_a_listing_that_would_not_fit_is_refused_before_its_first_line(
+    tmp_path, monkeypatch, messages, text, is_aliased
+):
+    small = "import shoal.refresh.listing_memory as m; m.MOST_LISTING_BYTES = 2 << 20"
+    with node_with(small, tmp_path, monkeypatch, lanes=2) as (cluster, _):
+        users = [f"u{number}" for number in range(messages)]
+        cluster.save({**sighting(user, START + n % 900), "user": user, "text": text} for n, user in enumerate(users))
+        if is_aliased:
+            cluster.save({"type": "alias", "user": f"{user}_", "same_as": user, "ts": START} for user in users)
+        cluster.save([sighting("next", END + 2000)])
+        cluster.close_through(END + 2700)
+        answer = cluster.when_sealed("GET", f"/v1/messages?from={START}&to={END}")
+        assert (answer.status, b"shorter range" in answer.body) == (400, True)
+        assert len(cluster.messages(END + 1900, END + 2700)) == 1
 
 
 @pytest.mark.skipif(not psutil.LINUX, reason="it looks at /proc")

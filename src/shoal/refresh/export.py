@@ -2,9 +2,12 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
+from typing import TypeVar
 
 import msgspec
+import zstandard
 from msgspec.structs import asdict, replace
 
 from shoal.collectives.team import Team
@@ -15,6 +18,7 @@ from shoal.records.record import Alias, Message, Stamp, decode_message, encode, 
 from shoal.records.seconds import first_in_each_second
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
+from shoal.refresh.listing_memory import MOST_LISTING_BYTES, ListingMemory, Load
 from shoal.refresh.work.reading import Reader, Reading, Scope, look_ahead
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
@@ -24,8 +28,12 @@ from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Settings
 from shoal.windows.store.objects import Objects
 
+T = TypeVar("T")
+
 LANES_AT_ONCE = 4  # compressed, these take less memory than the one that is being listed
 FETCHES_AT_ONCE = 32
+WAITING_COST = 2  # times the memory, since the messages of aliased names are made into a table too
+MEASURED_FROM = 16  # a listing is measured unless it would fit with messages so many times as large as usual
 
 
 async def survey(calendar: Calendar, objects: Objects, reader: Reader, scope: Scope) -> list[Reading[Source, Source]]:
@@ -48,11 +56,14 @@ async def lines(
     lanes: Sequence[Reading[Source, Source]],
     start: float,
     end: float,
+    memory: ListingMemory,
 ) -> AsyncIterator[bytes]:
     """The scope's messages with `start <= ts < end`, as JSON Lines.
 
     Only a name in an alias can have a copy in another lane, so only those wait until every lane has been read.
     Where the lanes have grown, it goes by the fewest, so that no window is fetched for more than two.
+
+    A range that may be too large is measured first, so that it is refused before any line is given.
     """
     aliases = [alias for lane in lanes for alias in lane.aliases]
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
@@ -94,9 +105,38 @@ async def lines(
         alone, rivals = _by_rivalry([each for each in messages if each.user not in aliased])
         return written(alone + count(rivals, [], stamps))
 
-    async for each in _lane_by_lane(objects, {lane: by_lane[lane] for lane in cut.all}):
-        yield await asyncio.to_thread(of_lane, *each)
-    yield await asyncio.to_thread(lambda: written(count(waiting, aliases, their_stamps)))
+    def kept_of(lane: int, blobs: list[bytes]) -> int:
+        records = (record for each in windows_of(lane, blobs) for record in each.messages)
+        sizes = [len(record) for record in records if decode_message(record).user in aliased]
+        return WAITING_COST * Load(len(sizes), sum(sizes)).memory
+
+    def memory_for(lane: int, blobs: list[bytes]) -> int:
+        nbytes = sum(map(zstandard.frame_content_size, blobs)) + sum(len(each.blob) for each in late_of[lane])
+        return Load(records[lane], nbytes).memory
+
+    records = {lane: sum(source.records for source in by_lane[lane]) for lane in cut.all}
+    in_turn = partial(_lane_by_lane, objects, {lane: by_lane[lane] for lane in cut.all})
+    memory.need(largest := Load.usual(max(records.values())).memory)
+    kept = WAITING_COST * Load.usual(sum(records.values())).memory if aliased else 0
+    if largest + kept > MOST_LISTING_BYTES // MEASURED_FROM:
+        kept = 0
+        async for each in in_turn():
+            memory.need((largest := max(largest, memory_for(*each))) + kept)
+            kept += await _in_thread(partial(kept_of, *each)) if aliased else 0
+    memory.need(largest + kept)
+    async for each in in_turn():
+        memory.need(memory_for(*each) + kept)
+        yield await _in_thread(partial(of_lane, *each))
+    yield await _in_thread(lambda: written(count(waiting, aliases, their_stamps)))
+
+
+async def _in_thread(work: Callable[[], T]) -> T:
+    """A thread cannot be stopped, so a listing that is cancelled keeps its room until the thread has ended."""
+    working = asyncio.ensure_future(asyncio.to_thread(work))
+    try:
+        return await asyncio.shield(working)
+    finally:
+        await asyncio.wait([working])
 
 
 async def _lane_by_lane(objects: Objects, by_lane: dict[int, list[Source]]) -> AsyncIterator[tuple[int, list[bytes]]]:

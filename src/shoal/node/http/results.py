@@ -12,6 +12,7 @@ from shoal.node.http.web import Refusal, allow, hang_up, json, read_json, read_p
 from shoal.node.parts import parts_of
 from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
+from shoal.refresh.listing_memory import ListingMemory
 from shoal.runtime.errors import described
 from shoal.runtime.terminal import moment
 from shoal.windows.seal.listing import SealedWindow
@@ -73,13 +74,13 @@ async def run_query(request: web.Request) -> web.Response:
 @routes.get("/v1/messages")
 @allow("admin")
 async def list_messages(request: web.Request) -> web.StreamResponse:
-    asked = read_parameters(request, Export)
-    with request.app[ROOMS].listings.share() as take:
+    asked, rooms = read_parameters(request, Export), request.app[ROOMS]
+    with rooms.listings.share() as take, rooms.listing_memory.share() as take_memory:
         take(1)
-        return await _list_messages(request, asked)
+        return await _list_messages(request, asked, ListingMemory(take_memory))
 
 
-async def _list_messages(request: web.Request, asked: Export) -> web.StreamResponse:
+async def _list_messages(request: web.Request, asked: Export, memory: ListingMemory) -> web.StreamResponse:
     parts = parts_of(request)
     scope = await parts.refresher.queries.scope(*asked.seconds)
     lanes = await export.survey(parts.keeper.calendar, parts.keeper.objects, parts.refresher.reader, scope)
@@ -88,7 +89,7 @@ async def _list_messages(request: web.Request, asked: Export) -> web.StreamRespo
     await parts.refresher.queries.confirm(scope, 0 if asked.allow_missing else missing)
     response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
     settings, objects = parts.keeper.calendar.settings, parts.keeper.objects
-    pieces = export.lines(settings, objects, scope, lanes, asked.start, asked.end)
+    pieces = export.lines(settings, objects, scope, lanes, asked.start, asked.end, memory)
     lines: bytes | None = await anext(pieces)  # what goes wrong up to here can still have a status of its own
     try:
         await response.prepare(request)

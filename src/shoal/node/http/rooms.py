@@ -2,6 +2,7 @@
 
 from aiohttp import web
 
+from shoal.refresh.listing_memory import MOST_LISTING_BYTES
 from shoal.runtime.room import Room
 
 MOST_BYTES_IN_FLIGHT = 64 << 20
@@ -17,6 +18,7 @@ class Rooms:
         self.backlog = Room(MOST_BACKLOG_BYTES, f"this node is reading all the backlog that it can; {again}")
         self.bad_lines = Room(2 * MOST_REJECTED, f"this node is busy with lines that are not records; {again}")
         self.listings = Room(MOST_LISTINGS, f"this node is giving {MOST_LISTINGS} listings already; ask again shortly")
+        self.listing_memory = Room(MOST_LISTING_BYTES, "this node is busy with other listings; ask again shortly")
 
 
 ROOMS = web.AppKey("rooms", Rooms)
