@@ -4,6 +4,8 @@ Release 0.1.0 counted one message for each person and id, at the smallest time. 
 whose ids ran for each room or restarted, with no trace. And one relay ten minutes slow moved 21,694 messages that others
 had stamped rightly.
 
+The vote, and how a copy is tied to its relay, have since [changed](clocks-are-found-once.md).
+
 ## What makes a copy
 
 | Key | Outcome |

@@ -138,6 +138,8 @@ def test_a_name_over_its_quota_is_refused_on_every_node_and_nobody_else_is(tmp_p
             answer = cluster.call("POST", "/v1/records", paste(42), node=node)
             assert (answer.status, "limit of 4 MiB" in answer.json()["error"]) == (422, True)
         assert cluster.save([paste(0)])["saved"] == 1, "sending again is safe"
+        again = cluster.save([paste(1), paste(43), paste(2) | {"ts": paste(2)["ts"] + 1}])
+        assert [each["line"] for each in again["rejected"]] == [2], "saved lines and copies pass beside a new one"
         receipt = cluster.save([*quiet, paste(43), alias("loud", START + 9, "loud"), paste(44) | {"ts": START + 11}])
         assert (receipt["saved"], receipt["over_quota"], receipt["rejected"][0]["line"]) == (62, 1, 61)
         (path := tmp_path / "chat.jsonl").write_text(json_lines([paste(45), quiet[0]]))

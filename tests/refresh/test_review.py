@@ -4,7 +4,9 @@ import asyncio
 
 from msgspec.structs import replace
 
+from shoal.refresh.archive.entries import FarClock
 from shoal.refresh.lead import review
+from shoal.refresh.lead.far_clocks import combined
 from shoal.refresh.lead.review import Review
 from shoal.runtime.errors import LedgerUnavailable
 from tests.refresh.test_backlogs import counts, send
@@ -58,3 +60,20 @@ def test_late_records_that_an_earlier_release_passed_over_get_a_version(monkeypa
         assert counts(stage.history) == {-30: 1, 10: 2, 20: 1, 30: 1}
 
     perform(script, retain_s=200)
+
+
+def test_a_backlog_at_the_edge_of_retention_reaches_every_range_that_holds_it():
+    async def script(stage):
+        for slots in range(1, 18):
+            await send(stage, (slots - 1) * WINDOW_S + 1, *[45] * (slots == 17))
+            await stage.close(slots)
+            await asyncio.sleep(15)
+        await asyncio.sleep(60)
+        assert [counts(stage.history)[end] for end in (50, 60, 70, 80)] == [5] * 4
+
+    perform(script, horizon_s=4 * WINDOW_S, retain_s=120)
+
+
+def test_many_relays_in_one_wrong_zone_leave_room_for_another_zone():
+    other = FarClock("other", -7200, 0, 1)
+    assert other in combined([other, *(FarClock(f"r{n}", -3600, 9000, 9001) for n in range(40))])

@@ -30,7 +30,7 @@ def perform(script, nodes=4, **fields):
         await converge(world)
 
     spans = {"window_s": WINDOW_S, "every_s": WINDOW_S, "horizon_s": WINDOW_S}
-    World(0, Settings(lanes=1, grace_s=0, clock=float(EPOCH), **spans, **fields), nodes).run(play)
+    World(0, Settings(lanes=1, grace_s=0, clock=float(EPOCH), **spans | fields), nodes).run(play)
 
 
 class Stage:

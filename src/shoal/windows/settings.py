@@ -186,10 +186,10 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
         return self.slot(min(end - 2 * self.at(end).horizon_s, self.reach_of_changes(end)))
 
     def floor_at(self, now: float) -> int:
-        """The first slot to keep, so that the oldest record has a whole range, and that range its look-back."""
+        """The first slot to keep, so that each range that holds the oldest record is whole, and has its look-back."""
         oldest = self.message_life.oldest_at(now)
-        if (end := self.last_range_with(oldest)) is not None:
-            return self.floor_for(end)
+        if self.last_range_with(oldest) is not None:
+            return self.floor_for(self.end_after(oldest))
         return self.slot(min(oldest - self.at(self.end_after(oldest)).horizon_s, self.reach_of_changes(oldest)))
 
     def last_range_with(self, ts: float) -> int | None:

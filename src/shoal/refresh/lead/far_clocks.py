@@ -62,14 +62,17 @@ class _Sample(NamedTuple):
 
 
 def combined(clocks: Iterable[FarClock]) -> tuple[FarClock, ...]:
-    """One for each relay and error, the most recently seen first."""
+    """One for each relay and error, the most recently seen first, but each error once before any repeats."""
     kept = list[FarClock]()
     for each in sorted(clocks):
         if kept and kept[-1].relay == each.relay and each.error - kept[-1].error <= 2 * AGREE_S:
             kept[-1] = replace(kept[-1], first=min(kept[-1].first, each.first), last=max(kept[-1].last, each.last))
         else:
             kept.append(each)
-    return tuple(sorted(kept, key=lambda each: -each.seen_at)[:MOST_CLOCKS])
+    kept.sort(key=lambda each: -each.seen_at)
+    # Where to look follows from the error alone, so many relays in one wrong zone must not crowd out another zone.
+    first_with = {each.error: each for each in reversed(kept)}
+    return tuple(sorted(kept, key=lambda each: each != first_with[each.error])[:MOST_CLOCKS])
 
 
 def _voted(new: Sequence[_Sample], retained: Sequence[_Sample], least_error_s: int) -> list[FarClock]:

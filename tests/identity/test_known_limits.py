@@ -1,0 +1,23 @@
+"""What is still miscounted. In heavy traffic most copies have no stamp, and an alias never has one."""
+
+import pytest
+
+from tests.identity.test_people import LONG, count, renames, rows, said
+
+
+@pytest.mark.xfail(
+    strict=True, reason="without a stamp, a fast relay's copy looks like the right one beside a slow one"
+)
+def test_an_unstamped_copy_keeps_its_time_beside_a_fast_one_when_another_relay_is_as_slow():
+    assert [row[2] for row in rows(count([said("a", 110.0), said("a", 150.0)], [], clocks=[-40, 40]))] == [110]
+
+
+@pytest.mark.xfail(strict=True, reason="without a stamp, the first text looks like a slow relay's cut copy")
+def test_an_unstamped_edit_counts_when_it_follows_by_the_error_of_a_relay_that_cuts():
+    assert len(rows(count([said("a", 110.0, text=LONG[:19]), said("a", 150.0, text=LONG)], [], clocks=[-40]))) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="aliases do not store their relay, so the second trip looks like its copies")
+def test_renames_that_really_recur_after_just_a_wrong_clocks_error_both_apply():
+    trips = [alias for ts in (110, 150) for alias in renames(ts, "a", "b") + renames(ts + 10, "b", "a")]
+    assert len({row[0] for row in rows(count([said("a", 105.0), said("b", 155.0, "n")], trips, clocks=[40]))}) == 1
