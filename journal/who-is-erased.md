@@ -17,3 +17,7 @@ so no format level is needed. If such a node did part of the work, the second lo
 
 **Cost.** The asking node reads every result and case twice more. `tests/erasure/test_histories.py` erases random people
 from random histories, and compares every version, case and message with what the history says should be left.
+
+**What that test caught.** At first a member was whoever had spoken most under any of its names. But the oldest range with
+messages was made with aliases that have since expired, and its label `guest (until ...)` then led to a later holder of `guest`.
+Two of 24 histories showed it. The speaker must now be the only one under all of the member's other names.

@@ -99,7 +99,7 @@ def erase(cluster, name, at=None):
     return answer.json() if answer.status == 200 else None
 
 
-@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("seed", [2, 7, 19])
 def test_an_erasure_takes_all_of_one_person_and_nothing_of_anybody_else(seed):
     """Once aliases have lapsed, the cluster may say that it is in doubt. A time for each name then settles it."""
     (people, periods), rng = history(seed), random.Random(seed)

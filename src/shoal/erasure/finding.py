@@ -124,7 +124,8 @@ class Finder:
             is_same = erasure.asked == asked.hashed
             if at is None and erasure.number > after and (is_same or name in erasure.own):
                 return erasure
-            if at is not None and at < erasure.until and (is_same or (at >= erasure.since and erasure.held(name, at))):
+            is_theirs = at is not None and not erasure.asked and erasure.held(name, at)  # as release 0.3.0 recorded it
+            if at is not None and at < erasure.until and (is_same or is_theirs):
                 return erasure
         return None
 

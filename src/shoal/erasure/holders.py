@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Sequence, Set
 from itertools import pairwise
 from typing import NamedTuple
@@ -74,12 +74,11 @@ class NameHolders:
         is_back = retaken and self._holders[retaken].name == name
         return self._identity(self._holders[retaken] if retaken and is_back else Holder(name, end))
 
-    def speakers(self, name: str, start: float, end: float) -> Counter[Identity]:
-        """How many messages each of the name's holders has under it, from `start` to before `end`."""
-        found, times = Counter[Identity](), self._times.get(name, [])
-        for (first, last), who in self.stretches(name) if times else ():
-            found[who] += max(bisect_left(times, min(last, end)) - bisect_left(times, max(first, start)), 0)
-        return +found
+    def speakers(self, name: str, start: float, end: float) -> set[Identity]:
+        """Those who have a message under the name, from `start` to before `end`."""
+        times = self._times.get(name, [])
+        spans = ((max(first, start), min(last, end), who) for (first, last), who in self.stretches(name))
+        return {who for first, last, who in spans if bisect_left(times, first) < bisect_left(times, last)}
 
     def lent_throughout(self, name: str, start: float, end: float) -> Identity | None:
         """The person whom aliases gave the name to for all of that time, if there is one."""

@@ -4,14 +4,14 @@ A name is one person's between two freeings of it. A result from before the reta
 what it calls a former holder. Where a freeing that nothing shows would change who is erased, that is a doubt.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import groupby
 
 from msgspec.structs import replace
 
 from shoal.erasure.holders import Identity, NameHolders
-from shoal.erasure.mentions import Mention, Mentions
+from shoal.erasure.mentions import Mention, Mentions, Place
 from shoal.identity.names import held_until
 from shoal.records.record import stable_hash
 from shoal.windows.erasures import FAR, Erasure, Run, Stretch, is_stand_in
@@ -38,13 +38,26 @@ class People:
         if place.start >= self._since:
             if any(labelled in self.holders.speakers(word, *place[:2]) for word in member.words):
                 return [labelled]
-            speakers = (self.holders.speakers(name, *place[:2]) for name in sorted({member.founder, *member.names}))
-            return [who for who, _ in sum(speakers, Counter()).most_common(1)] or [labelled]
+            if speaker := self._speaker(mention):
+                is_same = member.names and self._is_old(place) and self._continuing(labelled) in (None, speaker)
+                return [speaker, labelled] if is_same else [speaker]
         if reissued := self._reissued(mention):
             return self.behind(reissued)
         if not member.names and (lent := self.holders.lent_throughout(member.founder, *place[:2])):
             return [lent]
         return [later, labelled] if (later := self._continuing(labelled)) else [labelled]
+
+    def _is_old(self, place: Place) -> bool:
+        """Whether the result may have read aliases that have since expired. It looks back as far as it is long."""
+        return 2 * place.start - place.end < self._since
+
+    def _speaker(self, mention: Mention) -> Identity | None:
+        """The one person who spoke under all its other names, or else under the first while the member had that."""
+        (member, place), until = mention, held_until(mention.member.label) or FAR
+        found = [self.holders.speakers(name, place.start, place.end) for name in member.names]
+        found = found or [self.holders.speakers(member.founder, place.start, min(place.end, until))]
+        common = set.intersection(*found)
+        return common.pop() if len(common) == 1 else None
 
     def _reissued(self, mention: Mention) -> Mention | None:
         """The member who has this one's name in a later version of the range, if that no longer has this one."""
@@ -66,7 +79,7 @@ class People:
             found = {
                 self.holders.lent_throughout(name, each.place.start, each.place.end)
                 for each in self._mentions.under([labelled.name])
-                if each.member.founder == labelled.name and each.place.start < self._since
+                if each.member.founder == labelled.name and self._is_old(each.place)
                 if self._labelled(each) == labelled
                 for name in each.member.names
             } - {None, labelled}
