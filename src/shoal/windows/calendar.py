@@ -248,6 +248,11 @@ def decode_page(value: bytes) -> Page:
     return msgspec.convert(stored | {"level": max(stored["format"], LEAST_LEVEL)}, Page)
 
 
+def _is_from_second_release(value: bytes) -> bool:
+    """Nodes of 0.2.0 that start late cannot link with newer ones, and mark those as away. They drop newer fields."""
+    return b'"erasure_step":' not in value
+
+
 def _encode_roster(roster: Roster, before: Roster | None = None) -> bytes:
     """Only a node's arrival is ever refused, so that a full roster can still be drained."""
     value = msgspec.json.encode(roster)
@@ -422,6 +427,8 @@ class Calendar:
         if entry.revision <= self._revision:
             return
         page = decode_page(entry.value)
+        if self._revision and _is_from_second_release(entry.value):
+            page = replace(page, away=self.page.away, slow=self.page.slow)
         in_use = {(page.roster, page.away), *((span.roster, span.away) for span in page.opened)}
         for number in sorted({number for number, _ in in_use} - self._rosters.keys()):
             roster = await self._ledger.get(roster_key(number))
