@@ -9,6 +9,8 @@ import pytest
 
 from shoal.backup import taking
 from shoal.backup.folder import BackupFolder
+from shoal.runtime.errors import CommandError
+from shoal.windows import calendar
 from tests.casework.test_webhooks import receiver
 from tests.cluster.test_backup import publish, restored, versions_of
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
@@ -84,6 +86,7 @@ def test_with_most_of_a_crew_down_it_saves_the_rest_and_the_restore_shows_what_i
         result = new.latest()
         assert {window["state"] for window in result["coverage"]["windows"]} == {"sealed", "missing"}
         assert 0 < result["messages"] < len(records)
+        assert shoal_json("erase", "user7", "--cluster", new.directory)["erasure"] == 1, "what is lost holds none up"
 
 
 def test_open_windows_of_a_replay_come_back_as_down_and_more_nodes_get_lanes(tmp_path):
@@ -144,3 +147,35 @@ def test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_s
     with restored(tmp_path / "backup", tmp_path / "new") as new:
         is_back = b"bot0x3" in new.request("GET", "/v1/results/1")
         assert (new.call("GET", "/metrics", role="metrics").status, is_back) == (401, False)
+
+
+def test_a_cluster_that_is_too_new_for_the_command_is_said_to_be(tmp_path, monkeypatch):
+    monkeypatch.setattr(calendar, "NEWEST_LEVEL", calendar.NEWEST_LEVEL - 1)
+    with (
+        rig(1, clock=START) as cluster,
+        pytest.raises(CommandError, match="install the release that the other nodes run"),
+    ):
+        asyncio.run(taking.take(cluster.directory, BackupFolder(tmp_path), False, None))
+
+
+def test_after_the_lanes_have_grown_an_erasure_and_a_backup_that_was_cut_short_are_whole(tmp_path, monkeypatch):
+    def put_a_few(copy, blob):
+        if len(list((folder.path / "objects").iterdir())) >= 5:
+            raise OSError("cut short")
+        BackupFolder(folder.path).put(copy, blob)
+
+    with rig(3, clock=START, lanes=3) as old:
+        _, records = publish(old, START)
+        old.join("n3", "n4")
+        records += publish(old, END)[1]
+        shoal("erase", "bot0x3", "--cluster", old.directory)
+        monkeypatch.setattr(folder := BackupFolder(tmp_path / "backup"), "put", put_a_few)
+        with folder.writing(False), pytest.raises(OSError, match="cut short"):
+            asyncio.run(taking.take(old.directory, folder, True, None))
+        assert "no finished backup" in shoal("restore", folder.path, "--dir", tmp_path / "new", status=1).stderr
+        shoal("backup", "--messages", "--out", folder.path, "--cluster", old.directory)
+    with restored(folder.path, tmp_path / "new", "--nodes", 3) as new:
+        shoal("erase", "bot1x3", "--cluster", new.directory)
+        left = {each["id"] for each in records if each["user"] not in ("bot0x3", "bot1x3")}
+        assert {each["id"] for each in new.messages(START, END + 900)} == left
+        assert all(shoal_json("verify", "--version", each, "--cluster", new.directory)["ok"] for each in (1, 2))

@@ -299,3 +299,17 @@ def test_it_reaches_a_window_that_is_being_sealed_ahead_and_the_others_are_still
         cluster.latest(lambda result: result["to"] > now)
         assert ids(cluster.messages(now - 61, now + 0.001)) == ids(others)
         assert traces(cluster) == []
+
+
+def test_their_text_leaves_the_large_batches_of_open_windows():
+    """SQLite keeps a large row in pages of its own, which it frees without clearing unless it is told to."""
+    with rig(1, clock=START) as cluster:
+        for batch in range(100):
+            size = 1500 + 379 * batch % 1500
+            said = (
+                (f"user{n * batch % 2000}", "ordinary talk " * 7) if n % 40 else (NAME, MARKER) for n in range(size)
+            )
+            cluster.save(sighting(f"{batch}-{n}", START + 1, *each) for n, each in enumerate(said))
+        assert traces(cluster)
+        shoal("erase", NAME, "--cluster", cluster.directory)
+        assert traces(cluster) == []
