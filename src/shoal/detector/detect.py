@@ -14,7 +14,7 @@ from shoal.records.question import Question
 from shoal.records.table import Table
 
 
-class Search(NamedTuple):
+class Searched(NamedTuple):
     """`acts` has this seat's rows of the table for each find. On the root, `finds` says which find each group is."""
 
     findings: Findings | None
@@ -32,9 +32,9 @@ def index_of(table: Table, question: Question, team: Team) -> Index:
         return Index.of(table, question, team)
 
 
-def search(index: Index, question: Question, team: Team, members: set[str] | None) -> Search:
+def search(index: Index, question: Question, team: Team, members: set[str] | None) -> Searched:
     if not len(index.bins):
-        return Search(Findings([], 0.0) if team.is_root else None, [], [])
+        return Searched(Findings([], 0.0) if team.is_root else None, [], [])
     verdicts, matches, fit = judged(index, judge(), team)
     found, rejected = campaigns(verdicts, matches, judge().threshold)
     if question.rooms is not None:
@@ -46,5 +46,5 @@ def search(index: Index, question: Question, team: Team, members: set[str] | Non
         described = describe(index, found, rejected, team)
     acts = [index.row[one.acts] for one in found]
     if described is None:
-        return Search(None, [], acts)
-    return Search(Findings(list(described[0].values()), fit, described[1]), list(described[0]), acts)
+        return Searched(None, [], acts)
+    return Searched(Findings(list(described[0].values()), fit, described[1]), list(described[0]), acts)

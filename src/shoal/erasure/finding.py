@@ -41,7 +41,7 @@ class Request(NamedTuple):
         return stable_hash(f"{self.at} {self.name}")
 
 
-class Found(NamedTuple):
+class Subject(NamedTuple):
     """`names` are those to look for again afterwards. `spared` people show the name as a nick."""
 
     erasure: Erasure
@@ -76,7 +76,7 @@ class Finder:
     def __init__(self, calendar: Calendar, casework: Casework, archive: Archive) -> None:
         self._calendar, self._casework, self._archive = calendar, casework, archive
 
-    async def find(self, asked: Request, number: int, now: float) -> Found:
+    async def find(self, asked: Request, number: int, now: float) -> Subject:
         """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
         mentions = await read_mentions(self._archive, self._casework.cases)
         freeings = mentions.freeings(retained_since(self._calendar)[1])
@@ -92,7 +92,7 @@ class Finder:
         newest = sorted(await asyncio.to_thread(people.holders.said_by, who), key=lambda each: each.ts)[-MOST_SIGHTED:]
         times = np.array([each.ts for each in newest], np.float64)
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
-        return Found(replace(erasure, sightings=sightings, asked=asked.hashed), people.holders.names_of(who), spared)
+        return Subject(replace(erasure, sightings=sightings, asked=asked.hashed), people.holders.names_of(who), spared)
 
     async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:
         """A name with no record may be a nick. If an erasure has taken its records, this is a repeat of that."""
@@ -129,7 +129,7 @@ class Finder:
                 return erasure
         return None
 
-    async def what_is_left(self, found: Found) -> str | None:
+    async def what_is_left(self, found: Subject) -> str | None:
         """Looks again. A range that ends after the erasure may have what they have said since."""
         erasure = found.erasure
         await self._calendar.refresh()

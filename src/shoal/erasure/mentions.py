@@ -21,7 +21,7 @@ from shoal.windows.store.lost import LOST
 READS_AT_ONCE = 4
 
 
-class Member(NamedTuple):
+class Mentioned(NamedTuple):
     """What a result calls somebody, and their other `names` and folded `nicks`. A nick may have been a name too."""
 
     label: str
@@ -46,16 +46,16 @@ class Place(NamedTuple):
 
 
 class Mention(NamedTuple):
-    member: Member
+    member: Mentioned
     place: Place
 
 
 class Mentions:
     def __init__(self) -> None:
-        self._places = defaultdict[Member, list[Place]](list)
-        self._by_word, self._freeings = defaultdict[str, list[Member]](list), set[tuple[str, float]]()
+        self._places = defaultdict[Mentioned, list[Place]](list)
+        self._by_word, self._freeings = defaultdict[str, list[Mentioned]](list), set[tuple[str, float]]()
 
-    def add(self, result: Result, members: Iterable[Member]) -> None:
+    def add(self, result: Result, members: Iterable[Mentioned]) -> None:
         place = Place(result.start, result.end, result.version or 0)
         self._freeings.update((founding_name(label), ts) for label, ts in result.held_since.items())
         for member in members:
@@ -75,7 +75,7 @@ class Mentions:
         return {Alias(name, round(ts, 6), name) for name, ts in self._freeings if ts < before}
 
 
-def members_in(result: Result, case: CaseFile | None = None) -> list[Member]:
+def members_in(result: Result, case: CaseFile | None = None) -> list[Mentioned]:
     labels = {name for group in result.groups for name in group.members} | {each.user for each in result.capped.loudest}
     nicks = defaultdict[str, set[str]](set, {label: set(map(fold, some)) for label, some in result.nicks.items()})
     names = defaultdict[str, set[str]](set)
@@ -87,7 +87,7 @@ def members_in(result: Result, case: CaseFile | None = None) -> list[Member]:
     for label, others in result.other_names.items():
         names[label] |= set(others) - nicks[label]
     return [
-        Member(label, frozenset(names[label] - {founding_name(label)}), frozenset(nicks[label])) for label in labels
+        Mentioned(label, frozenset(names[label] - {founding_name(label)}), frozenset(nicks[label])) for label in labels
     ]
 
 

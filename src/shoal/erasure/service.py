@@ -11,7 +11,7 @@ import msgspec
 from shoal.access.audit import Audit
 from shoal.casework.service import Casework
 from shoal.erasure.contents import predates
-from shoal.erasure.finding import Finder, Found, InDoubt, Request
+from shoal.erasure.finding import Finder, InDoubt, Request, Subject
 from shoal.erasure.following import ErasureFollower
 from shoal.erasure.rewriting import Rewriter
 from shoal.erasure.steps import POLL_S, Steps
@@ -58,7 +58,7 @@ class Eraser:
         self._keeper, self._calendar, self._store, self._audit = keeper, calendar, store, audit
         self._refresher, self._casework = refresher, casework
         self._finder = Finder(calendar, casework, refresher.archive)
-        self._beginning = Once[Request, Found | CannotErase]()
+        self._beginning = Once[Request, Subject | CannotErase]()
         self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger)
         self.follower = ErasureFollower(
             name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk
@@ -73,8 +73,8 @@ class Eraser:
     async def erase(self, name: str, at: float | None, on_begun: Callable[[int], Awaitable[None]]) -> ErasedPerson:
         """Raises RetryLater if it takes long. It goes on all the same, and asking again waits for it."""
 
-        async def begin() -> Found | CannotErase:
-            if isinstance(found := await self._beginning.run(asked, partial(self._begin, asked)), Found):
+        async def begin() -> Subject | CannotErase:
+            if isinstance(found := await self._beginning.run(asked, partial(self._begin, asked)), Subject):
                 await on_begun(found.erasure.number)
             return found
 
@@ -101,7 +101,7 @@ class Eraser:
         except TimeoutError:
             raise RetryLater("earlier erasures are still being taken out of the ledger's log; ask again") from None
 
-    async def _begin(self, asked: Request) -> Found | CannotErase:
+    async def _begin(self, asked: Request) -> Subject | CannotErase:
         """Erasures take turns, since each is worked out from what the last has left.
 
         It runs in the background, where a refusal that was raised would count as a fault of the node.
@@ -112,7 +112,7 @@ class Eraser:
             if page.level < ERASURE_LEVEL:
                 return CannotErase("nothing was erased: the last release cannot follow; run `shoal upgrade --finish`")
             if erasure := self._finder.earlier_erasure(asked, ended):
-                return Found(erasure, {asked.name})
+                return Subject(erasure, {asked.name})
             last = number_at(page.erasure_step)
             await self._until_ended(last)
             try:

@@ -16,7 +16,7 @@ MARKS = "mark/"
 MARK_EVERY_S = 60.0  # a ledger that has lost less than this is noticed only by its revision
 
 
-class Mark:
+class OwnMark:
     def __init__(self, ledger: Ledger, name: str, file: Path) -> None:
         self._ledger, self._key, self._file, self._revision = ledger, MARKS + name, file, 0
         with contextlib.suppress(FileNotFoundError, ValueError):

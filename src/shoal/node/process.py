@@ -20,7 +20,7 @@ from shoal.casework.service import Casework
 from shoal.casework.webhooks import Webhooks
 from shoal.erasure.service import Eraser
 from shoal.ledger.interface import Ledger
-from shoal.ledger.mark import Mark
+from shoal.ledger.mark import OwnMark
 from shoal.ledger.opening import open_ledger
 from shoal.node import hung_disk, metrics, seed, survey, upgrade
 from shoal.node.config import NodeConfig
@@ -38,7 +38,7 @@ from shoal.node.http import settings as api_settings
 from shoal.node.http import webhooks as api_webhooks
 from shoal.node.http.auditing import audit_answer, audited
 from shoal.node.http.connections import Connections
-from shoal.node.http.rooms import ROOMS, Rooms
+from shoal.node.http.rooms import ROOMS, RequestRooms
 from shoal.node.http.web import errors_as_json, runner_of
 from shoal.node.locks import sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
@@ -91,7 +91,7 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
 
 def _application(config: NodeConfig, readiness: Readiness, connections: Connections) -> web.Application:
     app = web.Application(middlewares=[connections.in_use, errors_as_json, audited])
-    app[ROOMS] = Rooms()
+    app[ROOMS] = RequestRooms()
     app[READINESS] = readiness
     app[api_peers.PEER_TOKEN] = config.peer_token
     for api in (
@@ -123,7 +123,7 @@ async def _live(
     readiness: Readiness,
 ) -> None:
     calendar, tls = Calendar(ledger), client_context(config.tls) if config.tls else None
-    mark = Mark(ledger, me.name, Path(config.dir, "ledger-mark"))
+    mark = OwnMark(ledger, me.name, Path(config.dir, "ledger-mark"))
     await keep_trying(mark.check, "read the ledger")
     if config.seed:
         readiness.waiting_for = f"{config.founders[0].name} to restore the ledger"

@@ -50,7 +50,7 @@ def _asleep_s() -> float:
     return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)) - time.monotonic()
 
 
-class Clock:
+class MachineClock:
     def __init__(
         self, name: str, calendar: Calendar, wall: Callable[[], float], offsets: Callable[[], Mapping[str, float]]
     ) -> None:

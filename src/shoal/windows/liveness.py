@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import PASSING, Once, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
-from shoal.windows.clock import Clock
+from shoal.windows.clock import MachineClock
 from shoal.windows.outages import OutageWatch
 from shoal.windows.settings import CREW_SIZE
 
@@ -43,7 +43,7 @@ class Liveness:
         self._away_at: dict[str, float] = {}
         self.round_trips_s: dict[str, float] = {}  # the quickest yet to each mate, which load cannot have lengthened
         self._probes = Once[str, None]()
-        self.clock = Clock(name, calendar, wall, lambda: self._offsets)
+        self.clock = MachineClock(name, calendar, wall, lambda: self._offsets)
 
     async def _tell_time(self, _: Probe) -> float:
         return self._wall()

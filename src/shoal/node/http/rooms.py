@@ -11,7 +11,7 @@ MOST_REJECTED = 1 << 19  # in one request: as many as fit in a batch from `shoal
 MOST_LISTINGS = 4
 
 
-class Rooms:
+class RequestRooms:
     def __init__(self) -> None:
         again = "send the records again shortly, or to another node"
         self.bodies = Room(MOST_BYTES_IN_FLIGHT, f"this node is full; {again}")
@@ -21,4 +21,4 @@ class Rooms:
         self.listing_memory = Room(MOST_LISTING_BYTES, "this node is busy with other listings; ask again shortly")
 
 
-ROOMS = web.AppKey("rooms", Rooms)
+ROOMS = web.AppKey("rooms", RequestRooms)

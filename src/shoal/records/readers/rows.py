@@ -15,7 +15,7 @@ from shoal.records.readers.overlaps import FileOverlaps, made_id
 from shoal.records.readers.paths import room_in, room_name_in
 from shoal.records.readers.remarks import Remarks
 from shoal.records.readers.repeats import Repeats
-from shoal.records.readers.waiting import Waiting
+from shoal.records.readers.waiting import HeldBack
 from shoal.records.receipt import RejectedLine
 from shoal.records.times import epoch_seconds
 
@@ -48,7 +48,7 @@ class Converter:
         self._room_name = None if layout.names_room else room_name_in(source)
         self.size_bytes = size_bytes
         self._orders: set[DayOrder] = set()
-        self._undecided = Waiting[Row]()
+        self._undecided = HeldBack[Row]()
         self._repeats = repeats or Repeats()
         self._told = False
 

@@ -10,7 +10,7 @@ from typing import Any
 from shoal.records.readers.jsontext import UNDECODED, JsonText, NotJson
 from shoal.records.readers.objects import ObjectReader, Outcome, at
 from shoal.records.readers.rows import PADDING, Row
-from shoal.records.readers.waiting import Waiting
+from shoal.records.readers.waiting import HeldBack
 
 USUAL_ARRAYS = ("messages", "comments", "data", "items", "records", "rows", "results")
 # Beside the array, in Discord, Twitch, Slack, Telegram and Element exports.
@@ -26,7 +26,7 @@ class _Holder:
     """An object that is being read. Its room may come after its messages, as it does when keys are sorted."""
 
     members: dict[str, Any] = field(default_factory=dict)
-    roomless: Waiting[Row] = field(default_factory=Waiting)
+    roomless: HeldBack[Row] = field(default_factory=HeldBack)
 
     def room(self) -> tuple[str | None, str | None]:
         """Its id and its name. A bare `id` is a room's only beside a bare `name`."""
@@ -44,7 +44,7 @@ class _Array:
     name: str
     holder: _Holder | None
     holds_messages: bool
-    others: Waiting[Outcome] = field(default_factory=Waiting)
+    others: HeldBack[Outcome] = field(default_factory=HeldBack)
     near_misses: int = 0
 
 

@@ -10,7 +10,7 @@ T = TypeVar("T")
 _IN_MEMORY_BYTES = 1 << 16
 
 
-class Waiting(Generic[T]):
+class HeldBack(Generic[T]):
     def __init__(self) -> None:
         self._file: IO[bytes] | None = None
 

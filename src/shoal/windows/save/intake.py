@@ -14,7 +14,7 @@ from shoal.records.record import Heard, encode
 from shoal.records.stamps import Sampler
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
-from shoal.windows.clock import Clock
+from shoal.windows.clock import MachineClock
 from shoal.windows.save.batching import Limit, Parcels
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
@@ -29,7 +29,7 @@ ERASED = "this user has been erased, and the record is from before then"
 
 
 class Intake:
-    def __init__(self, calendar: Calendar, router: Router, clock: Clock) -> None:
+    def __init__(self, calendar: Calendar, router: Router, clock: MachineClock) -> None:
         self._calendar, self._router, self._clock = calendar, router, clock
         self._heard, self._sampler = HeardRelays(), Sampler(calendar.settings.window_s)
         self._full_slot = -1

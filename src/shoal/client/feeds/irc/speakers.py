@@ -29,7 +29,7 @@ def is_listener(address: str) -> bool:
 
 
 @dataclass(eq=False)
-class Person:
+class Keyholder:
     """`key` is what their aliases point to, and `mask` the last that they wore."""
 
     key: str
@@ -45,7 +45,7 @@ class Speaker:
     nick: str
     address: str
     rooms: set[str] = field(default_factory=set)
-    person: Person | None = None
+    person: Keyholder | None = None
     account: str | None = None
 
     @property
@@ -63,7 +63,7 @@ class Speakers:
         self._shared, self._records = shared, records
         self._by_nick: dict[str, Speaker] = {}
         self._at_address = defaultdict[str, set[Speaker]](set)
-        self._holders: dict[str, Person] = {}  # who each key, or alias of a key, stands for
+        self._holders: dict[str, Keyholder] = {}  # who each key, or alias of a key, stands for
         self._left_at: dict[tuple[str, Leaving], float] = {}  # for each address that others stayed at, or may have
         self._listeners: set[Speaker] = set()
 
@@ -152,7 +152,7 @@ class Speakers:
     def _last_left(self, address: str, *ways: Leaving) -> float:
         return max(self._left_at.get((address, how), -math.inf) for how in ways)
 
-    def _person_of(self, speaker: Speaker, has_company: bool, ts: float, message_id: str) -> Person:
+    def _person_of(self, speaker: Speaker, has_company: bool, ts: float, message_id: str) -> Keyholder:
         """One who comes back under their last mask is who they were. One who is alone is whoever has the address."""
         address, mask = speaker.address, speaker.mask
         known = self._holders.get(mask)
@@ -160,17 +160,17 @@ class Speakers:
             return known
         if not has_company:
             if address not in self._shared:
-                return self._holders.setdefault(address, Person(address))
+                return self._holders.setdefault(address, Keyholder(address))
             if address in self._holders and ts - self._last_left(address, "part", "split") > SPLIT_S:
                 return self._holders[address]
         key = f"{mask}/{message_id}" if known else mask
-        return self._holders.setdefault(key, Person(key))
+        return self._holders.setdefault(key, Keyholder(key))
 
-    def _wear(self, person: Person, mask: str, ts: float) -> None:
+    def _wear(self, person: Keyholder, mask: str, ts: float) -> None:
         self._announce(person, mask, ts, ts - SLACK_S if mask not in person.announced else ts)
         person.mask, person.seen_at = mask, ts
 
-    def _announce(self, person: Person, name: str, ts: float, start: float) -> None:
+    def _announce(self, person: Keyholder, name: str, ts: float, start: float) -> None:
         """Makes `name` stand for the person. Times are rounded, so that listeners send equal aliases, which merge."""
         earlier = self._holders.get(name)
         if name == person.key or (earlier is person and ts // RENEW_S == person.announced.get(name, 0.0) // RENEW_S):
