@@ -106,7 +106,7 @@ class Traffic:
                 for id_, ts in zip(part.id[::ONE_STAMP_IN].tolist(), part.ts[::ONE_STAMP_IN].tolist(), strict=True)
                 for relay in relays[id_ % SIGHTINGS :: RELAYS // SIGHTINGS]
             ],
-            nearby=Nearby(QUESTION.start - PERIOD_S, QUESTION.end, before, {}),
+            nearby=Nearby(QUESTION.start - PERIOD_S, QUESTION.end, before),
             windows=[CoveredWindow(seat, at, "sealed", "n0", ["n0", "n1", "n2"], 1, "0" * 32) for at in self.starts],
         )
 

@@ -15,4 +15,4 @@ A name's limit also followed a new horizon before that applied. It now goes by t
 **Cost.** Once a slot has used a 16th of its lane, or a name a 64th of its limit, the owner keeps two more hashes for each message. It forgets those first when memory is short.
 Copies that came before are charged in full. Copies spread over more than about ten seconds can still crowd a lane at the planned load.
 
-**Tests.** The last four in `tests/windows/test_tallies.py`.
+**Tests.** Those of copies and of the horizon in `tests/windows/test_tallies.py`.

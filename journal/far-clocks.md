@@ -21,7 +21,8 @@ object in memory, about 3.5 MB for a day. On the wall clock they are asked only 
 traffic pays nothing.
 
 What they find is only a hint, which the head keeps. A range that the error touches also reads the windows that it points to, lists them,
-and takes its own vote over all that it read. So a result still depends only on saved records and on what it lists, and `verify` repeats
+and takes its own vote over all that it read. Status names a relay only once [such a vote is stored](clocks-are-found-once.md).
+ So a result still depends only on saved records and on what it lists, and `verify` repeats
 it. A wrong hint can cost reading, but cannot outvote a relay.
 
 ## What it costs, and what is left
@@ -29,6 +30,5 @@ it. A wrong hint can cost reading, but cannot outvote a relay.
 While the relay stays wrong, each period also reissues the range that its copies fall in, and checks the two beside it.
 
 - A node that has just started reads for only 2 s in each review, newest first. If the wrong copies come hours after the right ones, it may miss them.
-- The relay's aliases keep their wrong times.
-- A query does not look in windows that are still open for the true copies.
+- The relay's aliases keep their wrong times, where the right ones are hours later than the range reads.
 - A fast clock's copies count in their range's first version, until the review. Only a replay accepts them at all.

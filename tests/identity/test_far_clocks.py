@@ -52,3 +52,20 @@ def test_each_message_counts_once_and_the_relay_is_named(error, arrives):
         assert read(cluster, "/v1/evidence", version=version, group=group)["messages"] == 90
         assert cluster.query(there, there + 900)["messages"] == len(cluster.messages(there, there + 900))
         assert cluster.query(there, there + 900)["messages"] == len(others) + 1
+
+
+def test_a_query_finds_the_right_copies_in_open_windows():
+    error = -5 * 3600
+
+    def sighted(talk):
+        errors = {"a": 0, "b": 0, "zone": error}
+        return [each | {"relay": relay, "ts": each["ts"] + errors[relay]} for each in talk for relay in errors]
+
+    with rig(3, clock=float(START)) as cluster:
+        cluster.close_through(NOON)
+        cluster.save(sighted(chatter(50, NOON, NOON + 900)))
+        cluster.close_through(NOON + 900)
+        wait_for(lambda: "relay zone" in read(cluster, "/v1/status")["summary"], "the relay to be named")
+        cluster.save(sighted(sighting(f"new{n}", NOON + 901 + n) for n in range(20)))
+        assert cluster.query(NOON + error, NOON + error + 1800)["messages"] == 0
+        assert cluster.messages(NOON + error, NOON + error + 1800) == []

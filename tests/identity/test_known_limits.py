@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.identity.test_people import LONG, count, renames, rows, said
+from tests.identity.test_people import LONG, count, path, renames, rows, said
 
 
 @pytest.mark.xfail(
@@ -21,3 +21,16 @@ def test_an_unstamped_edit_counts_when_it_follows_by_the_error_of_a_relay_that_c
 def test_renames_that_really_recur_after_just_a_wrong_clocks_error_both_apply():
     trips = [alias for ts in (110, 150) for alias in renames(ts, "a", "b") + renames(ts + 10, "b", "a")]
     assert len({row[0] for row in rows(count([said("a", 105.0), said("b", 155.0, "n")], trips, clocks=[40]))}) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="only messages in the look-back can show whether the middle name had a holder")
+def test_two_renames_at_one_instant_give_the_same_person_in_every_range():
+    near, far = (rows(count([said("c")], path("abc", 60, 0), since=since)) for since in (50, 90))
+    assert near == far
+
+
+@pytest.mark.xfail(strict=True, reason="the right aliases lie hours after all that the range reads")
+def test_a_far_clocks_rename_splits_nobody():
+    aliases = renames(20_150, "a", "b") + renames(150, "a", "b")
+    messages = [said("a", 140.0, "1"), said("a", 160.0, "2")]
+    assert len({row[0] for row in rows(count(messages, aliases, clocks=[-20_000]))}) == 1

@@ -129,3 +129,17 @@ async def test_endless_copies_of_one_name_leave_half_of_the_lane_to_others(owner
 def test_a_names_limit_follows_the_horizon_of_its_slot():
     settings = replace(SETTINGS, horizon_s=3600, earlier_timings=(EarlierTiming(900, 900, 86_400, until=90_000),))
     assert [name_bytes(settings, slot) >> 20 for slot in (599, 600)] == [42, 10]
+
+
+@pytest.mark.xfail(strict=True, reason="quotas go by name, and an owner does not know which token sent a record")
+async def test_one_sender_with_very_many_names_leaves_room_for_others(owner):
+    save = owner(64 << 20)
+    for turn in range(20):
+        await save(FIRST, said(600, [f"made-up{turn}-{n}" for n in range(1000)]))
+    assert await save(FIRST, said(600, ["ann"])) == (1, set())
+
+
+@pytest.mark.xfail(strict=True, reason="a new owner knows only what has been sealed")
+async def test_a_name_stays_over_its_quota_when_the_owner_changes(owner):
+    await owner(64 << 30)(FIRST, said(600, ["ann"], 500, 100_000))
+    assert await owner(64 << 30)(FIRST, said(600, ["ann"], tag="more")) == (0, {"name"})

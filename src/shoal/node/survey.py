@@ -158,7 +158,7 @@ async def cluster_status(parts: Parts) -> Status:
         crowded_windows=0 if caution else _crowded_windows(keeper.calendar, slots, sealed),
         members_down=[url for url, is_up in ledger_members.items() if not is_up],
         stopped_relays=lately_stopped(silent_relays, now),
-        far_clocks=[each for each in head.far_clocks if each.seen_at >= head.done - 2 * page.timing.horizon_s],
+        far_clocks=[each for each in head.outvoted_far if each.seen_at >= head.done - 2 * page.timing.horizon_s],
         failed=failed,
         missing_windows=missing,
         overdue_s=parts.refresher.lead.overdue_s,

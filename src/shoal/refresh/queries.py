@@ -76,7 +76,7 @@ class Queries:
             raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
         open_slots = OpenSlots(page.open_to_late_records(), page.roster)
         head = await self._archive.fresh_head()
-        elsewhere = look_elsewhere(start, end, closed_through, head.far_clocks, page)
+        elsewhere = look_elsewhere(start, end, closed_through, head.far_clocks, page, open_slots.slots)
         return Scope(
             start, end, closed_through, look_back_retained(start, end, page), open_slots, elsewhere, head.clocks
         )

@@ -107,6 +107,11 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
         oldest = self.oldest if self.version else last + 1
         return replace(self, oldest=oldest, skipped=(*earlier, (self.version + 1, last)))
 
+    @property
+    def outvoted_far(self) -> list[FarClock]:
+        """One odd message can make a far clock, so only those that a range's vote has borne out."""
+        return [far for far in self.far_clocks if any(each.relay == far.relay for each in self.clocks)]
+
     def failure_of(self, end: int) -> Failure | None:
         return next((failure for failure in self.failed if failure.end == end), None)
 

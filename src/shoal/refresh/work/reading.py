@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable, Iterable, Sequence, Set
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence, Set
 from dataclasses import dataclass, field
 from itertools import groupby
 from typing import Generic, TypeVar
@@ -81,7 +81,9 @@ def look_ahead(end: int, read_through: int, settings: Settings) -> int:
     return max(end, min(end + settings.at(end).horizon_s, read_through))
 
 
-def look_elsewhere(start: int, end: int, read_through: int, clocks: Sequence[FarClock], page: Page) -> Spans:
+def look_elsewhere(
+    start: int, end: int, read_through: int, clocks: Sequence[FarClock], page: Page, open_slots: Collection[int] = ()
+) -> Spans:
     """Where the true copies are of what these far clocks put in a range: whole slots, which it would not look at."""
     settings = page.settings
     errors = [each.error for each in clocks if each.touches(start, end, settings.at(end).horizon_s)]
@@ -90,7 +92,9 @@ def look_elsewhere(start: int, end: int, read_through: int, clocks: Sequence[Far
     spans = (settings.slots(start - error - slack_s, end - error + slack_s) for error in errors)
     readable = range(max(page.floor, settings.first_alias_slot(since)), settings.slot(read_through))
     usual = settings.slots(since, look_ahead(end, read_through, settings))
-    slots = sorted({slot for span in spans for slot in span if slot in readable and slot not in usual})
+    slots = sorted(
+        {slot for span in spans for slot in span if slot in readable or slot in open_slots}.difference(usual)
+    )
     runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))
     return tuple((run[0] * settings.window_s, (run[-1] + 1) * settings.window_s) for run in runs)
 
@@ -261,9 +265,17 @@ class Reader:
     async def late(self, window: Window, scope: Scope) -> Contents:
         """The scope's records in a window that was open when it was asked for, and may have closed since."""
         peek = self._peek(window, scope)
+        if not scope.elsewhere:
+            return await self._peeked(peek)
+        peeks = [peek, *(replace(peek, since=since, end=end) for since, end in scope.elsewhere)]
+        own, *far = found = [await self._peeked(each) for each in peeks]
+        stamps = [*own.stamps, *(stamp for each in far for stamp in each.stamps)]
+        return own._replace(blob=blobs.ordered(b"".join(each.blob for each in found)), stamps=stamps)
+
+    async def _peeked(self, peek: Peek) -> Contents:
         if (late := await self._open_windows.read(peek)) is not None:
             return late
-        return await self._open_windows.read_sealed(peek, await self._sealer.settled(window))
+        return await self._open_windows.read_sealed(peek, await self._sealer.settled(peek.window))
 
     def _peek(self, window: Window, scope: Scope) -> Peek:
         until = look_ahead(scope.end, scope.read_through, self._calendar.settings)
