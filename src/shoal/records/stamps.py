@@ -12,7 +12,7 @@ from shoal.records.parse import Parsed
 from shoal.records.record import MESSAGE_PREFIXES, Message, Stamp, decode_message, mixed, stable_hash
 
 STAMPED_A_SECOND = 32  # sightings; about 1% of a node's planned load
-LEAST_STAMPED = 2048  # in a slot, however short
+LEAST_STAMPED = 256  # in a slot, however short
 BUSY_SHARE = 1 / 16  # just past those, and falling from there
 LEAST_SHARE = 1 / 1024  # at full load, some 370 stamps for each relay in each slot
 TEXT_BITS = 24
@@ -33,7 +33,7 @@ def _old_key(message: Message) -> int:
 
 def share_after(seen: int, in_full: int) -> float:
     """Light traffic is stamped in full. Heavy traffic needs only a sample to show a wrong clock."""
-    return 1.0 if seen <= in_full else max(BUSY_SHARE * in_full / seen, LEAST_SHARE)
+    return 1.0 if seen <= in_full else max(BUSY_SHARE * in_full / seen, LEAST_STAMPED / 2 / seen, LEAST_SHARE)
 
 
 def sampled(parsed: Parsed, shares: NDArray[np.float64] | float) -> Iterator[tuple[int, Stamp]]:

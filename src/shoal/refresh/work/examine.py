@@ -27,7 +27,10 @@ from shoal.windows.settings import Settings
 
 @dataclass(frozen=True)
 class Holdings:
-    """What a seat read from its lanes, and which windows that was."""
+    """What a seat read from its lanes, and which windows that was.
+
+    If it `votes`, the result adds to the findings on clocks in `nearby`, and the caller must store them.
+    """
 
     tables: Sequence[Table]
     aliases: Sequence[Alias]
@@ -36,24 +39,20 @@ class Holdings:
     nearby: Nearby
     windows: Sequence[CoveredWindow] = ()
     alias_gaps: Sequence[AliasGap] = ()
+    votes: bool = True
 
 
 def examine(
-    holdings: Holdings,
-    question: Question,
-    settings: Settings,
-    team: Team,
-    unless: str | None = None,
-    votes: bool = True,
+    holdings: Holdings, question: Question, settings: Settings, team: Team, unless: str | None = None
 ) -> Result | None:
-    """The result on the root, and None elsewhere. It is None everywhere if its signature would equal `unless`.
-
-    It goes by the findings on clocks that it is given. If it `votes`, it adds its own, which the caller must store.
-    """
+    """The result on the root, and None elsewhere. It is None everywhere if its signature would equal `unless`."""
     starts = [slot * settings.window_s for slot in settings.slots(question.start, question.end)]
     nearby = holdings.nearby._replace(stamps=holdings.stamps)
     with team.phase("coverage", "counts"):
-        stamps, parts = nearby.all_stamps() if votes else [], [*map(Stubs.of_table, holdings.tables), *nearby.stubs]
+        stamps, parts = (
+            nearby.all_stamps() if holdings.votes else [],
+            [*map(Stubs.of_table, holdings.tables), *nearby.stubs],
+        )
         hearing = hear(holdings.heard, vote.ballots(parts, stamps, nearby.spans), starts, team)
         found = vote.outvoted(hearing.ballots, stamps, nearby.spans, settings.at(question.end).horizon_s, team)
         clocks, clocks_capped = adopted(nearby.clocks, found)

@@ -35,11 +35,10 @@ def sit(
         nearby=Nearby(scope.since, until, own.nearby, scope.clocks, scope.elsewhere),
         windows=own.windows,
         alias_gaps=own.alias_gaps,
+        # What a query found would be stored nowhere, and its neighbours could disagree with it.
+        votes=job.kind != "query" or settings.single_use,
     )
-    # What a query found would be stored nowhere, and its neighbours could disagree with it.
-    result = examine(
-        holdings, job.question, settings, team, job.unless, votes=job.kind != "query" or settings.single_use
-    )
+    result = examine(holdings, job.question, settings, team, job.unless)
     if job.kind == "refresh":  # it read drafts, and the root must hear from every seat that they were sealed
         post.await_release()
         team.collect(True, all)  # this follows each seat's last payload up the tree, so the root hardly waits for it
