@@ -138,3 +138,9 @@ def test_one_bad_value_in_an_array_costs_only_its_own_record(node, spoilt, inden
     records = [sighting(f"array{index}", START) | (spoilt if index == 1 else {}) for index in range(3)]
     status, receipt = post(node, json.dumps(records, indent=indent).encode())
     assert (status, receipt["saved"], [each["line"] for each in receipt["rejected"]]) == (200, 2, [2])
+
+
+@pytest.mark.parametrize(("rooms", "status"), [(2000, 200), (9000, 400)])
+def test_a_long_url_is_read_and_one_that_is_too_long_gets_json(node, rooms, status):
+    answer = node.call("GET", "/v1/status?" + "&".join(f"room=r{number}" for number in range(rooms)))
+    assert (answer.status, "URL is over" in answer.json().get("error", "")) == (status, status == 400)

@@ -30,6 +30,13 @@ def connect(cluster):
     return socket.create_connection(("127.0.0.1", cluster.local.configs["n0"].port))
 
 
+def save_a_long_listing(cluster):
+    """Longer than the system's buffers."""
+    cluster.save({**sighting(number, START), "user": f"u{number}", "text": "." * 3000} for number in range(4000))
+    cluster.close_through(END)
+    cluster.latest()
+
+
 def status_of(client):
     return int(client.recv(12, socket.MSG_WAITALL)[9:])
 
@@ -85,9 +92,7 @@ def test_rejections_are_bounded_over_all_requests_until_they_have_been_read(tmp_
 def test_listings_that_are_not_read_are_few_and_are_cut_off(tmp_path, monkeypatch, stall_s):
     patience = f"import shoal.node.http.web as w; w.READER_STALL_S = {stall_s}"
     with node_with(patience, tmp_path, monkeypatch) as (cluster, clients):
-        cluster.save({**sighting(number, START), "user": f"u{number}", "text": "." * 3000} for number in range(4000))
-        cluster.close_through(END)
-        cluster.latest()
+        save_a_long_listing(cluster)
         path, token = f"/v1/messages?from={START}&to={END}", cluster.local.tokens["admin"]
         for _ in range(rooms.MOST_LISTINGS):
             assert status_of(clients.enter_context(begin(cluster, f"GET {path}", token))) == 200
@@ -136,6 +141,34 @@ tables.MOST_QUERY_RECORDS, tables.MOST_KEPT_BYTES, memory.SWEEP_AFTER_BYTES = 19
         for _ in range(3):
             assert cluster.when_sealed("POST", "/v1/queries", {"from": START, "to": END}).status == 400
         wait_for(lambda: tables() <= before, "the tables to be closed", patience_s=30)
+
+
+def test_a_query_that_would_use_up_the_files_is_refused_and_one_of_small_windows_needs_none(tmp_path, monkeypatch):
+    few_files = f"import resource; resource.setrlimit({resource.RLIMIT_NOFILE}, (160, 160))"
+    with node_with(few_files, tmp_path, monkeypatch, lanes=1, window_s=10, every_s=100, horizon_s=100) as (cluster, _):
+        cluster.save(sighting(number, START + number) for number in range(2000))
+        cluster.save({**sighting(f"m{n}", START + 2000 + n % 500), "user": f"u{n}"} for n in range(50 * 510))
+        cluster.close_through(START + 2500)
+        cluster.latest(lambda result: result["to"] >= START + 2500)
+        assert cluster.query(START, START + 2000)["messages"] == 2000
+        answer = cluster.when_sealed("POST", "/v1/queries", {"from": START + 2000, "to": START + 2500})
+        assert (answer.status, b"open files" in answer.body) == (400, True)
+        assert cluster.query(START + 2000, START + 2100)["messages"] == 5100
+
+
+def test_a_listing_that_is_broken_off_is_an_error_over_http_1_0_too(tmp_path, monkeypatch):
+    with node_with("", tmp_path, monkeypatch) as (cluster, clients):
+        save_a_long_listing(cluster)
+        client = clients.enter_context(connect(cluster))
+        token = cluster.local.tokens["admin"]
+        client.sendall(
+            f"GET /v1/messages?from={START}&to={END} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
+        )
+        assert status_of(client) == 200
+        cluster.kill("n0")
+        with pytest.raises(ConnectionResetError):
+            while client.recv(MIB):
+                pass
 
 
 HUNG_DISK = """

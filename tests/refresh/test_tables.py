@@ -16,7 +16,7 @@ from shoal.windows.settings import Settings, Window
 
 async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
     async def loaded(seal):
-        return SimpleNamespace(slot=seal.slot, nbytes=seal.records * (5000 if seal.slot == 9 else 300))
+        return SimpleNamespace(file=b"", slot=seal.slot, nbytes=seal.records * (5000 if seal.slot == 9 else 300))
 
     def seal(slot):
         return Source(0, slot, slot, slot, 400, (StoredObject(str(slot), ("n0",)),))

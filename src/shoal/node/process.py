@@ -6,6 +6,7 @@ import logging
 import signal
 import ssl
 import time
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -39,7 +40,7 @@ from shoal.node.http import webhooks as api_webhooks
 from shoal.node.http.auditing import audit_answer, audited
 from shoal.node.http.connections import Connections
 from shoal.node.http.rooms import ROOMS, RequestRooms
-from shoal.node.http.web import errors_as_json, runner_of
+from shoal.node.http.web import HttpProtocol, errors_as_json, runner_of
 from shoal.node.locks import sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
 from shoal.node.relays import RelayWatch
@@ -81,7 +82,7 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         assert runner.server
-        stack.enter_context(connections.listening(runner.server, config.host, config.port))
+        stack.enter_context(connections.listening(partial(HttpProtocol, runner.server), config.host, config.port))
         async with Audit(ledger).writing() as audit:
             await first_done(
                 stop.wait(), _live(config, me, ledger, Gate(ledger, barred), store, audit, forker, readiness)

@@ -78,6 +78,11 @@ def scratch_folder() -> Iterator[Path]:
         children.close(0)
 
 
+def open_file_limit() -> int:
+    soft = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return sys.maxsize if soft == resource.RLIM_INFINITY else soft
+
+
 def raise_open_file_limit() -> None:
     """For this process and its children."""
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)

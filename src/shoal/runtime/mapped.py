@@ -29,8 +29,8 @@ class Mapped(Generic[T]):
     spans: list[slice]
 
     @classmethod
-    def of(cls, value: T, path: Path) -> "Mapped[T]":
-        """Adds the value to the file."""
+    def of(cls, value: T, path: Path, inode: int | None = None) -> "Mapped[T]":
+        """Adds the value to the file, which must be the one with this inode if one is given."""
         outline, spans = io.BytesIO(), list[slice]()
 
         def write(buffer: pickle.PickleBuffer | bytes) -> slice:
@@ -42,6 +42,8 @@ class Mapped(Generic[T]):
                 return write(part) if isinstance(part, bytes) and len(part) >= LONG_BYTES else None
 
         with path.open("ab") as file:
+            if inode not in (None, os.fstat(file.fileno()).st_ino):
+                raise FileNotFoundError(f"{path} has been closed, and now names another file")
             write(b"")  # an empty file cannot be mapped
             Packer(outline, 5, buffer_callback=lambda buffer: spans.append(write(buffer))).dump(value)
         return cls(path, outline.getvalue(), spans)
@@ -72,11 +74,20 @@ class MemoryFile:
             self.path = Path(name)
             weakref.finalize(self, os.unlink, name)
         weakref.finalize(self, os.close, number)  # a copy that was pickled owns nothing
+        self._inode = os.fstat(number).st_ino
         self._all.add(self)
+
+    def add(self, value: T) -> Mapped[T]:
+        """For a child. One whose task was cancelled may run on for a moment, and must not write to a reused number."""
+        return Mapped.of(value, self.path, self._inode)
 
     @property
     def nbytes(self) -> int:
         return self.path.stat().st_size
+
+    @classmethod
+    def number_open(cls) -> int:
+        return len(cls._all)
 
     @classmethod
     def bytes_in_all(cls) -> int:

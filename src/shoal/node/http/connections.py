@@ -5,7 +5,6 @@ A connection is idle while no handler is at work on it and nothing of an answer 
 
 import asyncio
 import contextlib
-import resource
 import socket
 import ssl
 import time
@@ -15,6 +14,7 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from shoal.node.http.web import STALL_S, Handler
+from shoal.runtime.children import open_file_limit
 from shoal.runtime.tasks import spawn
 
 LISTEN_BACKLOG = 2048
@@ -36,8 +36,7 @@ class _Connection:
 class Connections:
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         self._tls, self._open = tls, dict[web.RequestHandler, _Connection]()
-        files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._most = min(files // 2, MOST_CONNECTIONS) if files > 0 else MOST_CONNECTIONS
+        self._most = min(open_file_limit() // 2, MOST_CONNECTIONS)
 
     @web.middleware
     async def in_use(self, request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from shoal.node.http.records import Epoch
 from shoal.node.http.rooms import ROOMS
-from shoal.node.http.web import Refusal, allow, hang_up, json, read_json, read_parameters, write
+from shoal.node.http.web import Refusal, allow, hang_up, json, read_json, read_parameters, reset_if_closed, write
 from shoal.node.parts import parts_of
 from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
@@ -92,10 +92,12 @@ async def _list_messages(request: web.Request, asked: Export, memory: ListingMem
     pieces = export.lines(settings, objects, scope, lanes, asked.start, asked.end, memory)
     lines: bytes | None = await anext(pieces)  # what goes wrong up to here can still have a status of its own
     try:
+        reset_if_closed(request, is_on=True)  # HTTP/1.0 has no other way to show that a body is broken
         await response.prepare(request)
         while lines is not None:
             await write(response, lines)
             lines = await anext(pieces, None)
+        reset_if_closed(request, is_on=False)
     except Exception as error:
         log.warning("A listing was broken off: %s", described(error))
         hang_up(request)  # the status has gone out, so only a broken body can say that the list is short

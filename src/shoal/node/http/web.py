@@ -1,18 +1,22 @@
 """What every HTTP handler shares: tokens and roles, JSON in and out, and the status for each kind of failure."""
 
 import asyncio
+import contextlib
 import gzip
 import io
 import logging
 import re
+import socket
+import struct
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Mapping
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
+from aiohttp.http_exceptions import LineTooLong
 
 from shoal.access.gate import LASTING_LEASE_S
 from shoal.access.table import Role, Token
@@ -33,6 +37,7 @@ STALL_S = 20.0
 LEAST_BYTES_A_SECOND = 4 << 10  # of a body, after its first minute
 READER_STALL_S, WRITE_BYTES = 60.0, 64 << 10
 SHUTDOWN_S = 0.2
+LONGEST_URL_BYTES = 64 << 10  # a report of a query names its rooms there
 
 log = logging.getLogger(__name__)
 
@@ -44,11 +49,27 @@ class Refusal(Exception):
 
 
 def runner_of(app: web.Application) -> web.AppRunner:
-    """aiohttp's own unzipping takes a body that is cut short for a whole one, and goes on with one that was refused."""
     log.addFilter(_is_own_fault)
-    return web.AppRunner(
-        app, logger=log, access_log=None, shutdown_timeout=SHUTDOWN_S, handler_cancellation=True, auto_decompress=False
-    )
+    return web.AppRunner(app, logger=log, access_log=None, shutdown_timeout=SHUTDOWN_S, handler_cancellation=True)
+
+
+class HttpProtocol(web.RequestHandler):
+    """One connection. It also gives as JSON the errors that come before any handler, or from a fault in one."""
+
+    def __init__(self, server: web.Server) -> None:
+        """aiohttp's own unzipping takes a body that is cut short for a whole one, and goes on with a refused one."""
+        loop = asyncio.get_running_loop()
+        options: dict[str, Any] = {"access_log": None, "auto_decompress": False, "max_line_size": LONGEST_URL_BYTES}
+        super().__init__(server, loop=loop, logger=log, **options)
+
+    def handle_error(
+        self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
+    ) -> web.StreamResponse:
+        reason = super().handle_error(request, status, exc, message).reason
+        if isinstance(exc, LineTooLong):
+            reason = f"the URL is over {LONGEST_URL_BYTES >> 10} KiB, or a header is over 8 KiB"
+        (response := json({"error": reason}, status)).force_close()
+        return response
 
 
 def _is_own_fault(record: logging.LogRecord) -> bool:
@@ -109,6 +130,13 @@ def bearer_of(request: web.Request) -> str | None:
 def hang_up(request: web.Request) -> None:
     if request.transport:
         request.transport.abort()
+
+
+def reset_if_closed(request: web.Request, is_on: bool) -> None:
+    """While it is on, the client gets an error when the connection ends, even if that is because the node dies."""
+    if connection := request.get_extra_info("socket"):
+        with contextlib.suppress(OSError):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_on, 0))
 
 
 def json(value: object, status: int = 200, headers: Mapping[str, str] | None = None) -> web.Response:

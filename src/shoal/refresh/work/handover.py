@@ -6,7 +6,6 @@ is still read, and listed as covered or missing, by one seat. It deals the recor
 
 from collections.abc import Sequence
 from functools import partial
-from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -74,11 +73,11 @@ def _dealt(contents: Contents, seating: Seating, reader: int) -> dict[int, Conte
 
 async def deal(pool: Pool, stored: bytes, seating: Seating, reader: int, niceness: int) -> Dealt:
     file = MemoryFile()
-    return Dealt(file, await pool.run(partial(_deal_into, file.path, stored, seating, reader), niceness))
+    return Dealt(file, await pool.run(partial(_deal_into, file, stored, seating, reader), niceness))
 
 
-def _deal_into(path: Path, stored: bytes, seating: Seating, reader: int) -> Mapped[dict[int, Contents]]:
-    return Mapped.of(_dealt(unpack(stored), seating, reader), path)
+def _deal_into(file: MemoryFile, stored: bytes, seating: Seating, reader: int) -> Mapped[dict[int, Contents]]:
+    return file.add(_dealt(unpack(stored), seating, reader))
 
 
 class Handover(Team):

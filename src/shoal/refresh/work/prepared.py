@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from functools import partial
-from pathlib import Path
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -70,7 +69,7 @@ class Prepared(NamedTuple):
 
 async def prepare(pool: Pool, stored: bytes, shards: int, with_words: bool, niceness: int) -> Prepared:
     file = MemoryFile()
-    return Prepared(file, await pool.run(partial(_write, file.path, stored, shards, with_words), niceness), with_words)
+    return Prepared(file, await pool.run(partial(_write, file, stored, shards, with_words), niceness), with_words)
 
 
 def unmade(stored: bytes, shards: int, with_words: bool) -> Prepared:
@@ -78,8 +77,8 @@ def unmade(stored: bytes, shards: int, with_words: bool) -> Prepared:
     return Prepared(stored, [_Unmade(stored, shard, shards, with_words) for shard in range(shards)], with_words)
 
 
-def _write(path: Path, stored: bytes, shards: int, with_words: bool) -> list[Mapped[Loaded | Stubs]]:
-    return [Mapped.of(_made(part, with_words), path) for part in _cut(_contents(stored), shards)]
+def _write(file: MemoryFile, stored: bytes, shards: int, with_words: bool) -> list[Mapped[Loaded | Stubs]]:
+    return [file.add(_made(part, with_words)) for part in _cut(_contents(stored), shards)]
 
 
 def _contents(stored: bytes) -> Contents:

@@ -12,7 +12,10 @@ from shoal.refresh.work.cores import cores_for
 from shoal.refresh.work.prepared import MOST_UNMADE_BYTES, Prepared, prepare, unmade
 from shoal.refresh.work.reading import look_back_retained
 from shoal.refresh.work.region import Planner
+from shoal.runtime.children import open_file_limit
+from shoal.runtime.mapped import MemoryFile
 from shoal.runtime.memory import memory_limit
+from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.pool import Pool
 from shoal.runtime.tasks import Once, spawn, together
 from shoal.windows.calendar import Calendar
@@ -27,6 +30,7 @@ from shoal.windows.store.objects import Objects
 QUERY_SLACK = 4  # times what the analysis needs, since a node has other work
 QUERY_BYTES_A_RECORD = QUERY_SLACK * ROW_BYTES
 MOST_QUERY_RECORDS = memory_limit() // QUERY_BYTES_A_RECORD
+QUERY_FILES, QUERIES_FILES = 1 / 4, 3 / 8  # shares of the open files. Connections may have half
 SHARD_SLACK = 2  # tables are cut for more cores than they should get, since cutting them again costs far more
 MOST_KEPT_BYTES = memory_limit() // 2
 
@@ -34,6 +38,9 @@ MOST_KEPT_BYTES = memory_limit() // 2
 class _InMemory(Protocol):
     @property
     def nbytes(self) -> int: ...
+
+    @property
+    def file(self) -> object: ...
 
 
 T = TypeVar("T", bound=_InMemory)
@@ -53,13 +60,15 @@ class QueryMemory:
     """What one seat has read for one query, whose range is the asker's choice. Long messages count as several."""
 
     def __init__(self) -> None:
-        self._records: dict[Hashable, int] = {}
+        self._records, self._files = dict[Hashable, int](), set[Hashable]()
 
     def bounding(self, load: Callable[[Source], Awaitable[T]]) -> Callable[[Source], Awaitable[T]]:
         async def bounded(source: Source) -> T:
             self._hold(source.key, source.records, 0)
             loaded = await load(source)
             self._hold(source.key, source.records, loaded.nbytes)
+            if isinstance(loaded.file, MemoryFile):
+                self._hold_file(source.key)
             return loaded
 
         return bounded
@@ -68,6 +77,13 @@ class QueryMemory:
         """The late records of open windows, before any table is made of them."""
         for number, late in enumerate(windows):
             self._hold(number, blobs.count([late.blob]) + len(late.aliases), len(late.blob))
+
+    def _hold_file(self, key: Hashable) -> None:
+        self._files.add(key)
+        if len(self._files) > (most := int(QUERY_FILES * open_file_limit())):
+            raise TooLarge(f"may open files for {most:,} windows of one query; ask for a shorter range")
+        if MemoryFile.number_open() > QUERIES_FILES * open_file_limit():
+            raise RetryLater("other work has this node's files")
 
     def _hold(self, key: Hashable, records: int, nbytes: int) -> None:
         self._records[key] = max(records, QUERY_SLACK * nbytes // QUERY_BYTES_A_RECORD)

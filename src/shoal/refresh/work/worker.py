@@ -26,6 +26,7 @@ from shoal.refresh.work.seat import sit
 from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described, is_machine_trouble
+from shoal.runtime.mapped import MemoryFile
 from shoal.runtime.memory import Sweeper
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.processes.child import TaskFailed
@@ -37,6 +38,8 @@ from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Window
 from shoal.windows.store.objects import Objects
+
+LEAST_FILE_BYTES = 1 << 20  # what an open file counts as for the sweeper, since files run short too
 
 log = logging.getLogger(__name__)
 
@@ -176,7 +179,8 @@ class Worker:
                 return await deal(self._pool, stored, seating, seat * plan.cores, niceness)
 
         async def noted(load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source) -> Prepared | Dealt:
-            sizes.append((loaded := await load_or_deal(load, source)).nbytes)
+            loaded = await load_or_deal(load, source)
+            sizes.append(max(loaded.nbytes, LEAST_FILE_BYTES * isinstance(loaded.file, MemoryFile)))
             return loaded
 
         load, load_nearby = partial(noted, self._tables.load), partial(noted, self._tables.stubs)
