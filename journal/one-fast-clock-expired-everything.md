@@ -8,14 +8,19 @@ The median counted nodes, and one mate was enough company. Nodes of one machine 
 `windows/clock.py` now takes one clock for each machine, and each node probes three machines if there are that many. A
 machine that is alone is believed only while its clock goes on from the last sure time, or from the calendar. After a
 step it keeps the time that has really passed. After a start it cannot tell a wrong clock from a long outage, so it closes
-nothing until a relay's record bears the clock out. Status reports both, and a calendar that is ahead, as `clocks_wrong`.
+only the periods that records have shown to have begun, until one bears the clock out. Status reports both, and a calendar that is ahead, as `clocks_wrong`.
 
 Two other designs were dropped. Letting the calendar jump and winding it back would have to take back published
 versions. Closing slots in step with a backlog's times would hide the outage from the heartbeat.
 
-`tests/windows/test_wrong_clocks.py` shows it.
+The tester of hosts, a model, then found two faults in the first fix. It closed nothing at all after a long stop, so a cluster
+that was only sent files had no result for a day. And a machine that had been outvoted believed its own clock as soon as it
+was left alone, if that was under ten minutes off. It now keeps the last time that machines agreed on.
 
-It costs time. A cluster on one machine that was stopped for over ten minutes makes no result until its first live
-record, or until it has idled as long again, up to `--retain`. A true step of its clock is followed after ten minutes. If
+`tests/windows/test_wrong_clocks.py` shows all of these.
+
+It costs time. A cluster on one machine that was stopped for over ten minutes has results for what it holds after
+20 s, but reaches the present only at its first live record, or after ten idle minutes. If it was stopped for longer than
+`--retain`, it idles for that long instead. A true step of its clock is followed after ten minutes. If
 that one machine starts with a fast clock and its feeds stamp records by the same clock, nothing contradicts it, and the
 messages still expire.

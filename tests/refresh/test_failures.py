@@ -83,6 +83,20 @@ def test_a_reissue_that_fails_leaves_the_sound_version_as_the_newest():
     perform(script)
 
 
+@pytest.mark.xfail(strict=True, reason="messages cannot both be kept until they are counted and be deleted on time")
+def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted():
+    async def script(stage):
+        raising(stage, "r0")
+        await period(stage, 1, 1)
+        for slots in (5, 500, 1000):
+            await stage.close(slots)
+            await asyncio.sleep(30)
+        cure(stage)
+        assert stage.history.page.floor <= EPOCH // 10
+
+    perform(script, retain_s=10)
+
+
 def test_a_failed_range_is_made_again_though_refreshes_leave_no_time_for_it():
     async def script(stage):
         raising(stage, "r0")

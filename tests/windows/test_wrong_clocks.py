@@ -53,13 +53,14 @@ def test_a_machine_that_boots_first_with_a_fast_clock_closes_nothing(hosts, fast
         for machine in machines:
             world.start(machine)
         await asyncio.sleep(30)
-        assert world.promises.history.page.closed_through < world.wall()
+        assert world.promises.history.page.closed_through < world.wall() + 30 * (fast == len(hosts))
         for machine in machines:
             machine.skew_s = 0.0
-        await asyncio.sleep(5)
+        await asyncio.sleep(35)
         await is_back_to_normal(world, machines[0])
 
     world, machines = world_of(hosts)
+    world.promises.history.was_up_between = lambda *_: 0  # time that no clock can vouch for is listed as an outage
     world.run(script)
 
 
@@ -99,6 +100,49 @@ def test_the_only_machine_believes_a_long_outage_once_a_live_record_bears_it_out
         assert outage.end - outage.start >= 2000
 
     world, machines = world_of("aaa")
+    world.run(script)
+
+
+@pytest.mark.parametrize("stop_s", [3600, 3 * DAY])
+def test_the_only_machine_makes_its_results_after_a_long_stop_with_no_live_record(stop_s):
+    async def script(world):
+        history = world.promises.history
+        assert await send(world, machines[0], sent_at := world.wall())
+        for machine in machines:
+            world.stop(machine)
+        world.loop.now += stop_s
+        for machine in machines:
+            world.start(machine)
+        await asyncio.sleep(5)
+        assert (await send(world, machines[1], sent_at + 1000)).saved
+        await asyncio.sleep(40)
+        assert sum(result.messages for result in history.newest.values()) == 2
+        await asyncio.sleep(600)
+        assert (world.wall() - history.page.closed_through < 15) == (stop_s < DAY)
+
+    world, machines = world_of("aaa")
+    world.promises.history.was_up_between = lambda *_: 0
+    world.run(script)
+
+
+@pytest.mark.parametrize("wrong_by_s", [-300, -7200, 500])
+@pytest.mark.parametrize("apart_s", [0, 6])
+def test_an_outvoted_machine_that_is_left_alone_keeps_the_right_time(wrong_by_s, apart_s):
+    async def script(world):
+        await asyncio.sleep(35)
+        machines[0].skew_s = machines[1].skew_s = wrong_by_s
+        await asyncio.sleep(10)
+        for pair in (machines[2:4], machines[4:]):
+            for machine in pair:
+                world.stop(machine)
+            await asyncio.sleep(apart_s)
+        for _ in range(10):
+            await asyncio.sleep(3)
+            receipt = await send(world, machines[0], world.wall())
+            assert not (receipt and receipt.rejected)
+            assert world.promises.history.page.closed_through < world.wall()
+
+    world, machines = world_of("aabbcc")
     world.run(script)
 
 

@@ -2,16 +2,17 @@
 
 Closing a slot, and with it expiry, and refusing a line for good must never rest on one machine's clock:
 
-| This node hears          | The time is                              | It is sure                       |
-|--------------------------|------------------------------------------|----------------------------------|
-| Several machines         | The median of the machines' clocks       | Yes                              |
-| One, with no leap        | The median of its nodes' clocks          | Yes                              |
-| One, which leapt         | The last sure time, plus the time since  | For closing, but not for lines   |
-| One, which began leapt   | Unknown: an outage looks just the same   | No                               |
-| Nobody                   | Its own clock                            | No                               |
+| This node hears            | The time is                                   | Slots close | Lines are refused |
+|----------------------------|-----------------------------------------------|-------------|-------------------|
+| Several machines           | The median of the machines' clocks            | Yes         | Yes               |
+| One machine of several     | The last sure time, plus the time since       | Yes         | After a while     |
+| The only one, with no leap | The median of its nodes' clocks               | Yes         | Yes               |
+| The only one, which leapt  | The last sure time, plus the time since       | Yes         | No                |
+| The only one, begun leapt  | The end of the period that records have shown | Yes         | No                |
+| Nobody                     | Its own clock                                 | No          | No                |
 
-A leap is a distance both from the last sure time and from the calendar. It is believed once a relay's record bears it
-out, or once the cluster has been idle for so long that believing it can cost nothing more.
+A leap is a distance both from the last sure time and from the calendar. At a start, a long outage looks just the same.
+A leap is believed once a relay's record bears it out, or once the cluster has been idle for long enough.
 """
 
 import asyncio
@@ -31,6 +32,9 @@ LEAST_LEAP_S, MOST_LEAP_S = 60.0, 600.0  # a quarter of the retention between th
 PROBATION_S = 600.0  # before records count for a step that no outage explains, since their feed may share the clock
 OTHER_MACHINES_S = 30.0  # how long a starting node waits to hear a second machine
 FOUNDING_PATIENCE_S = 2.0
+SETTLING_S = 20.0  # for a clock that is wrong at boot to be corrected, before periods are closed ahead of any proof
+TURNS_S = 2.0  # by then every node has had its turn to close a slot
+AGREEING_S = 5.0
 AHEAD_S = 15.0  # the calendar may be ahead by less than this with no harm
 
 
@@ -57,9 +61,14 @@ class MachineClock:
         """`offsets` gives each answering mate's wall clock, less this node's steady one."""
         self._name, self._calendar, self._wall, self._offsets = name, calendar, wall, offsets
         self._steady = asyncio.get_running_loop().time
-        self._started = self._unleapt_at = self._used_at = self._steady()
+        self._started = self._sure_at = self._used_at = self._steady()
         self._sure_offset: float | None = None
-        self._asleep_s = _asleep_s()
+        self._asleep_s, self._proven_offset = _asleep_s(), self._proven_by_calendar() - self._started
+
+    def _proven_by_calendar(self) -> float:
+        page = self._calendar.page
+        slots = page.opened_in(page.closed + 1, page.settings.slot(self._wall()) + 1)
+        return max(slots, default=page.closed + 1) * page.settings.window_s
 
     def read(self) -> Time:
         page, steady = self._calendar.page, self._steady()
@@ -69,17 +78,50 @@ class MachineClock:
             self._asleep_s, self._sure_offset = asleep_s, None
         clocks, machines = self._clocks(steady)
         low, high = statistics.median_low(clocks), statistics.median_high(clocks)
-        if machines < 2:
-            if not self._has_enough_company(len(clocks), steady):
-                return Time(low, page.closed_through, high, False, False)
-            leap_s = self._leap_s(low, steady)
-            if leap_s and steady - max(self._unleapt_at, self._used_at) < min(abs(leap_s), page.timing.retain_s):
-                before, may_close = low - leap_s, self._sure_offset is not None
-                return Time(
-                    before if may_close else low, page.closed_through, max(high, before), may_close, False, leap_s
-                )
-        self._sure_offset, self._unleapt_at = low - steady, steady
-        return Time(low, low, high, True, True)
+        if machines > 1:
+            return self._of_several(low, high, steady)
+        if not self._has_enough_company(len(clocks), steady):
+            return Time(low, page.closed_through, high, False, False)
+        if (leap_s := self._leap_s(low, steady)) and not self._has_idled_through(leap_s, steady):
+            held = self._held(low, steady)
+            now = low if held is None else held
+            return Time(now, page.closed_through, max(high, low - leap_s), held is not None, False, leap_s)
+        if self._is_only_machine or leap_s or self._sure_offset is None:
+            self._sure_offset = low - steady
+        if self._is_only_machine:
+            self._sure_at = steady
+            return Time(low, low, high, True, True)
+        now = steady + self._sure_offset
+        return Time(now, page.closed_through, max(high, now), True, steady - self._sure_at >= PROBATION_S)
+
+    @property
+    def _is_only_machine(self) -> bool:
+        return self._calendar.placement().machine_count == 1
+
+    def _of_several(self, low: float, high: float, steady: float) -> Time:
+        """If the middle two disagree, neither is outvoted. The one that goes on from the last sure time is followed."""
+        now = low
+        if high - low <= AGREEING_S:
+            self._sure_offset, self._sure_at = low - steady, steady
+        elif self._sure_offset is not None and abs(high - steady - self._sure_offset) <= AGREEING_S:
+            now = high
+        return Time(now, low, high, True, True)
+
+    def _has_idled_through(self, leap_s: float, steady: float) -> bool:
+        """A leap that would expire everything waits until all would have expired anyway."""
+        retain_s = self._calendar.page.timing.retain_s
+        is_plain_stop = self._sure_offset is None and self._is_only_machine and abs(leap_s) < retain_s
+        wait_s = min(abs(leap_s), retain_s, PROBATION_S if is_plain_stop else retain_s)
+        return steady - max(self._sure_at, self._used_at) >= wait_s
+
+    def _held(self, leapt_to: float, steady: float) -> float | None:
+        """The time to go by during a leap, if any. Whatever has been saved gets its result, and nothing more closes."""
+        if self._sure_offset is not None:
+            return steady + self._sure_offset
+        if not self._is_only_machine or steady - self._started < SETTLING_S:
+            return None
+        settings = self._calendar.settings
+        return min(leapt_to, settings.end_after(steady + self._proven_offset) + settings.grace_s + TURNS_S)
 
     def read_with(self, ts: NDArray[np.float64]) -> Time:
         """The same, for lines with these times. The relays' clocks are a second opinion on a leap."""
@@ -87,12 +129,12 @@ class MachineClock:
             return found
         steady = self._steady()
         leapt_to = statistics.median_low(self._clocks(steady)[0])
-        may_be_outage = self._sure_offset is None and self._calendar.placement().machine_count == 1
+        may_be_outage = self._sure_offset is None and self._is_only_machine
         is_borne_out = (np.abs(ts - leapt_to) <= max(abs(found.leap_s) / 10, LEAST_LEAP_S / 2)).any()
-        if is_borne_out and (may_be_outage or steady - self._unleapt_at >= PROBATION_S):
+        if is_borne_out and (may_be_outage or steady - self._sure_at >= PROBATION_S):
             self._sure_offset = leapt_to - steady
-        elif not is_borne_out and (ts <= found.latest).all():
-            self._used_at = steady
+        elif not is_borne_out and len(ts) and ts.max() <= found.latest:
+            self._used_at, self._proven_offset = steady, max(self._proven_offset, ts.max() - steady)
         return self.read()
 
     async def until_founded(self) -> None:
@@ -109,9 +151,8 @@ class MachineClock:
         """How far the closed slots reach past every clock that counts, or 0. It never is on a replay clock."""
         clocks, page = self._clocks(self._steady())[0], self._calendar.page
         found = self.read()
-        ahead_s = page.closed_through - (
-            found.now if found.leap_s and found.may_close else statistics.median_high(clocks)
-        )
+        has_stepped = found.leap_s and self._sure_offset is not None
+        ahead_s = page.closed_through - (found.now if has_stepped else max(found.now, statistics.median_high(clocks)))
         return ahead_s if page.clock is None and ahead_s > AHEAD_S else 0.0
 
     def _clocks(self, steady: float) -> tuple[list[float], int]:
@@ -129,7 +170,7 @@ class MachineClock:
         """On one machine. A new cluster's calendar is only its founder's clock, so it is nothing to go on from."""
         if nodes < min(len(self._calendar.urls), 2):
             return False
-        if self._calendar.placement().machine_count == 1 or self._sure_offset is not None:
+        if self._is_only_machine or self._sure_offset is not None:
             return True
         return steady - self._started >= OTHER_MACHINES_S and not self._calendar.page.is_unused
 

@@ -155,7 +155,9 @@ class Liveness:
             slot = self._calendar.page.closed + 1
             delay_s = self._delay_s(slot)
             wait_s = (slot + 1) * settings.window_s + settings.grace_s + delay_s - self.now()
-            if wait_s > WARM_UP_S:
+            if wait_s > 0 and time.leap_s:  # the time may be standing still
+                await asyncio.sleep(PROBE_EVERY_S / 5)
+            elif wait_s > WARM_UP_S:
                 await asyncio.sleep(min(wait_s - WARM_UP_S, PROBE_EVERY_S) + 0.001)
             elif wait_s > 0:
                 if not delay_s:
