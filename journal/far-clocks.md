@@ -16,7 +16,7 @@ reported twice, and nothing named the relay.
 | Have every refresh read all retained stamps | A new stored object for each window, and 200,000 more stamps for each seat on the critical path. |
 | **Find the error in the lead's review, and tell ranges where else to look** | Built. |
 
-A clock's error belongs to the relay, so a few lanes are enough to find it. Each of twelve keeps the 256 lowest stamps of every retained
+A clock's error belongs to the relay, so a few lanes are enough to find it. Each of twelve, those with very late records first, keeps the 256 lowest stamps of every retained
 object in memory, about 3.5 MB for a day. On the wall clock they are asked only when some record has come a horizon late, so steady
 traffic pays nothing.
 
@@ -29,6 +29,7 @@ it. A wrong hint can cost reading, but cannot outvote a relay.
 
 While the relay stays wrong, each period also reissues the range that its copies fall in, and checks the two beside it.
 
-- A node that has just started reads for only 2 s in each review, newest first. If the wrong copies come hours after the right ones, it may miss them.
+- A node that has just started reads for only 2 s in each review, newest first. It compares the same slots again whenever it is next asked, until it has read all.
+  If the wrong copies come only once, hours after the right ones and just after a restart, it may miss them.
 - The relay's aliases keep their wrong times, where the right ones are hours later than the range reads.
 - A fast clock's copies count in their range's first version, until the review. Only a replay accepts them at all.

@@ -175,12 +175,14 @@ class Oracle:
             unread = aliases_in_doubt and sighting.ts < start  # a gap may hide an earlier copy too
             certain = is_saved(sighting) and not unread
             if certain or sighting.sent <= answered:
-                people = self._people(sighting, start, end, answered, is_known)
-                copies[message_key(sighting.id, sighting.content)].append((sighting, people, certain))
+                same = copies[message_key(sighting.id, sighting.content)]
+                times = _said_at(sighting, same)
+                people = set().union(*(self._people(sighting, ts, start, end, answered, is_known) for ts in times))
+                same.append((sighting, people, certain))
         return {id: _expected(same_id, start) for id, same_id in copies.items()}
 
-    def _people(self, sighting, start, end, answered, is_known):
-        """Whom its name may resolve to, over every choice of the aliases that are in doubt."""
+    def _people(self, sighting, at, start, end, answered, is_known):
+        """Whom its name may resolve to at that time, over every choice of the aliases that are in doubt."""
         if sighting.name not in self.aliases:
             return {sighting.name}
         certain, doubtful = [], []
@@ -206,7 +208,7 @@ class Oracle:
                 for alias in (*certain, *chosen):
                     known[alias.name].append((alias.ts, alias.same_as))
                 for times in heard[: 1 + bool(spoke)]:
-                    people.add(resolve(sighting.name, sighting.ts, known, self.life_s, end, since, times))
+                    people.add(resolve(sighting.name, at, known, self.life_s, end, since, times))
         return people
 
     def _reachable(self, name, since, end):
@@ -218,6 +220,17 @@ class Oracle:
             found += new
             pending += [alias.same_as for alias in new]
         return found
+
+
+def _said_at(sighting, earlier):
+    """When its name may be resolved: at the name's earliest saved copy, if that is within two whole seconds."""
+    times = set()
+    for copy, _, certain in earlier:
+        if copy.name == sighting.name:
+            times.add(copy.ts if int(sighting.ts) - int(copy.ts) <= 2 else sighting.ts)
+            if certain:
+                return times
+    return times | {sighting.ts}
 
 
 def _expected(copies, start):

@@ -143,3 +143,11 @@ async def test_one_sender_with_very_many_names_leaves_room_for_others(owner):
 async def test_a_name_stays_over_its_quota_when_the_owner_changes(owner):
     await owner(64 << 30)(FIRST, said(600, ["ann"], 500, 100_000))
     assert await owner(64 << 30)(FIRST, said(600, ["ann"], tag="more")) == (0, {"name"})
+
+
+@pytest.mark.xfail(
+    strict=True, reason="copies in different seconds are rows in the analysis, and so take room in the lane"
+)
+async def test_twenty_relays_whose_stamps_are_seconds_apart_do_not_fill_the_lane(owner):
+    save, names = owner(64 << 20), [f"u{n}" for n in range(100)]
+    assert [await save(FIRST, restamped(names, 10, 90_000.0 + relay)) for relay in range(20)] == [(1000, set())] * 20

@@ -88,20 +88,21 @@ async def shown_by(seals: Sequence[Seal], page: Page, layout: Placement, network
     """A lane whose crew does not answer is passed over, since the others show the same."""
     settings = page.settings
     horizon = page.timing.horizon_s // settings.window_s
-    is_far_late = any(seal.late and seal.late_runs[0].start <= seal.slot - horizon for seal in seals)
-    if settings.clock is None and not is_far_late:  # a fast clock's lines are refused, and a slow one's come late
+    far_late = {seal.lane for seal in seals if seal.late and seal.late_runs[0].start <= seal.slot - horizon}
+    if settings.clock is None and not far_late:  # a fast clock's lines are refused, and a slow one's come late
         return ()
+    # A small relay's users may be in only a few lanes.
+    lanes = sorted({seal.lane for seal in seals if seal.records}, key=lambda lane: (lane not in far_late, lane))
 
     async def ask(lane: int) -> list[FarClock] | None:
-        if not (slots := [seal.slot for seal in seals if seal.lane == lane and seal.records]):
-            return None
+        slots = [seal.slot for seal in seals if seal.lane == lane and seal.records]
         crew = sorted(layout.crews[lane], key=network.is_down)
         calls = (partial(network.call, name, CompareClocks(lane, slots)) for name in crew)
         with contextlib.suppress(TimeoutError):
             return await or_none(asyncio.wait_for(first_answer(calls, PATIENCE_S), 2 * PATIENCE_S))
         return None
 
-    return combined(each for found in await together(map(ask, range(WATCHED_LANES))) for each in found or ())
+    return combined(each for found in await together(map(ask, lanes[:WATCHED_LANES])) for each in found or ())
 
 
 class ClockWatch:
@@ -111,6 +112,7 @@ class ClockWatch:
         self._calendar, self._objects, self._seals = calendar, objects, seals
         self.handlers: Handlers = {CompareClocks: self._compare}
         self._samples = dict[int, dict[Hashable, _Sample]]()
+        self._unfinished = dict[int, set[int]]()  # each lane's slots that were compared with only part of its past
 
     async def _compare(self, call: CompareClocks) -> list[FarClock]:
         lane, page = call.lane, self._calendar.page
@@ -119,11 +121,13 @@ class ClockWatch:
         await self._seals.catch_up(lane, slots)
         seals = [seal for slot in reversed(slots) if (seal := self._seals.known.get(Window(lane, slot)))]
         sources = [source for seal in seals for source in sources_in(seal, retained, page.settings)]
-        new = [source for source in sources if source.slot in call.slots]
+        asked = self._unfinished.get(lane, set()).intersection(slots).union(call.slots)
+        new = [source for source in sources if source.slot in asked]
         known = self._samples.get(lane, {})
         samples = self._samples[lane] = {source.key: known[source.key] for source in sources if source.key in known}
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._read([*new, *sources], samples), READING_S)
+        self._unfinished[lane] = set() if all(source.key in samples for source in sources) else asked
         if not (fresh := [samples[source.key] for source in new if source.key in samples]):
             return []
         return await asyncio.to_thread(_voted, fresh, list(samples.values()), page.timing.horizon_s)
