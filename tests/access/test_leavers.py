@@ -149,3 +149,25 @@ async def test_two_drains_never_take_the_ledgers_quorum(site):
     assert "would stop without" in max(ends)[1]
     await eventually(members_up, 2)
     assert (await site.nodes("renew", site.address(3)))[0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing tells such a client of the revocation.")
+async def test_a_client_with_an_old_file_sends_no_token_to_a_revoked_host_that_is_all_it_can_reach(site):
+    async def old_host(request):
+        tokens.append(request.headers.get("Authorization"))
+        return web.json_response({"serials": []})
+
+    tokens, stale = [], shutil.copytree(site.operator / "clients" / "analyst", site.root / "stale")
+    await site.stop(4)
+    await site.nodes("renew", site.address(4))
+    await asyncio.gather(*map(site.stop, (1, 2, 3)))
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(site.root / "machine4" / "cert.pem", site.root / "machine4" / "key.pem")
+    await (runner := web.ServerRunner(web.Server(old_host))).setup()
+    await web.TCPSite(runner, "127.0.0.4", site.port, ssl_context=context).start()
+    try:
+        async with Cluster.open(stale) as cluster:
+            await asyncio.gather(cluster.request("GET", "/v1/allowlist", prefer=3), return_exceptions=True)
+    finally:
+        await runner.cleanup()
+    assert not any(tokens)

@@ -1,5 +1,11 @@
 """Adding, draining and replacing nodes while the cluster runs."""
 
+import asyncio
+import shutil
+
+import pytest
+
+from shoal.client.cluster import Cluster, Unavailable
 from tests.support.cluster import rig, wait_for
 from tests.support.scripted import START, bot_names, bots, chatter, member_lists
 
@@ -72,3 +78,20 @@ def test_a_replacement_is_filled_with_its_predecessors_data():
         cluster.kill("n1")
         for start in (START, START + PERIOD_S):
             assert_whole(cluster.query(start, start + PERIOD_S, node="n2"))
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="It knows no address that answers.")
+def test_a_sender_that_was_stopped_finds_the_cluster_after_all_of_its_nodes_were_replaced(tmp_path):
+    async def send():
+        async with Cluster.open(tmp_path) as old:
+            await old.save(b"", timeout_s=5)
+
+    with rig(3, clock=START) as cluster:
+        shutil.copy(cluster.directory / "cluster.json", tmp_path)
+        for number in range(3):
+            cluster.join(f"n{number + 3}")
+        for number in range(3):
+            cluster.request("DELETE", f"/v1/nodes/n{number}")
+        left = [cluster.local.processes[f"n{number}"] for number in range(3)]
+        wait_for(lambda: all(each.poll() is not None for each in left), "the first nodes to leave")
+        asyncio.run(send())

@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -5,7 +7,9 @@ from msgspec.structs import replace
 from shoal.detector.findings import Group
 from shoal.identity.names import former_holder
 from shoal.refresh.archive import tracking
+from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.memory import Memory
+from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Coverage, Result, Track
 from shoal.windows.settings import Settings
 
@@ -204,3 +208,24 @@ def test_a_group_that_was_ruled_on_in_a_query_while_a_version_named_it_is_joined
     group = Group(members=people(0, 10), keywords=["a", "b"], rooms=[], score=1)
     ruled = tracking.Known("g-ruled", ruled_end).seen(group, tracking.Appearance(ruled_end, 0))
     assert tracking.published_meanwhile([ruled], shift.memory.groups, 0) == ({"g-ruled": id} if is_joined else {})
+
+
+async def test_a_skipped_version_is_merged_back_however_many_were_skipped_after_it():
+    async def nothing(*_):
+        return []
+
+    async def memory_in(version):
+        return stored.get(version)
+
+    async def held(versions):
+        return [each for each in reversed(versions) if each in stored]
+
+    shift, stored = Shift(), {}
+    [(id, _)] = shift.publish(1, people(0, 10))
+    first = shift.memory
+    archive = Archive("n0", SimpleNamespace(page=SimpleNamespace(is_erasing=False)), None, None, None, None)
+    archive._memory_in, archive._held, archive.ruled.read, archive.restored.note = memory_in, held, nothing, nothing
+    shift.stored, shift.version = msgspec.json.encode(await archive.memory(Head(version=20), None)), 20
+    assert shift.publish(21, people(0, 10), words="c d")[0][0] == id and shift.memory.unread
+    stored |= {1: replace(first, groups=[replace(first.groups[0], id="g-first")]), 21: shift.memory}
+    assert [each.id for each in (await archive.memory(Head(version=21), None)).groups] == ["g-first"]

@@ -29,7 +29,7 @@ from shoal.windows.store.objects import Holds, Objects
 MOST_CACHED = 8
 MEMORY_PATIENCE_S = 20.0
 MEMORY_RETRY_S = 0.5
-MOST_UNREAD = 8
+FEW_VERSIONS = 8
 MOST_TRIED_BY_QUERY = 4
 
 log = logging.getLogger(__name__)
@@ -150,6 +150,10 @@ class Archive:
         (version, memory), ruled = await asyncio.gather(self._newest_memory(head, most_tried), self.ruled.read())
         restored, unreadable = dict[str, str](), set[int]()
         while lacked := sorted(set(memory.unread) - unreadable, reverse=True):
+            if len(lacked) > FEW_VERSIONS:  # one call to each holder costs less than trying them all
+                held = set(await self._held(range(lacked[-1], lacked[0] + 1)))
+                unreadable.update(set(lacked) - held)
+                lacked = [each for each in lacked if each in held][:FEW_VERSIONS]
             for earlier, found in zip(lacked, await together(map(self._memory_in, lacked)), strict=True):
                 if found is None:
                     unreadable.add(earlier)
@@ -157,7 +161,7 @@ class Archive:
                     memory, ids = memory.joined_by(found, earlier)
                     restored |= ids
         restored |= published_meanwhile(
-            [each for each in ruled if each.id not in restored], memory.groups, max(version - MOST_UNREAD, 0)
+            [each for each in ruled if each.id not in restored], memory.groups, max(version - FEW_VERSIONS, 0)
         )
         await self.restored.note(head.version, restored)
         passed_over = [each for each in head.versions if each > version] if version < head.version else []
@@ -166,7 +170,7 @@ class Archive:
         groups = [*memory.groups, *(each for each in ruled if each.id not in remembered)]
         if erasing:
             groups = await asyncio.to_thread(lambda: [known_without(each, erasing) for each in groups])
-        return replace(memory, groups=groups, unread=unread[-MOST_UNREAD:])
+        return replace(memory, groups=groups, unread=unread)
 
     async def memory_around(self, memory: Memory, head: Head, end: int) -> Memory:
         """For a range that is not the newest. A memory keeps only each group's latest appearances, so the range's own
