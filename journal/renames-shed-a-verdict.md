@@ -17,4 +17,5 @@ I first thought that the `until` in a name was enough. It is not when the ruled 
 are reported, nor when a name is freed twice. Storing the translated names would outlast the aliases, but a wrong
 `until` could then hide a name from an erasure, so they are not stored.
 
-Once the aliases have expired, nothing says that a name changed hands, and the name is taken for the person.
+If a name changed hands while neither holder was in a group, and that alias has expired, nothing says so any more. The
+name is then taken for the person.

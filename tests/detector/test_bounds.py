@@ -15,6 +15,7 @@ from shoal.detector.confirm.choose import SAME_HABITS, campaigns_of
 from shoal.detector.confirm.verdict import Verdict
 from shoal.detector.findings import Group
 from shoal.detector.judge.features import NAMES
+from shoal.detector.timing import moments
 from shoal.tucker.decompose import decompose
 from shoal.tucker.tensor import Sparse
 from tests.support.chat import Chat, best_f1, central, spread
@@ -110,3 +111,15 @@ def test_equal_crews_are_parted_the_same_way_whichever_axes_the_solver_gives(cre
     usual = split._poles(acted)
     monkeypatch.setattr(np.linalg, "eigh", turned)
     assert np.array_equal(split._poles(acted), usual) and usual[0].any() and usual[1].any()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_moments_of_equal_crews_are_found_in_one_order_whatever_the_rounding(seed):
+    crews, ticks = 6, 480
+    matrix = np.zeros((ticks, ticks))
+    for crew in range(crews):
+        own = np.arange(8) * 60 + 10 * crew + 3
+        matrix[np.ix_(own, own)] = 1 - np.eye(8)
+    noise = np.random.default_rng(seed).normal(scale=1e-14, size=matrix.shape)
+    usual, other = (moments._sets(each, 3) for each in (matrix.copy(), matrix * (1 + noise + noise.T)))
+    assert len(usual) == 3 and [at.tolist() for at, _ in usual] == [at.tolist() for at, _ in other]

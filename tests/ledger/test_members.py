@@ -199,3 +199,21 @@ async def test_a_single_member_resumes_and_its_log_is_read_as_etcd_reads_it(tmp_
         assert log_position(etcd.disk(0)) == (int(status["raftTerm"]), int(status["raftIndex"]))
         etcd.start(0)
         await assert_kept(etcd, "a", 0)
+
+
+@pytest.mark.parametrize("stopped", [[0], [0, 1, 2]], ids=["a restart", "a power cut"])
+async def test_a_member_whose_database_has_rotted_joins_afresh(etcd, stopped):
+    async with etcd.ledger() as ledger:
+        await patiently(ledger.swap, "a", 0, b"kept, and sound")
+    for number in range(3):
+        await until(lambda: b"and sound" in (etcd.disk(number) / "member/snap/db").read_bytes())  # noqa: B023
+    async with etcd.ledger(0) as ledger:
+        await patiently(ledger.swap, "b", 0, b"later")
+    await until(lambda: b"later" in (etcd.disk(0) / "member/snap/db").read_bytes())
+    identity, database = await etcd.identity(0), etcd.disk(0) / "member/snap/db"
+    etcd.kill(*stopped)
+    database.write_bytes(database.read_bytes().replace(b"and sound", b"but wrong"))
+    etcd.start(*stopped)
+    await until(lambda: "serving at" in etcd.log(0).partition("joins them afresh")[2])
+    async with etcd.ledger(0) as ledger:
+        assert (await patiently(ledger.get, "a")).value == b"kept, and sound" and await etcd.identity(0) != identity

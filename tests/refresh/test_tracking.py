@@ -200,13 +200,18 @@ def test_a_later_holder_who_has_renamed_too_is_not_the_first():
     assert shift.publish(2, second, held_since=dict.fromkeys(second, 1000))[0][0] != id
 
 
-@pytest.mark.parametrize(("ruled_end", "is_joined"), [(1700, True), (1800, True), (2000, False)])
-def test_a_group_that_was_ruled_on_in_a_query_while_a_version_named_it_is_joined_to_that(ruled_end, is_joined):
+@pytest.mark.parametrize(
+    ("ruled_end", "ids_from", "is_joined"), [(1700, 1, True), (1800, 1, True), (2000, 1, False), (1700, 2, False)]
+)
+def test_a_group_that_was_ruled_on_in_a_query_while_a_version_named_it_is_joined_to_that(
+    ruled_end, ids_from, is_joined
+):
     shift = Shift()
     shift.publish(1, people(100, 110))
     _, (id, _) = shift.publish(2, people(100, 110), people(0, 11))
     group = Group(members=people(0, 10), keywords=["a", "b"], rooms=[], score=1)
     ruled = tracking.Known("g-ruled", ruled_end).seen(group, tracking.Appearance(ruled_end, 0))
+    ruled = replace(ruled, ids_from=ids_from)
     assert tracking.published_meanwhile([ruled], shift.memory.groups, 0) == ({"g-ruled": id} if is_joined else {})
 
 
@@ -229,3 +234,37 @@ async def test_a_skipped_version_is_merged_back_however_many_were_skipped_after_
     assert shift.publish(21, people(0, 10), words="c d")[0][0] == id and shift.memory.unread
     stored |= {1: replace(first, groups=[replace(first.groups[0], id="g-first")]), 21: shift.memory}
     assert [each.id for each in (await archive.memory(Head(version=21), None)).groups] == ["g-first"]
+
+
+def test_a_former_holder_is_not_whoever_has_the_name_once_its_aliases_have_expired():
+    shift, names = Shift(), people(0, 10)
+    [(id, _)] = shift.publish(2, formerly(names, 1000))
+    assert shift.publish(5, names)[0][0] != id
+
+
+def test_a_former_holder_who_takes_the_name_back_is_the_same_member():
+    shift, names = Shift(), people(0, 10)
+    [(id, _)] = shift.publish(2, formerly(names, 1000))
+    assert shift.publish(3, names, held_since=dict.fromkeys(names, 0)) == [(id, Track("continuing", 1800, 1, [], []))]
+
+
+def test_renamed_members_are_the_same_when_their_aliases_expire():
+    shift, old, new = Shift(), formerly(people(0, 10), 500), people(100, 110)
+    [(id, _)] = shift.publish(1, old, other_names={one: [other] for one, other in zip(old, new, strict=True)})
+    assert shift.publish(2, new) == [(id, Track("continuing", 900, 1, [], []))]
+
+
+def test_a_group_of_later_holders_is_not_found_again_among_the_earlier_ones():
+    shift, names = Shift(), people(0, 10)
+    [(id, _)] = shift.publish(3, names, held_since=dict.fromkeys(names, 1000))
+    assert shift.publish(2, names, held_since=dict.fromkeys(names, 1000))[0][0] == id
+    assert shift.publish(1, names)[0][0] != id
+
+
+def test_an_id_that_passed_to_strangers_comes_back_once_the_renames_are_known():
+    shift, names = Shift(), people(0, 10)
+    [(id, _)] = shift.publish(1, names)
+    assert shift.publish(2, names, words="c d")[0][0] == id
+    (theirs, _), (ours, _) = shift.publish(3, names, formerly(names, 1000), held_since=dict.fromkeys(names, 1000))
+    assert theirs != id == ours
+    assert shift.publish(2, names, held_since=dict.fromkeys(names, 1000))[0][0] == theirs

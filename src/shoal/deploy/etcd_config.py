@@ -74,10 +74,19 @@ def etcd_program() -> str:
     return program
 
 
+def _usage() -> bytes:
+    return subprocess.run([etcd_program(), "--help"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+
+
 def _current_name(flag: str) -> str:
     """etcd 3.6 took the prefix off its experimental flags, and later versions refuse it."""
-    usage = subprocess.run([etcd_program(), "--help"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
-    return flag if f"--{flag}".encode() in usage else f"experimental-{flag}"
+    return flag if f"--{flag}".encode() in _usage() else f"experimental-{flag}"
+
+
+def corruption_check() -> str:
+    """The flag with which etcd compares its database with the others' before it serves, if they have that revision."""
+    has_gates = b"--feature-gates" in _usage()
+    return "--feature-gates=InitialCorruptCheck=true" if has_gates else "--experimental-initial-corrupt-check=true"
 
 
 def etcd_argv(

@@ -10,8 +10,9 @@ import time
 from pathlib import Path
 from typing import Literal, NoReturn
 
-from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, etcd_argv, etcd_program
+from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, corruption_check, etcd_argv, etcd_program
 from shoal.deploy.etcd_history import keep_dropping_history
+from shoal.deploy.etcd_integrity import Integrity
 from shoal.deploy.etcd_peers import TROUBLE, Peers, reporting
 from shoal.deploy.etcd_revocations import EtcdRevocations
 from shoal.deploy.etcd_space import Space
@@ -70,7 +71,7 @@ class Supervisor:
         self._state = Waiting(None)
         self._said, self._has_served = "", asyncio.Event()
         self._stalls, self._serve_by = 0, 0.0
-        self._space = Space(config, peers)
+        self._space, self._integrity = Space(config, peers), Integrity(config, peers)
         self._revocations = EtcdRevocations(config, peers)
 
     async def supervise(self) -> None:
@@ -103,7 +104,11 @@ class Supervisor:
                 self._say("starting again, because etcd does not serve although the others have a quorum")
                 self._stalls += 1
                 process.kill()
-            if served and not await self._space.tend():
+            if served and await self._integrity.has_rotted():
+                self._say("this member's database differs from the others'")
+                self._stalls = STALLS_OF_A_BAD_DISK
+                process.kill()
+            elif served and not await self._space.tend():
                 process.terminate()
             elif served and await self._revocations.needs_restart():
                 self._say("starting again on the same disk, to drop any connection with a revoked certificate")
@@ -120,6 +125,7 @@ class Supervisor:
 
     def _start(self, argv: list[str]) -> subprocess.Popen[bytes]:
         self._revocations.starting()
+        self._integrity.starting()
         self._allow_time()
         return self._children.start(argv, None)
 
@@ -172,7 +178,7 @@ class Supervisor:
             await self._peers.commit_nothing(through)
             if await self._may_keep_disk(through):
                 self._say("starting: the others have a quorum and every write, so this member catches up on its disk")
-                return self._argv("existing")
+                return [*self._argv("existing"), corruption_check()]
             self._say("starting: the others have a quorum, so this member joins them afresh, with an empty disk")
             await self._peers.remove(self._config.me, through)
             self._wipe()

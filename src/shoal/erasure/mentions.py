@@ -57,7 +57,7 @@ class Mentions:
 
     def add(self, result: Result, members: Iterable[Mentioned]) -> None:
         place = Place(result.start, result.end, result.version or 0)
-        self._freeings.update((founding_name(label), ts) for label, ts in result.held_since.items())
+        self._freeings.update((founding_name(label), ts) for label, ts in result.held_since.items() if ts)
         for member in members:
             if member not in self._places:
                 for word in member.words:

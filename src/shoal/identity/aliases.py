@@ -257,13 +257,14 @@ class Aliases:
         return former_holder(name, last.ts if last and until == math.inf else until)
 
     def held_since(self, people: Iterable[str], holders: Mapping[Alias, Holder], end: float) -> dict[str, float]:
-        """When the names of these people, as `shown`, were last freed before them. One who took it back has none."""
+        """When these people's names, as `shown`, were last freed before them. It is 0 for one who had it first."""
         since = {}
         for person in people if self._freed_at else ():
             if (freed_at := self._freed_at.get(name := founding_name(person))) is None:
                 continue
-            is_retaken = person == name and (last := self.in_force(name, end)) and holders[last].name == name
-            if (place := bisect_left(freed_at, held_until(person) or math.inf)) and not is_retaken:
+            if person == name and (last := self.in_force(name, end)) and holders[last].name == name:
+                since[person] = max(self.tenure(holders[last])[0], 0.0)
+            elif place := bisect_left(freed_at, held_until(person) or math.inf):
                 since[person] = freed_at[place - 1]
         return since
 

@@ -101,8 +101,10 @@ def counted(
             rooms = stable_hashes(question.rooms)
             seat.inside &= stack.each(lambda part: np.isin(part.room, rooms))
         table = stack.take(seat.inside).within_rate()
-        totals = len(table), len(table.names), copies.counted_earlier, _hash(table), copies.taken_over
-    held_since = resolver.held_since(table.names, holders, question.end)
+        held_since = resolver.held_since(table.names, holders, question.end)
+        tenures = stable_hashes(f"{since} {name}" for name, since in held_since.items())  # they change a group's id
+        fingerprint = (_hash(table) + int(tenures.sum(dtype=np.uint64))) % 2**64
+        totals = len(table), len(table.names), copies.counted_earlier, fingerprint, copies.taken_over
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
     return Counted(table, {person: names for person, names in others.items() if names}, *totals, held_since)
 

@@ -55,6 +55,7 @@ class Queries:
         coverage.outages = self._calendar.page.outages_in(start, end)
         head = await self._archive.fresh_head()
         (await self._archive.memory_around(await self._archive.memory(head), head, end)).apply_to(result)
+        result.ids_from = head.version
         return result
 
     async def scope(self, start: int, end: int) -> Scope:

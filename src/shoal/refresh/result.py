@@ -131,7 +131,8 @@ class Erasures(msgspec.Struct):
 
 class Result(msgspec.Struct, kw_only=True):
     """`other_names` maps a group member to the other names that they spoke under, and `tracking` a published
-    group's id to its past. `held_since` has the members whose name was somebody else's before, and when it was freed.
+    group's id to its past. `held_since` has the members whose name has been freed, and the last such time before it was
+    theirs, or 0. A query's groups got their ids from the versions up to `ids_from`.
 
     `signature` is a hash of the counted messages, the relays heard and the windows missed. Only a query
     inside some rooms has `rooms`: the messages in each that was asked for.
@@ -155,6 +156,7 @@ class Result(msgspec.Struct, kw_only=True):
     nicks: dict[str, list[str]] = {}
     held_since: dict[str, float] = {}
     tracking: dict[str, Track] = {}
+    ids_from: int | UnsetType = UNSET
     coverage: Coverage
     capped: Capped = msgspec.field(default_factory=Capped)
     signature: str = ""

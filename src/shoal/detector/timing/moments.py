@@ -9,6 +9,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import distinct, runs
 from shoal.detector.index.tokens import Index
 from shoal.native import gram
+from shoal.tucker.varimax import tie_breaks
 
 MOST_TICKS = 480
 FEWEST_WAVES, MOST_WAVES = 5, 64
@@ -20,6 +21,10 @@ BLUR = 0.25
 """A moment seldom falls within one tick, so each tick takes this much from its neighbours."""
 ABOVE_NOISE = 0.85
 """About the strength of the best set in pure noise, whose largest eigenvalue is 2."""
+TIE_BREAK = 1e-4
+"""Equal crews give equal sets. Weights that differ by a millionth decide between them, and rounding is far smaller."""
+NOUGHT = 1e-6
+"""Less is rounding, which the search would otherwise blow up into a start."""
 
 _TICK_BITS = (2 * MOST_TICKS).bit_length()
 _SPELL = 64
@@ -89,12 +94,15 @@ def _beyond_chance(triangle: Array, bins: int, per_bin: int) -> Array:
     scale = 1 / np.sqrt(np.maximum(alone.ravel(), alone.mean() / 4 + 1))
     matrix = (blocks * distant[:, None, :, None]).reshape(between.shape) * scale * scale[:, None]
     energy = np.square(matrix).sum(1)
-    return np.asarray(matrix / np.sqrt(np.median(energy) or energy.mean() or 1), np.float32)
+    return np.asarray(matrix / np.sqrt(np.median(energy) or energy.mean() or 1))
 
 
 def _sets(matrix: Array, most: int) -> list[tuple[Array, Array]]:
     """The strongest first. Each set's ticks are cleared from the matrix, or the search would find it again."""
-    strongest = scipy.linalg.eigh(matrix, subset_by_index=(len(matrix) - STARTS, len(matrix) - 1))[1]
+    apart = 1 + (tie_breaks(np.arange(len(matrix))) - 1) * TIE_BREAK
+    matrix = matrix * apart * apart[:, None]
+    energies, strongest = scipy.linalg.eigh(matrix, subset_by_index=(len(matrix) - STARTS, len(matrix) - 1))
+    strongest *= (energies > NOUGHT) & (np.abs(strongest) > NOUGHT)
     found = []
     for _ in range(most):
         sets = _sharpened(matrix, np.hstack([strongest, -strongest]))

@@ -3,9 +3,33 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
+from shoal.records.record import fold
 from shoal.refresh.result import Result
+
+MOST_NAMES_NOTED = 3
+
+
+class NameNote(NamedTuple):
+    """What a member's shown name does not say: `since` when it was theirs, and other `names` that they spoke under.
+
+    It is remembered because a range knows no later aliases, and because aliases expire.
+    """
+
+    since: float = 0.0
+    names: tuple[str, ...] = ()
+
+
+def notes_on(result: Result) -> dict[str, NameNote]:
+    def spoken_under(member: str) -> tuple[str, ...]:
+        shown = {founding_name(member), *map(fold, result.nicks.get(member, ()))}
+        return tuple(name for name in result.other_names.get(member, ()) if name not in shown)[:MOST_NAMES_NOTED]
+
+    members = {*result.held_since, *result.other_names}
+    notes = {name: NameNote(result.held_since.get(name, 0.0), spoken_under(name)) for name in members}
+    return {name: note for name, note in notes.items() if any(note)}
 
 
 class Continuity:
@@ -13,7 +37,7 @@ class Continuity:
 
     def __init__(self, result: Result) -> None:
         self._since, self._holders = result.held_since, defaultdict[str, list[str]](list)
-        self._members = {name for group in result.groups for name in group.members}
+        self._members, self._end = {name for group in result.groups for name in group.members}, result.end
         for member in sorted({*filter(_may_be_former, self._members), *self._since}):
             self._holders[founding_name(member)].append(member)
 
@@ -21,14 +45,21 @@ class Continuity:
         """Those of an earlier range's names that the result may not use for the same people."""
         return [name for name in names if name in self._holders or _may_be_former(name)]
 
-    def name_now(self, name: str, end: int) -> str:
+    def name_now(self, name: str, end: int, note: NameNote) -> str:
         """What the result calls the person who was shown under this name in the range that ended then."""
-        founding, held_at = founding_name(name), held_until(name) or end
-        if name != founding and name in self._members:
+        founding, until = founding_name(name), held_until(name)
+        if until and name in self._members:
             return name
+        if self._end <= note.since < end:
+            return f"{name} (later)"  # nobody in this range had the name yet, and no result shows this one
         for member in dict.fromkeys((*self._holders.get(founding, ()), *{founding} & self._members)):
-            if self._since.get(member, -math.inf) < held_at <= (held_until(member) or math.inf) + SHOWN_S:
+            has_it_again = not until or member != founding or self._end <= until + SHOWN_S or member in self._since
+            since, last = self._since.get(member, -math.inf), (held_until(member) or math.inf) + SHOWN_S
+            if has_it_again and since < (until or end) <= last:
                 return member
+        for other in note.names:  # the alias that tied it to the shown name has expired
+            if other in self._members and self._since.get(other, -math.inf) < end:
+                return other
         return former_holder(name, self._since[name]) if name in self._since else name
 
 

@@ -35,7 +35,12 @@ def known_without(known: Known, erased: Erased) -> Known:
 
     suspects = erased.maybe_members(known.members)
     members = {name: left_of(name, bits) if name in suspects else bits for name, bits in known.members.items()}
-    return replace(known, members={name: bits for name, bits in members.items() if bits})
+    notes = {
+        name: note
+        for name, note in known.notes.items()
+        if members[name] == known.members[name] and not erased.maybe_members(note.names)
+    }
+    return replace(known, members={name: bits for name, bits in members.items() if bits}, notes=notes)
 
 
 def result_without(

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.identity.relays import listable
-from shoal.refresh.archive.continuity import Continuity
+from shoal.refresh.archive.continuity import Continuity, notes_on
 from shoal.refresh.archive.tracking import Appearance, Known, bounded, recognise, reunited, track
 from shoal.refresh.result import CoveredRelays, Result
 from shoal.windows.settings import Settings
@@ -43,7 +43,7 @@ class Memory(msgspec.Struct, frozen=True):
         """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
         # Some rooms may hold only part of a group. That part gets an id of its own, so no verdict passes between them.
         people = Continuity(result)
-        groups = [each.as_called(people) for each in self.groups]
+        groups = [each.without_strangers(people).as_called(people) for each in self.groups]
         recognise(groups, result.groups, result.end, least_likeness=1 if result.rooms else 0)
         known = listable(self.relays)
         result.coverage.relays = [
@@ -62,12 +62,12 @@ class Memory(msgspec.Struct, frozen=True):
             relays |= {relay: max(slot.start, relays.get(relay, 0)) for relay in heard}
         relays = {relay: relays[relay] for relay in listable(relays)}
 
-        known, result.tracking = {each.id: each for each in self.groups}, {}
-        people = Continuity(result)
+        people, notes = Continuity(result), notes_on(result)
+        known, result.tracking = {each.id: each.without_strangers(people) for each in self.groups}, {}
         period_s = result.end - settings.end_by(result.end - 1)
         for group in result.groups:
             past = known.get(group.id) or Known(group.id, result.end)
             result.tracking[group.id] = track(past.as_called(people), group, result.start, result.end, period_s)
-            known[group.id] = past.seen(group, Appearance(result.end, result.version))
+            known[group.id] = past.seen(group, Appearance(result.end, result.version), notes)
         since = int(settings.result_life.oldest_at(result.end))
         return Memory(relays, bounded(list(known.values()), since), self.unread)

@@ -1,13 +1,16 @@
 """The members of groups that have had a verdict. They are in the ledger, so such a group is known after any absence."""
 
 import asyncio
+from collections.abc import Mapping
 
 import msgspec
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
 from shoal.ledger.rewriting import rewrite_entries
+from shoal.refresh.archive.continuity import NameNote, notes_on
 from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.tracking import Appearance, Known
@@ -16,6 +19,12 @@ from shoal.windows.erasures import Erased
 
 RULED, STAMP = "ruled/", "ruled"
 MOST_MEMBER_BYTES = 100_000  # of a larger group, an even sample is enough to know it by
+
+
+def _sampled(group: Group, first_seen: int, now: Appearance, notes: Mapping[str, NameNote]) -> Known:
+    whole = Known(group.id, first_seen).seen(group, now, notes)
+    step = len(msgspec.json.encode([group.members, whole.notes])) // MOST_MEMBER_BYTES + 1
+    return Known(group.id, first_seen).seen(replace(group, members=group.members[::step]), now, notes)
 
 
 class RuledGroups:
@@ -49,21 +58,22 @@ class RuledGroups:
         track, now = result.tracking.get(group.id), Appearance(result.end, result.version or 0)
         first_seen = min(result.end, track.first_seen) if track else result.end
         group = replace(group, keywords=[]) if result.rooms else group
-        await self._write(group, first_seen, now, is_part=bool(result.rooms), is_ruling=True)
+        new = _sampled(group, first_seen, now, notes_on(result))
+        is_part = bool(result.rooms) and len(new.members) == len(group.members)
+        ids_from = None if result.ids_from is UNSET else result.ids_from
+        await self._write(replace(new, is_part=is_part, ids_from=ids_from), is_ruling=True)
 
     async def follow(self, known: Known) -> None:
         """Keeps a ruled group's last members, for when the versions no longer pass them on."""
         last = max(known.appearances)
-        await self._write(known.as_group(last), known.first_seen, last, is_part=False, is_ruling=False)
+        await self._write(_sampled(known.as_group(last), known.first_seen, last, known.notes), is_ruling=False)
 
-    async def _write(self, group: Group, first_seen: int, now: Appearance, *, is_part: bool, is_ruling: bool) -> None:
-        step = len(msgspec.json.encode(group.members)) // MOST_MEMBER_BYTES + 1
-        sample, key = replace(group, members=group.members[::step]), RULED + group.id
+    async def _write(self, new: Known, *, is_ruling: bool) -> None:
+        key = RULED + new.id
         while (entry := await self._ledger.get(key)) or is_ruling:
             old = entry and msgspec.json.decode(entry.value, type=Known)
-            new = Known(group.id, min(old.first_seen, first_seen) if old else first_seen).seen(sample, now)
-            new = replace(new, is_part=is_part and step == 1)
-            if old and (old == new or old.last_seen > now.end or (is_part and not old.needs_same_members)):
+            new = replace(new, first_seen=min(old.first_seen, new.first_seen)) if old else new
+            if old and (old == new or old.last_seen > new.last_seen or (new.is_part and not old.needs_same_members)):
                 return
             if await self._ledger.swap(key, entry.revision if entry else 0, msgspec.json.encode(new), {STAMP: b"1"}):
                 return

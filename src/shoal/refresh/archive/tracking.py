@@ -1,8 +1,9 @@
 """Recognises groups from one result to the next, so that each keeps its id."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain
+from types import MappingProxyType
 from typing import NamedTuple
 
 import msgspec
@@ -10,7 +11,7 @@ import xxhash
 from msgspec.structs import replace
 
 from shoal.detector.findings import Group
-from shoal.refresh.archive.continuity import Continuity
+from shoal.refresh.archive.continuity import Continuity, NameNote
 from shoal.refresh.result import Track
 
 MOST_APPEARANCES = 32
@@ -30,6 +31,7 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
     Several are kept because an old range may be reissued after newer ones, and is compared with the range before it.
     One that `is_part` was ruled on inside some rooms. Release 0.3.0 did not say, and left such a one no keywords.
+    One that was ruled on in a query got its id from the versions up to `ids_from`.
     """
 
     id: str
@@ -38,6 +40,8 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     appearances: list[Appearance] = []
     members: dict[str, int] = {}
     is_part: bool | None = None
+    notes: dict[str, NameNote] = {}
+    ids_from: int | None = None
 
     @property
     def needs_same_members(self) -> bool:
@@ -65,20 +69,33 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
     def as_called(self, people: Continuity) -> "Known":
         """With each member under the name that a result has for that person."""
-        if not (doubtful := people.doubtful(self.members)):
+        if not (doubtful := {*people.doubtful(self.members), *self.notes}):
             return self
         members = dict(self.members)
         for name, bits in [(name, members.pop(name)) for name in doubtful]:
             for place, appearance in enumerate(self.appearances):
                 if bit := bits & 1 << place:
-                    now = people.name_now(name, appearance.end)
+                    now = people.name_now(name, appearance.end, self.notes.get(name, NameNote()))
                     members[now] = members.get(now, 0) | bit
-        return replace(self, members=members)
+        return self if members == self.members else replace(self, members=members, notes={})
+
+    def without_strangers(self, people: Continuity) -> "Known":
+        """Without the appearances from the first that only shared names with those before it, as is known by now."""
+        if (called := self.as_called(people)) is self:
+            return self
+        ordered, ever, by_name = sorted(self.appearances), set[str](), set[str]()
+        for count, each in enumerate(ordered):
+            roster, names = called.roster(each), self.roster(each)
+            enough = min(len(roster), len(self.roster(ordered[count - 1]))) / 2
+            if count and len(roster & ever) < enough <= len(names & by_name):
+                return self.only(ordered[:count])
+            ever, by_name = ever | roster, by_name | names
+        return self
 
     def only(self, appearances: Iterable[Appearance]) -> "Known":
         known = Known(self.id, self.first_seen)
         for each in appearances:
-            known = known.seen(self.as_group(each), each)
+            known = known.seen(self.as_group(each), each, self.notes)
         return known
 
     def recalling(self, then: "Known", end: int) -> "Known":
@@ -92,10 +109,10 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         by_use = sorted(self.appearances, key=lambda each: (each.end == end, each.end))
         known = self.only(by_use[len(lacked) - MOST_APPEARANCES :])
         for each in lacked:
-            known = known.seen(then.as_group(each), each)
+            known = known.seen(then.as_group(each), each, then.notes)
         return known
 
-    def seen(self, group: Group, now: Appearance) -> "Known":
+    def seen(self, group: Group, now: Appearance, notes: Mapping[str, NameNote] = MappingProxyType({})) -> "Known":
         """The appearance takes the place of the same range's, or else a free one, or else the oldest."""
         ends = [each.end for each in self.appearances]
         free = len(ends) if len(ends) < MOST_APPEARANCES else ends.index(min(ends))
@@ -103,12 +120,15 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         bit = 1 << place
         members = {name: rest for name, bits in self.members.items() if (rest := bits & ~bit)}
         members |= {name: members.get(name, 0) | bit for name in group.members}
+        new = {name: notes[name] for name in notes.keys() & group.members}
+        noted = self.notes | new if now.end >= max(ends, default=0) else new | self.notes
         return Known(
             self.id,
             min(self.first_seen, now.end),
             group.keywords if now.end >= max(ends, default=0) else self.keywords,
             [*self.appearances[:place], now, *self.appearances[place + 1 :]],
             members,
+            notes={name: noted[name] for name in sorted(noted) if name in members},
         )
 
 
@@ -184,18 +204,20 @@ def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> tu
             known[true_id] = each
             continue
         for appearance in since[each.id]:
-            known[true_id] = known[true_id].seen(each.as_group(appearance), appearance)
+            known[true_id] = known[true_id].seen(each.as_group(appearance), appearance, each.notes)
     return list(known.values()), {id: group.id for id, group in newcomers.items() if group.id != id}
 
 
 def published_meanwhile(ruled: Sequence[Known], known: Sequence[Known], since_version: int) -> dict[str, str]:
     """The published id of each group that was ruled on in a query, while a lead that did not know was naming it."""
     ids = {each.id for each in known}
-    orphans = [each for each in ruled if each.id not in ids and not any(one.version for one in each.appearances)]
+    orphans = [each for each in ruled if each.id not in ids and each.ids_from is not None]
     pairs = list[tuple[str, str]]()
     for orphan in orphans:
         born = (each for each in known if orphan.last_seen <= each.first_seen == min(each.appearances).end)
-        newcomers = {each.id: each for each in born if min(each.appearances).version > since_version}
+        newcomers = {
+            each.id: each for each in born if min(each.appearances).version > max(since_version, orphan.ids_from or 0)
+        }
         groups = [each.as_group(min(each.appearances)) for each in newcomers.values()]
         recognise([orphan], groups, orphan.last_seen)
         pairs += [(orphan.id, id) for id, group in zip(newcomers, groups, strict=True) if group.id == orphan.id]
