@@ -6,6 +6,7 @@ import os
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.backup import taking
 from shoal.backup.folder import BackupFolder
@@ -137,7 +138,9 @@ def test_no_version_number_is_used_twice_and_the_gap_stops_nothing(tmp_path):
     assert used == sorted(set(used))
 
 
-@pytest.mark.xfail(strict=True, reason="nothing outside the cluster records a revocation or an erasure")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing outside the cluster records a revocation or an erasure"
+)
 def test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_stay_so(tmp_path):
     with rig(1, clock=START) as old:
         publish(old, START)
@@ -179,3 +182,15 @@ def test_after_the_lanes_have_grown_an_erasure_and_a_backup_that_was_cut_short_a
         left = {each["id"] for each in records if each["user"] not in ("bot0x3", "bot1x3")}
         assert {each["id"] for each in new.messages(START, END + 900)} == left
         assert all(shoal_json("verify", "--version", each, "--cluster", new.directory)["ok"] for each in (1, 2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.3.0 cannot read a gap in the numbers")
+def test_a_backup_from_before_the_upgrade_is_finished_uses_no_version_number_twice(tmp_path):
+    with rig(1, clock=START) as old:
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+        used = publish(old, START)[0]["version"]
+    backup = (folder := BackupFolder(tmp_path / "backup")).read()
+    backup.snapshot.entries[calendar.KEY] = calendar.encode_page(replace(backup.page, level=3))
+    folder.finish(backup)
+    with restored(folder.path, tmp_path / "new") as new:
+        assert publish(new, START)[0]["version"] > used

@@ -195,3 +195,25 @@ def test_a_case_that_is_kept_after_an_erasure_has_what_they_have_said_since():
         rule(cluster, result := publish(cluster, START, acting(START)))
         case = cluster.when_sealed("GET", f"/v1/case?group={result['groups'][0]['id']}&kept=true").json()
         assert sum(each["user"] == BOT for each in case["messages"]) == 6
+
+
+def test_a_stand_in_can_be_erased_like_any_name():
+    with rig(1, clock=START, lanes=3) as cluster:
+        cluster.save([{"ts": START + ts, "user": "desk", "same_as": to} for ts, to in ((10, "carl"), (100, "ann"))])
+        shoal("erase", "ann", "--cluster", cluster.directory)
+        cluster.save([sighting("his", START + 20, "desk"), sighting("hers", START + 200, "desk")])
+        assert shoal_json("erase", "(erased 1)", "--cluster", cluster.directory)["messages"] == 1
+        cluster.close_through(END)
+        assert [(each["id"], each["user"]) for each in cluster.messages(START, END)] == [("his", "carl")]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no retained alias and no result shows that the name was freed"
+)
+def test_an_earlier_holder_stays_in_older_results_although_the_freeing_has_expired():
+    with rig(1, clock=START, lanes=3, retain_s=1800) as cluster:
+        first = publish(cluster, START, acting(START, user="guest"))
+        publish(cluster, END, [{"ts": END + 1, "user": "guest", "same_as": "guest"}])
+        much_later(cluster, START + 7200, "guest")
+        shoal("erase", "guest", "--cluster", cluster.directory)
+        assert cluster.call("GET", "/v1/results/1").json()["groups"] == first["groups"]
