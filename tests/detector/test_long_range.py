@@ -44,6 +44,8 @@ def test_hours_still_show_a_slow_campaign(seed):
     )
     groups = detect_in_range(Table.of(records), HOURS, Team.solo()).groups
     assert score(facts, [group.members for group in groups]).mean_f1("hard") >= 0.9
+    for whole in central(Table.of(records), HOURS).groups:
+        assert all(group.messages >= whole.messages for group in groups if group.members == whole.members)
 
 
 def test_a_slow_campaign_is_found_among_its_members_many_habits(seed):
@@ -66,7 +68,7 @@ def hour_of(scripts):
     return Table.of([*chat, *map(encode, said)]), said
 
 
-@pytest.mark.parametrize("kind", ["finds that share people", "new words in each part"])
+@pytest.mark.parametrize("kind", ["finds that share people", "new words in each part", "accounts take turns"])
 def test_a_long_ranges_counts_and_rates_are_those_of_the_messages(kind):
     words = [[f"q{script}x{word}z" for word in range(4)] for script in range(4)]
     both = words[0] + words[1]
@@ -74,6 +76,7 @@ def test_a_long_ranges_counts_and_rates_are_those_of_the_messages(kind):
         "finds that share people": [[(range(10), words[0]), (range(10, 20), both), (range(20, 30), words[1])]]
         + [[(range(30), both)]] * 3,
         "new words in each part": [[(range(12), own)] for own in words],
+        "accounts take turns": [[(range(10 * part, 10 * part + 10), words[0])] for part in range(4)],
     }
     table, said = hour_of(scripts[kind])
     groups = spread(table, 3, Question(START, START + 3600))[0].groups

@@ -13,6 +13,7 @@ from shoal.deploy.etcd_config import etcd_program, read_etcd_config
 from shoal.deploy.local.etcd import client_tls, local_members
 from shoal.ledger.etcd.wal import log_position
 from shoal.node.tls import client_context
+from shoal.runtime.errors import LedgerUnavailable
 from tests.support.etcd import PATIENCE_S, etcd_cluster, patiently, until
 
 
@@ -217,3 +218,18 @@ async def test_a_member_whose_database_has_rotted_joins_afresh(etcd, stopped):
     await until(lambda: "serving at" in etcd.log(0).partition("joins them afresh")[2])
     async with etcd.ledger(0) as ledger:
         assert (await patiently(ledger.get, "a")).value == b"kept, and sound" and await etcd.identity(0) != identity
+
+
+@pytest.mark.xfail(strict=True, raises=LedgerUnavailable, reason="Two members need both, and none can then be added.")
+async def test_the_ledger_outlasts_a_lost_disk_while_a_revoked_member_is_out(etcd):
+    await put(etcd, "a")
+    identity = await etcd.identity(0)
+    etcd.kill(0)
+    async with aiohttp.ClientSession() as session:
+        await put(etcd, "b", 1, 2)
+        url = f"{etcd.urls[1]}/v3/cluster/member/remove"
+        (await session.post(url, json={"ID": identity}, ssl=etcd.ssl_context)).raise_for_status()
+    etcd.kill(2)
+    empty(etcd.disk(2), None)
+    etcd.start(0, 2)
+    await assert_kept(etcd, "a", 1)
