@@ -8,5 +8,5 @@ the hour begins when the last has returned or left. `test_messages_do_not_expire
 shows it.
 
 The floor is one number, so all messages then outlive `--retain`, until the node is brought back, replaced or drained.
-With every node present the hour still applies. What is unreadable then is lost, or waits for room that only expiry can
+With every node present the hour still applies, and each gap now gets its own. What is unreadable then is lost, or waits for room that only expiry can
 free. A range whose analysis always fails cannot both be kept until it is counted and be deleted on time.

@@ -13,7 +13,7 @@ calendar's revision and the newest version and case, and each node compares its 
 (`windows/store/inventory.py`). A node that cannot finish says so, and is not healthy. The first try allowed 2 s and no
 more, and a cluster on one starved core was then unhealthy for minutes, with comparisons piling up. Now one runs at a time, and
 when it is slow, one from the last 20 s with the same crews stands in (`node/comparisons.py`). A node also reads every
-object once at its start, and notices files that have gone from its folder.
+object at its start and when it finds one damaged, and notices files that have gone from its folder.
 
 `tests/cluster/test_replacing_disks.py` shows it, on both ledgers.
 

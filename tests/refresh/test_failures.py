@@ -6,7 +6,9 @@ import errno
 import pytest
 
 from shoal.refresh.archive.entries import MOST_FAILED, Head
+from shoal.refresh.lead import retention
 from shoal.refresh.lead.failures import CannotAnalyse, with_failure
+from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
@@ -95,6 +97,13 @@ def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted():
         assert stage.history.page.floor <= EPOCH // 10
 
     perform(script, retain_s=10)
+
+
+def test_a_range_that_fails_gets_its_hour_though_an_earlier_one_has_used_up_its_own():
+    settings = Settings(lanes=1, window_s=10, every_s=10, horizon_s=10, retain_s=100)
+    page = Page(settings=settings, first=0, closed=999, floor=0, clock=None)
+    head = Head(done=10_000, reviewed=10_000, gapped=(5000, 9000), held_since=5100)
+    assert settings.floor_for(5000) < retention.floor(head, page, 10_000) <= settings.floor_for(9000)
 
 
 def test_a_failed_range_is_made_again_though_refreshes_leave_no_time_for_it():

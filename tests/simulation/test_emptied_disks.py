@@ -88,6 +88,22 @@ def test_a_window_seals_when_a_member_restarts_while_a_mate_is_down():
     perform_with_loss(script)
 
 
+def test_one_damaged_object_has_all_the_others_read_at_once():
+    async def script(stage):
+        assert await stage.save(stage.record(alias=True)) and await stage.save(stage.record())
+        await stage.close()
+        await asyncio.sleep(10)
+        stage.blame(stage.b, spoiled=True)
+        objects = stage.b.platter.objects
+        objects.update({digest: (copy, b"rot") for digest, (copy, _) in objects.items()})
+        assert len(objects) == 3
+        await stage.on(stage.b, lambda node: node.keeper.objects.read(next(iter(objects))))
+        await asyncio.sleep(0.5)
+        assert b"rot" not in [blob for _, blob in objects.values()]
+
+    perform(script)
+
+
 def test_a_node_that_returns_from_a_pause_copies_what_it_missed():
     async def script(stage):
         with stage.lost(stage.c, "Append", "Probe"):

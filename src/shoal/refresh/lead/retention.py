@@ -31,7 +31,9 @@ def wanted_floor(head: Head, page: Page) -> int:
 def floor(head: Head, page: Page, now: float) -> int:
     """A node that is away may bring back what is missing, so the wait begins only once it is back, or has left."""
     has_given_up = not page.away and head.held_since is not None and now >= head.held_since + LONGEST_WAIT_S
-    return needed_floor(head, page) if has_given_up else min(needed_floor(head, page), wanted_floor(head, page))
+    # The wait may have begun for an earlier gap, so a later one still gets its own.
+    waited_for = page.settings.floor_at(head.done - LONGEST_WAIT_S) if has_given_up else 0
+    return min(needed_floor(head, page), max(wanted_floor(head, page), waited_for))
 
 
 def is_starved(head: Head, page: Page) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
-from shoal.runtime.tasks import first_answer, or_none, spawn, together
+from shoal.runtime.tasks import Signal, first_answer, or_none, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.seal.contents import digest_of
@@ -46,6 +46,7 @@ class Holds(Call[list[str]]):
 class Objects:
     def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk) -> None:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
+        self.found_damage = Signal()
         self.handlers: Handlers = {Put: self._put, Get: lambda call: self.read(call.digest), Holds: self._holds}
 
     async def _put(self, call: Put) -> bool:
@@ -75,6 +76,7 @@ class Objects:
             return blob
         if blob is not None:
             log.error("Object %s does not match its digest, so it will be fetched again.", digest)
+            self.found_damage.fire()
             await self._disk.remove(digest)
         raise RetryLater(f"{self._name} has no copy of {digest}")
 

@@ -54,10 +54,16 @@ class Repair:
         self._reading, self._erasure_step = asyncio.Lock(), calendar.page.erasure_step
 
     async def read_all(self) -> None:
-        """Anything may have happened to the disk while the node was stopped, so the first reading is not paced."""
-        for digest in list(self._disk.copies()):
-            await or_none(self._objects.read(digest))
-        self.has_read_all.set()
+        """Anything may have happened to the disk while the node was stopped, so the first reading is not paced.
+
+        Nor is one after a damaged object has been found, since it is seldom the only one.
+        """
+        while True:
+            self.has_read_all.clear()
+            for digest in list(self._disk.copies()):
+                await or_none(self._objects.read(digest))
+            self.has_read_all.set()
+            await self._objects.found_damage.after(self._objects.found_damage.count)
 
     async def run(self) -> None:
         """Passes repeat while there is work, and otherwise follow the calendar. The pauses let sealing go first."""
