@@ -10,7 +10,8 @@ every error that it found to everybody's records. Most miscounts came from one o
 1. A range's vote only adds **findings**: a relay, its least and most error, and the times for which that holds. The lead stores them in the
    head, in the write that publishes the result. That write also queues every published range that the addition touches.
 2. Which copy counts follows from the message's own copies, their own stamps and the stored findings (`identity/same_message.py`). Every
-   range that holds one of the copies has all three, so all pick the same copy. Queries and listings take no vote.
+   range that holds one of the copies has all three, so all pick the same copy. Queries and listings take no vote. For times
+   after the last refresh, they take a clock that was then wrong to be wrong still.
 3. A stamp's key now covers the whole text, so a stamp says which relay sent a given saved record. A copy with a right relay's stamp is never moved.
 
 A result lists the findings that it used, so `verify` and evidence repeat it exactly. Findings only grow until they expire, so reissues end.
@@ -31,6 +32,8 @@ truth. My first version passed every listed example, and failed 17 of 24 seeds. 
 relay is reason enough. It gave a message to its name's holder at the whole copy's time, where renames go by the earliest clock. And a range that
 counted nothing published nothing, so what it had found of a far clock was lost. `test_drawn_networks.py` runs the rules on 24 seeds, and
 `test_every_message_once.py` compares versions, queries, listings, `verify` and a central run on a cluster.
+
+I also let a majority of one message's own stamps decide, with no finding. All ranges agreed, but a recorded run showed copies moving while no relay was listed, so that went.
 
 ## Costs
 

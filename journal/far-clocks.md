@@ -31,5 +31,5 @@ While the relay stays wrong, each period also reissues the range that its copies
 
 - A node that has just started reads for only 2 s in each review, newest first. It compares the same slots again whenever it is next asked, until it has read all.
   If the wrong copies come only once, hours after the right ones and just after a restart, it may miss them.
-- The relay's aliases keep their wrong times, where the right ones are hours later than the range reads.
+- The range that holds one of the relay's aliases finds the right one, and drops it. The ranges between the two still apply it.
 - A fast clock's copies count in their range's first version, until the review. Only a replay accepts them at all.

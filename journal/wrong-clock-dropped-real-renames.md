@@ -5,7 +5,7 @@
 **Cause.** Any alias that repeated another at the distance of any error was dropped, over a whole day of aliases.
 
 **Fix** (`identity/mistimed.py`). A finding holds only for its own times. A repeat stays if the name has another alias in between that the clock did not repeat, or if more relays stamped it than are wrong.
-A freeing goes by the giving that it came with. A slow clock's giving is dropped if the name still had a holder. Ranges read aliases as far ahead as they read copies.
+A freeing goes by the giving that it came with. A slow clock's giving is dropped if the name still had a holder. Ranges read aliases wherever they read copies, so a far clock's rename no longer splits a person in the range that it lands in.
 
 **What is left.** Aliases do not store their relay. Somebody who repeats a whole there-and-back after just a wrong clock's error leaves the same four records as that clock's copies do.
 

@@ -4,7 +4,7 @@ import pytest
 
 from shoal.collectives.threads import run_team
 from shoal.identity import vote
-from shoal.identity.clocks import WrongClock, adopted, errors_in, gained
+from shoal.identity.clocks import WrongClock, adopted, carried_on, errors_in, gained
 from shoal.records.record import Heard, Message, Stamp, encode, stable_hash
 from shoal.records.stamps import stamp_key
 from shoal.records.stubs import Stubs
@@ -100,3 +100,8 @@ def test_any_team_lists_the_same_relays_when_there_are_too_many():
     assert alone.capped
     everywhere = set.intersection(*({each.relay for each in heard if each.ts == start} for start in starts))
     assert all(everywhere <= set(slot.heard) for slot in alone.covered(starts))
+
+
+def test_only_a_clock_that_was_wrong_at_the_last_vote_is_taken_to_be_wrong_still():
+    mended, wrong = WrongClock("a", -9, -9, 0, 100), WrongClock("b", -9, -9, 0, 901)
+    assert errors_in(carried_on((mended, wrong), 900), 1500, 1800) == {"b": [-9]}

@@ -29,8 +29,9 @@ def test_two_renames_at_one_instant_give_the_same_person_in_every_range():
     assert near == far
 
 
-@pytest.mark.xfail(strict=True, reason="the right aliases lie hours after all that the range reads")
-def test_a_far_clocks_rename_splits_nobody():
-    aliases = renames(20_150, "a", "b") + renames(150, "a", "b")
-    messages = [said("a", 140.0, "1"), said("a", 160.0, "2")]
-    assert len({row[0] for row in rows(count(messages, aliases, clocks=[-20_000]))}) == 1
+@pytest.mark.xfail(strict=True, reason="a range looks for the right aliases only of the wrong ones that lie in it")
+def test_a_far_clocks_rename_in_an_earlier_range_takes_nobodys_name():
+    aliases = renames(20_050, "a", "b") + renames(20_040, "b", "c") + renames(50, "a", "b")
+    assert [row[0] for row in rows(count([said("b")], aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)))] == [
+        "b"
+    ]

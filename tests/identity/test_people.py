@@ -44,11 +44,13 @@ def by_the_rules(messages, aliases, question, retain_s, since):
     return sorted(row for row in chosen if question.rooms is None or row[3] in question.rooms), earlier
 
 
-def count(messages, aliases, seats=1, question=QUESTION, retain_s=1000, since=QUESTION.start, clocks=()):
+def count(messages, aliases, seats=1, question=QUESTION, retain_s=1000, since=QUESTION.start, clocks=(), elsewhere=()):
     def work(team):
         mine = [m for m in messages if team.seat_of(stable_hash(m.user)) == team.seat]
         stubs = Stubs.of([encode(m) for m in mine if m.ts < question.start - 10])
-        nearby = Nearby(since, question.end + (100 if clocks else 0), [stubs], from_errors({"relay": clocks}))
+        nearby = Nearby(
+            since, question.end + (100 if clocks else 0), [stubs], from_errors({"relay": clocks}), elsewhere
+        )
         mine = [encode(m) for m in mine if m.ts >= question.start - 10]
         my_aliases = [a for a in aliases if team.seat_of(stable_hash(a.user)) == team.seat]
         result = counted([Table.of(mine[part::3]) for part in range(3)], my_aliases, question, retain_s, team, nearby)
@@ -357,6 +359,12 @@ def test_a_wrong_clock_drops_no_rename_that_really_happened_again(seats, error):
     assert rows(count(messages, away + guests, seats, clocks=[error])) == rows(count(messages, away + guests, seats))
 
 
+def test_a_far_clocks_rename_splits_nobody():
+    aliases, messages = renames(20_150, "a", "b") + renames(150, "a", "b"), [said("a", 140.0, "1"), said("a", 160.0)]
+    found = rows(count(messages, aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)))
+    assert [row[0] for row in found] == ["a", "a"]
+
+
 def test_stacked_marks_are_compared_in_linear_time():
     marks = "a" + "\u0301" * 65_000 + "\u0316" * 65_000
     began = time.process_time()
@@ -398,7 +406,9 @@ def test_the_fingerprint_follows_what_counts():
     changed = [[said("a")], [said("b")], [said("a", 151.0)], [said("a", id="n")], [said("a", room="#b")], []]
     assert len({fingerprint(messages) for messages in [*changed, [said("a", text="bye")]]}) == 7
     assert fingerprint([said("a"), said("a", 160.0), said("c", 300.0)]) == fingerprint([said("a")])
-    assert fingerprint([said("b")], [Alias("b", 100.0, "a")]) == fingerprint([said("a")])
+    lent = [Alias("b", 100.0, "a")]
+    assert fingerprint([said("a")], lent) == fingerprint([said("a")])
+    assert fingerprint([said("b")], lent) == fingerprint([said("a"), said("b")], lent) != fingerprint([said("a")])
 
 
 def test_texts_under_one_id_are_told_apart_beyond_their_names_rate():

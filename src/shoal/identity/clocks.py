@@ -89,6 +89,11 @@ def gained(before: Clocks, after: Clocks) -> list[WrongClock]:
     return [each for each in gains if each.since < each.until]
 
 
+def carried_on(clocks: Clocks, voted_to: int) -> Clocks:
+    """For times that no range has voted on yet, a clock that was wrong at the last vote is taken to be wrong still."""
+    return tuple(replace(each, until=FOREVER) if each.until >= voted_to else each for each in clocks)
+
+
 def errors_in(clocks: Clocks, start: int, end: int) -> dict[str, list[int]]:
     """For each relay that may be wrong in the range, the least and the most of each of its errors."""
     errors = defaultdict[str, set[int]](set)

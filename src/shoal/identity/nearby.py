@@ -34,6 +34,9 @@ class Nearby(NamedTuple):
     def spans(self) -> Spans:
         return (self.since, self.until), *self.elsewhere
 
+    def is_elsewhere(self, ts: float) -> bool:
+        return any(since <= ts < until for since, until in self.elsewhere)
+
     def holds(self, ts: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
         within = np.any([(ts >= since) & (ts < until) for since, until in self.spans], axis=0)
         return np.asarray(within & ((ts < question.start) | (ts >= question.end)))

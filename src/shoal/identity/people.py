@@ -90,7 +90,8 @@ def counted(
         outside = Outside([*map(Stubs.of_table, tables), *nearby.stubs], stack, nearby, question)
         seat = _Seat(stack, inside, outside, nearby.all_stamps())
         earliest = Lifetime.of(alias_life).oldest_at(nearby.since)
-        known = [alias for alias in aliases if earliest <= alias.ts < nearby.until]
+        known = [alias for alias in aliases if earliest <= alias.ts]
+        known = [alias for alias in known if alias.ts < nearby.until or nearby.is_elsewhere(alias.ts)]
         known = without_mistimed(known, nearby.clocks, nearby.until, team)
         known = [alias for alias in known if alias.ts < question.end]  # later ones only show that these are mistimed
         _find_times_said(seat, {alias.user for alias in known}, nearby)
@@ -102,11 +103,15 @@ def counted(
             seat.inside &= stack.each(lambda part: np.isin(part.room, rooms))
         table = stack.take(seat.inside).within_rate()
         held_since = resolver.held_since(table.names, holders, question.end)
-        tenures = stable_hashes(f"{since} {name}" for name, since in held_since.items())  # they change a group's id
-        fingerprint = (_hash(table) + int(tenures.sum(dtype=np.uint64))) % 2**64
+        others = {
+            person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names
+        }
+        others = {person: names for person, names in others.items() if names}
+        # A result shows both, and a tenure changes a group's id.
+        about = stable_hashes(f"{value} {person}" for person, value in (*held_since.items(), *others.items()))
+        fingerprint = (_hash(table) + int(about.sum(dtype=np.uint64))) % 2**64
         totals = len(table), len(table.names), copies.counted_earlier, fingerprint, copies.taken_over
-    others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
-    return Counted(table, {person: names for person, names in others.items() if names}, *totals, held_since)
+    return Counted(table, others, *totals, held_since)
 
 
 def _find_times_said(seat: _Seat, aliased: set[str], nearby: Nearby) -> None:

@@ -19,7 +19,7 @@ from shoal.identity.clocks import AGREE_S, Clocks, WrongClock
 from shoal.records.record import Message
 from shoal.records.stamps import Witnesses
 
-MOST_SLOW = 8  # clocks among one message's relays; with more, a majority of its own stamps must decide
+MOST_SLOW = 8  # clocks among one message's relays, so that one text said again and again stays cheap
 
 
 class OneMessage(NamedTuple):
@@ -93,10 +93,6 @@ class CopyRules:
         if len(moments := _moments(copies)) == 1:
             return _Wording(moments, copies)
         relays = [self._witnesses.relays(each) for each in moments]
-        votes = list(map(len, relays))
-        if sum(votes) == len(set().union(*relays)) and 1 < max(votes) > sum(votes) / 2:
-            right = moments[votes.index(max(votes))]
-            return _Wording(moments, right, set(copies).difference(right))
         ts = [each[0].ts for each in moments]
         places = range(min(len(ts), MOST_SLOW + 1))
         at = max(at for at in places if self._follows_slow_clocks(at, ts, relays))

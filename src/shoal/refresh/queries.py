@@ -3,6 +3,7 @@
 import asyncio
 import math
 
+from shoal.identity.clocks import carried_on
 from shoal.records.question import Question
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.ranges import RunJob
@@ -78,9 +79,8 @@ class Queries:
         open_slots = OpenSlots(page.open_to_late_records(), page.roster)
         head = await self._archive.fresh_head()
         elsewhere = look_elsewhere(start, end, closed_through, head.far_clocks, page, open_slots.slots)
-        return Scope(
-            start, end, closed_through, look_back_retained(start, end, page), open_slots, elsewhere, head.clocks
-        )
+        since, clocks = look_back_retained(start, end, page), carried_on(head.clocks, head.done)
+        return Scope(start, end, closed_through, since, open_slots, elsewhere, clocks)
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""

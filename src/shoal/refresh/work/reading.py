@@ -190,7 +190,7 @@ class Reader:
             return any(slot in each for each in stretches)
 
         def may_hold_copies(seal: Seal) -> bool:
-            return is_sought(seal.slot) or seal.has_late_for(stretches[0]) or any(map(seal.holds_late, stretches[1:]))
+            return is_sought(seal.slot) or any(map(seal.has_late_for, stretches))
 
         async def take(source: Source) -> None:
             if source.overlaps(own):
@@ -204,7 +204,7 @@ class Reader:
                 await calendar.until_closed(scope.read_through)
             async with room:
                 seal = await (sealer.drafted if is_draft else sealer.settled)(Window(lane, slot))
-                is_needed = slot < stretches[0].stop or seal.has_late_for(stretches[0])
+                is_needed = slot < own.stop or may_hold_copies(seal)
                 aliases = await self.aliases(seal) if is_needed else []
                 sources = dict.fromkeys(source for each in stretches for source in sources_in(seal, each, settings))
                 its_late = [source for source in sources if source.is_late]
@@ -268,9 +268,10 @@ class Reader:
         if not scope.elsewhere:
             return await self._peeked(peek)
         peeks = [peek, *(replace(peek, since=since, end=end) for since, end in scope.elsewhere)]
-        own, *far = found = [await self._peeked(each) for each in peeks]
-        stamps = [*own.stamps, *(stamp for each in far for stamp in each.stamps)]
-        return own._replace(blob=blobs.ordered(b"".join(each.blob for each in found)), stamps=stamps)
+        found = [await self._peeked(each) for each in peeks]
+        stamps = [stamp for each in found for stamp in each.stamps]
+        aliases = list({alias for each in found for alias in each.aliases})
+        return Contents(blobs.ordered(b"".join(each.blob for each in found)), aliases, found[0].heard, stamps)
 
     async def _peeked(self, peek: Peek) -> Contents:
         if (late := await self._open_windows.read(peek)) is not None:
