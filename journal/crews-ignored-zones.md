@@ -13,4 +13,6 @@ sealed and spread. Status and `shoal init` say when there are too few zones.
 
 `test_a_crew_spans_as_many_zones_as_the_present_nodes_do_after_any_change` shows it.
 
-With unequal zones, the nodes of a small zone now keep more than their share. Finishing the upgrade moves copies once.
+With unequal zones, the nodes of a small zone now keep more than their share. The same tester then added one node
+with no zone to two zones, and it joined every crew. So a zone is not counted if that would give its nodes over four times their
+share, or twice for unnamed nodes beside two named zones, and status says that the zones are too few. Finishing the upgrade moves copies once.

@@ -1,7 +1,7 @@
 from collections import Counter
 
 import pytest
-from hypothesis import given
+from hypothesis import assume, given
 from hypothesis import strategies as st
 
 from shoal.node.health import zones_caution
@@ -32,7 +32,7 @@ def test_each_crew_spans_three_equal_zones():
     assert all(len({zone[name] for name in crew}) == 3 for crew in Placement(roster, ()).crews)
 
 
-@given(st.lists(st.sampled_from(["a", "b", "c", "d", ""]), min_size=4, max_size=14), st.data())
+@given(st.lists(st.sampled_from(["a", "b", "c", "d", ""]), min_size=4, max_size=12), st.data())
 def test_a_crew_spans_as_many_zones_as_the_present_nodes_do_after_any_change(zones, data):
     members = [Member(f"n{n}", f"url{n}", zone) for n, zone in enumerate(zones)]
     zone_of, names = {each.name: each.zone or each.name for each in members}, [each.name for each in members]
@@ -44,9 +44,18 @@ def test_a_crew_spans_as_many_zones_as_the_present_nodes_do_after_any_change(zon
     roster = roster.left_by(drained) if data.draw(st.booleans()) else roster
     away = data.draw(st.sets(st.sampled_from(names)))
     present = {zone_of[name] for name in names if name != drained and name not in away}
+    assume(len(present & set(zones)) != 2 or present <= set(zones))
     for crew in Placement(roster, sorted(away)).crews:
         assert len(set(crew) - {drained}) == 3
         assert len({zone_of[name] for name in crew if name not in away}) == min(len(present), 3)
+
+
+@pytest.mark.parametrize("zones", [[*"ababab", ""], [*"ab" * 50, "c"], [*"a" * 50, "b", "c"]])
+def test_a_stray_node_is_not_given_a_copy_of_everything(zones):
+    members = [Member(f"n{n}", f"url{n}", zone) for n, zone in enumerate(zones)]
+    crews = Placement(Roster.founded(members, len(members)).at_level(ZONES_LEVEL), ()).crews
+    assert max(Counter(name for crew in crews for name in crew).values()) <= 4
+    assert "nearly all" in too_few_zones(members)
 
 
 def test_crews_are_those_of_the_last_release_until_the_upgrade_is_finished():

@@ -14,6 +14,8 @@ from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import CREW_SIZE, QUORUM, Member, Window
 
 ZONES_LEVEL = 4
+MOST_SHARES = 4  # times an even share of the copies, that a small zone's nodes may be given
+MOST_SHARES_UNNAMED = 2  # where they name no zone beside two named ones, and so may well be in one of those
 
 
 class Roster(msgspec.Struct, frozen=True):
@@ -78,11 +80,26 @@ def zone_key(member: Member) -> tuple[str, str]:
     return member.zone, "" if member.zone else member.name
 
 
+def zones_to_span(members: Sequence[Member]) -> int:
+    """Three, unless there are fewer, or the nodes outside the largest are too few to take a copy of everything."""
+    sizes = sorted(Counter(map(zone_key, members)).values(), reverse=True)
+    most_shares = MOST_SHARES if len({member.zone for member in members} - {""}) != 2 else MOST_SHARES_UNNAMED
+
+    def is_bearable(zones: int) -> bool:
+        """Outside the `large` largest zones, the nodes share all but `large` of the copies that are kept apart."""
+        outside = ((zones - large, sum(sizes[large:])) for large in range(1, zones))
+        return all(copies * len(members) <= most_shares * CREW_SIZE * nodes for copies, nodes in outside)
+
+    return next(filter(is_bearable, range(min(len(sizes), CREW_SIZE), 0, -1)), 0)
+
+
 def too_few_zones(members: Sequence[Member]) -> str | None:
     """Why these nodes cannot keep a message's copies in different zones, if they cannot."""
-    if (zones := len(set(map(zone_key, members)))) >= min(len(members), CREW_SIZE):
+    if (zones := zones_to_span(members)) >= min(len(members), CREW_SIZE):
         return None
-    return f"the nodes are in only {'one zone' if zones == 1 else 'two zones'}, so losing a zone can lose messages"
+    where = "one zone" if zones == 1 else "two zones"
+    nearly = "nearly all " if len(set(map(zone_key, members))) > zones else ""
+    return f"the nodes are {nearly}in only {where}, so losing a zone can lose messages"
 
 
 def zones_in_turn(members: Sequence[Member]) -> list[Member]:
@@ -109,7 +126,7 @@ class Placement:
         self.seats = {name: seat for seat, name in enumerate(self.names)}
         self._zones = {member.name: zone_key(member) for member in roster.members}
         passed_over = {*away, *roster.draining}
-        self._zones_present = len({zone for name, zone in self._zones.items() if name not in passed_over})
+        self._zones_to_span = zones_to_span([member for member in roster.members if member.name not in passed_over])
         by_home = {home: self._crew_from(home, passed_over) for home in roster.homes}
         self.crews = [by_home[home] for home in roster.homes]
 
@@ -161,9 +178,9 @@ class Placement:
         return tuple(itertools.islice(itertools.chain(present, absent), CREW_SIZE))
 
     def _new_zones_first(self, names: Iterator[str]) -> Iterator[str]:
-        """The first node of each zone, and then the others, both in the order given."""
+        """The first node of each of enough zones, and then the others, both in the order given."""
         seen, others = set[tuple[str, str]](), list[str]()
-        while len(seen) < self._zones_present:
+        while len(seen) < self._zones_to_span:
             if self._zones[name := next(names)] in seen:
                 others.append(name)
             else:
