@@ -15,7 +15,8 @@ versions. Closing slots in step with a backlog's times would hide the outage fro
 
 The tester of hosts, a model, then found two faults in the first fix. It closed nothing at all after a long stop, so a cluster
 that was only sent files had no result for a day. And a machine that had been outvoted believed its own clock as soon as it
-was left alone, if that was under ten minutes off. It now keeps the last time that machines agreed on.
+was left alone, if that was under ten minutes off. It now keeps the last time that machines agreed on. The cure for the first let
+one stray line carry the calendar two days ahead. So in a leap past `--retain`, only records with no gap of an hour count.
 
 `tests/windows/test_wrong_clocks.py` shows all of these.
 

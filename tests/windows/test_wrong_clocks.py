@@ -146,6 +146,24 @@ def test_an_outvoted_machine_that_is_left_alone_keeps_the_right_time(wrong_by_s,
     world.run(script)
 
 
+def test_a_stray_line_does_not_carry_a_machine_that_started_fast_into_the_future():
+    async def script(world):
+        assert await send(world, machines[0], world.wall())
+        for _ in range(2):
+            for machine in machines:
+                world.stop(machine)
+                machine.skew_s = 3 * DAY
+                world.start(machine)
+            await asyncio.sleep(2)
+            await send(world, machines[0], world.wall() + 2 * DAY)
+            await asyncio.sleep(45)
+            assert world.promises.history.page.closed_through < world.wall() + 90
+
+    world, machines = world_of("aaa")
+    world.promises.history.was_up_between = lambda *_: 0
+    world.run(script)
+
+
 @pytest.mark.xfail(strict=True, reason="with no other clock, a fast one at the start looks just like a long outage")
 def test_the_only_machine_keeps_its_messages_when_it_starts_fast_and_so_does_its_feed():
     async def script(world):

@@ -16,10 +16,12 @@ A leap is believed once a relay's record bears it out, or once the cluster has b
 """
 
 import asyncio
+import math
 import statistics
+import sys
 import time
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -35,6 +37,7 @@ FOUNDING_PATIENCE_S = 2.0
 SETTLING_S = 20.0  # for a clock that is wrong at boot to be corrected, before periods are closed ahead of any proof
 TURNS_S = 2.0  # by then every node has had its turn to close a slot
 AGREEING_S = 5.0
+MOST_GAP_S = 3600.0  # between the records of one backlog
 AHEAD_S = 15.0  # the calendar may be ahead by less than this with no harm
 
 
@@ -63,12 +66,24 @@ class MachineClock:
         self._steady = asyncio.get_running_loop().time
         self._started = self._sure_at = self._used_at = self._steady()
         self._sure_offset: float | None = None
-        self._asleep_s, self._proven_offset = _asleep_s(), self._proven_by_calendar() - self._started
+        self._asleep_s, self._proven_offset = _asleep_s(), calendar.page.closed_through - self._started
+        page = calendar.page
+        if page.clock is None:
+            slots = page.opened_in(page.closed + 1, sys.maxsize)
+            self._prove((slot * page.settings.window_s for slot in slots), wall())
 
-    def _proven_by_calendar(self) -> float:
-        page = self._calendar.page
-        slots = page.opened_in(page.closed + 1, page.settings.slot(self._wall()) + 1)
-        return max(slots, default=page.closed + 1) * page.settings.window_s
+    def _prove(self, times: Iterable[float], leapt_to: float) -> None:
+        """Records show that their times have come, unless they are strays.
+
+        Where a wrong belief could expire everything, a time counts only if it follows closely on what has been shown.
+        """
+        page, steady = self._calendar.page, self._steady()
+        retain_s, proven = page.timing.retain_s, steady + self._proven_offset
+        most_gap_s = math.inf if leapt_to - page.closed_through < retain_s else min(MOST_GAP_S, retain_s / 4)
+        for each in sorted(times):
+            if each <= min(proven + most_gap_s, leapt_to):
+                proven = max(proven, each)
+        self._proven_offset = proven - steady
 
     def read(self) -> Time:
         page, steady = self._calendar.page, self._steady()
@@ -134,7 +149,8 @@ class MachineClock:
         if is_borne_out and (may_be_outage or steady - self._sure_at >= PROBATION_S):
             self._sure_offset = leapt_to - steady
         elif not is_borne_out and len(ts) and ts.max() <= found.latest:
-            self._used_at, self._proven_offset = steady, max(self._proven_offset, ts.max() - steady)
+            self._used_at = steady
+            self._prove(np.unique(np.floor(ts)).tolist(), leapt_to)
         return self.read()
 
     async def until_founded(self) -> None:
