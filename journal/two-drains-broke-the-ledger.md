@@ -14,4 +14,5 @@ ledger has one member, and a drain from a client's folder is refused for a host 
 **Test.** `test_two_drains_never_take_the_ledgers_quorum` in `tests/access/test_leavers.py`, and the last three tests in
 `tests/cli/test_host_folders.py`.
 
-**Cost.** Each check takes five seconds. A drain of an etcd host makes two.
+**Cost.** Each check takes five seconds. A drain of an etcd host makes two. At first one look decided, and a
+sound drain was refused while the members restarted in turn after an earlier revocation. It now looks for 35 s before it refuses.

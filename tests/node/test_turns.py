@@ -24,7 +24,7 @@ def lines_in_each_turn(monkeypatch):
             return parse(body, first_line)
 
         monkeypatch.setattr(api_records, "parse", counted)
-        saves = asyncio.gather(*(api_records._save_body(parts, body) for body in bodies))
+        saves = asyncio.gather(*(api_records._save_body(parts, body, lambda bad_lines: None) for body in bodies))
         while not saves.done():
             turn += 1
             await asyncio.sleep(0)

@@ -26,6 +26,8 @@ from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note
 from shoal.windows.settings import Member
 
+SURVEYS = 7
+"""After any revocation the members restart in turn, so one that is down may be back within half a minute."""
 UNREVOKED = "unrevoked"
 """Has a file for each host whose folder has new certificates, until the old ones that it lists are revoked."""
 
@@ -115,13 +117,18 @@ async def require_spare(cluster: Cluster, leaving: dict[Path, EtcdMember], other
     """Most of the ledger's members must still run without these."""
     if not leaving:
         return
-    await asyncio.sleep(SURVEY_LASTS_S)  # a node then has to ask the members again, or has done so since
-    is_up, urls = await ledger_members(cluster), {member.client_url for member in leaving.values()}
-    if sum(up for url, up in is_up.items() if url not in urls) < quorum(len(is_up)):
-        raise CommandError(
-            f"the ledger would stop without the etcd member in {', '.join(folder.name for folder in leaving)}; "
-            f"bring back the members that are down and run this again{otherwise}"
-        )
+    urls = {member.client_url for member in leaving.values()}
+    for _ in range(SURVEYS):
+        await asyncio.sleep(SURVEY_LASTS_S)  # a node then has to ask the members again, or has done so since
+        is_up = await ledger_members(cluster)
+        if sum(up for url, up in is_up.items() if url not in urls) >= quorum(len(is_up)):
+            return
+        if len(is_up.keys() - urls) < quorum(len(is_up)):
+            break
+    raise CommandError(
+        f"the ledger would stop without the etcd member in {', '.join(folder.name for folder in leaving)}; "
+        f"bring back the members that are down and run this again{otherwise}"
+    )
 
 
 async def retire_folders(
