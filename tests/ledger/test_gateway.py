@@ -39,6 +39,16 @@ async def test_reads_of_a_slow_member_share_a_few_connections_and_keep_them():
     assert len(connections) <= MOST_CALLS_A_MEMBER < READS
 
 
+async def test_a_member_that_has_just_gone_is_not_said_to_serve():
+    async def member(_request):
+        return web.json_response({"header": {"revision": "7"}})
+
+    async with RawTestServer(member) as server, closing(Gateway([str(server.make_url(""))], None, Guard())) as gateway:
+        assert list((await gateway.serving()).values()) == [True]
+        await server.close()
+        assert list((await gateway.serving()).values()) == [False]
+
+
 async def test_a_node_moves_from_a_far_member_to_a_near_one(monkeypatch):
     def member(delay_s):
         async def answer(_request):

@@ -136,7 +136,8 @@ class Gateway:
                 await self.read(PROOF)
 
     async def serving(self) -> dict[str, bool]:
-        """Whether each member answers a read that needs a quorum. A recent answer is used again."""
+        """Whether each member answers a read that needs a quorum. Only a recent no is used again."""
+        asked_at = time.monotonic()
 
         async def answers(member: str) -> bool:
             with suppress(TimeoutError, LedgerUnavailable):
@@ -145,10 +146,10 @@ class Gateway:
             return False
 
         async with self._surveying:
-            if time.monotonic() > self._surveyed_at + SURVEY_LASTS_S:
-                members = sorted(self._members)
+            if asked_at > self._surveyed_at + (0 if all(self._serving.values()) else SURVEY_LASTS_S):
+                began, members = time.monotonic(), sorted(self._members)
                 self._serving = dict(zip(members, await asyncio.gather(*map(answers, members)), strict=True))
-                self._surveyed_at = time.monotonic()
+                self._surveyed_at = began if all(self._serving.values()) else time.monotonic()
             return self._serving
 
     async def maintain(self, member: str, path: str, request: Json) -> bytes:
