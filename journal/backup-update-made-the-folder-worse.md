@@ -10,3 +10,6 @@ dropped the authority's key, and two at once deleted each other's objects.
 
 **Test.** `test_an_update_mends_a_damaged_object_keeps_the_messages_and_never_makes_the_folder_worse` in
 `tests/cluster/test_backup_faults.py`.
+
+A tester of this fix, a model, found a fourth way: an update from a cluster that had been restored without messages. That is
+refused too, and so is one from a cluster that was restored from an earlier backup.

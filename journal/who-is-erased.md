@@ -21,3 +21,15 @@ from random histories, and compares every version, case and message with what th
 **What that test caught.** At first a member was whoever had spoken most under any of its names. But the oldest range with
 messages was made with aliases that have since expired, and its label `guest (until ...)` then led to a later holder of `guest`.
 Two of 24 histories showed it. The speaker must now be the only one under all of the member's other names.
+
+**What a tester of these fixes, a model, caught.**
+
+- The format did need a level for one field. With `left`, a new node acknowledged a stranger's records under a freed name, and
+  a node of 0.3.0 then dropped them. It is written only from level 4 on.
+- With `left`, her own backlog was saved if a late alias gave her the freed name back. Such an alias now counts as a late rename.
+- A time that was listed for somebody who had shown a nick meant the account of that name. A time is now listed only if it
+  means that person alone.
+- A nick of theirs leaves the allowlist even if it was meant for a silent account of that name. Nothing tells the two apart,
+  so the command says that it happened.
+- She stayed in a version where a stranger had also spoken under her one other name. The label's own name now settles such
+  a tie. If that fits both or neither, the member is still left as it is.

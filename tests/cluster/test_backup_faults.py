@@ -5,11 +5,13 @@ import fcntl
 import os
 import time
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from shoal.backup import taking
+from shoal.backup import entries, taking
 from shoal.backup.folder import BackupFolder
+from shoal.refresh.archive.entries import HEAD
 from shoal.runtime.errors import CommandError
 from shoal.windows import calendar
 from tests.casework.test_webhooks import receiver
@@ -136,6 +138,9 @@ def test_no_version_number_is_used_twice_and_the_gap_stops_nothing(tmp_path):
             later = publish(new, START + 9000)[0]["version"]
             wait_for(lambda later=later: versions_of(new)[0] > used[-1] and later in versions_of(new), "expiry")
     assert used == sorted(set(used))
+    backup, now = BackupFolder(tmp_path / "backup").read(), time.time()
+    backup.snapshot.entries[HEAD] = msgspec.json.encode(entries._head(backup, now))  # as a restored cluster's would be
+    assert len({entries._head(backup, now + seconds).number_after(1) for seconds in (10, 20)}) == 2
 
 
 @pytest.mark.xfail(
@@ -194,3 +199,17 @@ def test_a_backup_from_before_the_upgrade_is_finished_uses_no_version_number_twi
     folder.finish(backup)
     with restored(folder.path, tmp_path / "new") as new:
         assert publish(new, START)[0]["version"] > used
+
+
+def test_a_restored_cluster_updates_no_backup_that_has_more_than_it_began_with(tmp_path):
+    with rig(1, clock=START) as old:
+        publish(old, START)
+        shoal("backup", "--out", tmp_path / "full", "--messages", "--cluster", old.directory)
+        shoal("backup", "--out", tmp_path / "light", "--cluster", old.directory)
+        publish(old, END)
+        shoal("backup", "--out", tmp_path / "later", "--cluster", old.directory)
+    with restored(tmp_path / "light", tmp_path / "new") as new:
+        publish(new, END)
+        updating = "backup", "--update", "--cluster", new.directory, "--out"
+        assert all("had less" in shoal(*updating, tmp_path / each, status=1).stderr for each in ("full", "later"))
+        shoal(*updating, tmp_path / "light")

@@ -1,12 +1,21 @@
 """Whom an erasure finds, where only the versions and cases still know them, or know them wrongly."""
 
+import asyncio
+import json
 import re
 
 import pytest
 import zstandard
 
+from shoal.erasure.holders import NameHolders, Utterance
+from shoal.erasure.mentions import Mention, Mentioned, Mentions, Place
+from shoal.erasure.people import People
+from shoal.ledger.sqlite.ledger import SqliteLedger
+from shoal.records.lifetime import Lifetime
+from shoal.records.record import Alias
 from shoal.windows.seal.contents import digest_of
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
+from tests.support.etcd import closing
 from tests.support.scripted import END, START, bots, chatter, sighting
 from tests.support.traces import files_with
 
@@ -217,3 +226,35 @@ def test_an_earlier_holder_stays_in_older_results_although_the_freeing_has_expir
         much_later(cluster, START + 7200, "guest")
         shoal("erase", "guest", "--cluster", cluster.directory)
         assert cluster.call("GET", "/v1/results/1").json()["groups"] == first["groups"]
+
+
+def test_no_time_is_listed_for_a_nick_if_it_would_mean_the_account_of_that_name():
+    with rig(1, clock=START, lanes=3, retain_s=1800) as cluster:
+        publish(cluster, START, acting(START, user="troll", nick="Bot0x1"))
+        much_later(cluster, START + 7200, "bot0x1")
+        assert "(troll; bot0x1 at " in shoal("erase", "bot0x1", "--cluster", cluster.directory, status=1).stderr
+
+
+@pytest.mark.parametrize(("level", "saved"), [(3, 1), (4, 2)])
+def test_a_freed_name_is_given_up_only_once_no_node_would_drop_its_next_holders_records(level, saved):
+    async def set_level():
+        async with closing(SqliteLedger(cluster.directory / "ledger.db")) as ledger:
+            entry = await ledger.get("calendar")
+            page = json.dumps(json.loads(entry.value) | {"format": level}).encode()
+            return await ledger.swap("calendar", entry.revision, page)
+
+    with rig(1, clock=START, lanes=3) as cluster:
+        wait_for(lambda: asyncio.run(set_level()), "the level")
+        cluster.save([*rename(START + 10, "guest", "ann"), sighting("hers", START + 500, "ann") | {"nick": "QuizBot"}])
+        cluster.request("PATCH", "/v1/allowlist", json={"add": ["quizbot"], "reason": "ours"})
+        assert "allowlist has lost 1 nick" in shoal("erase", "ann", "--cluster", cluster.directory).stdout
+        assert cluster.save([sighting("a", START + 99, "guest"), sighting("b", START + 99, "bob")])["saved"] == saved
+
+
+def test_a_member_whose_other_name_a_stranger_also_used_is_told_by_the_label():
+    """The version read fewer aliases than are known now, so it has her under a name that is not her first."""
+    aliases = [Alias("cat", 10.0, "ann"), Alias("eve", 20.0, "cat"), Alias("eve", 150.0, "eve")]
+    said = [Utterance(name, ts, "", str(ts)) for name, ts in (("eve", 110.0), ("cat", 160.0), ("eve", 170.0))]
+    people = People(holders := NameHolders(aliases, said, Lifetime(9000), 0), Mentions(), 0, 0)
+    member = Mentioned("cat", frozenset(["eve"]), frozenset())
+    assert people.behind(Mention(member, Place(100, 200, 1))) == [holders.at("eve", 110)]

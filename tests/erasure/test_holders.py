@@ -17,6 +17,7 @@ from shoal.records.question import Question
 from shoal.records.record import Alias, Message, Stamp, decode, encode, stable_hash
 from shoal.records.table import Table
 from shoal.windows.erasures import Erased
+from shoal.windows.rows import rows_of
 from tests.support.cluster import json_lines
 from tests.support.scripted import sighting
 
@@ -123,6 +124,18 @@ def test_a_late_record_of_whoever_took_a_name_that_they_had_freed_is_kept():
     theirs = [Message("ann", "1", 9.0, "", ""), Alias("ann", 10.5, "ann"), Message("zed", "2", 400.0, "", "")]
     kept = [Message("ann", "3", 100.0, "", ""), Alias("bob", 110.0, "ann")]
     assert erased.from_blob(b"".join(map(encode, theirs + kept))) == b"".join(map(encode, kept))
+
+
+def test_their_backlog_is_refused_if_a_late_alias_gives_them_back_the_name_that_they_had_freed():
+    holders = NameHolders([Alias("away", 10.0, "ann"), Alias("ann", 10.0, "ann")], [], Lifetime(9000), 0)
+    erased = Erased([holders.erasure_of(holders.at("away", 20), set(), 1, 500)])
+    records = [
+        Message("ann", "stranger's", 50.0, "", ""),
+        Alias("ann", 99.0, "away"),
+        Message("ann", "", 100.0, "", ""),
+    ]
+    blob = b"".join(map(encode, records))
+    assert sorted(erased.among(blob, rows_of(blob))) == [1, 2]
 
 
 def test_an_audit_event_loses_the_name_however_it_was_escaped_and_keeps_its_shape():

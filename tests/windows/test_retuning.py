@@ -138,3 +138,14 @@ def test_a_longer_retention_stays_while_an_open_slot_may_hold_a_record_that_need
 def test_a_setting_that_followed_the_other_is_called_off_with_it(name, mistake):
     pending = retuned(before := page_at(1000), NewTiming(**{name: mistake}))
     assert retuned(pending, NewTiming(**{name: 30})) == before
+
+
+def test_a_correction_moves_the_other_setting_only_if_that_had_followed():
+    def corrected(*changes):
+        page = page_at(1000)
+        for change in (*changes, NewTiming(every_s=40)):
+            page = retuned(page, change)
+        return page.settings.horizon_s
+
+    assert corrected(NewTiming(every_s=60), NewTiming(retain_s=600)) == 40
+    assert corrected(NewTiming(every_s=60, horizon_s=60)) == 60

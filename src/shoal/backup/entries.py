@@ -68,7 +68,9 @@ def _head(backup: Backup, wall: float) -> Head:
     if not backup.has_messages:
         head = Head(version=old.version, oldest=old.oldest, latest=old.latest, skipped=old.skipped)
         head = replace(head, done=done, reviewed=done, rechecked=done)
-    last = max(int((wall - NUMBERED_FROM) * NUMBERS_A_SECOND), head.number_after(head.version) + LEAST_SKIPPED)
+    last = max(int((wall - NUMBERED_FROM) * NUMBERS_A_SECOND), 0)
+    if last < (following := head.number_after(head.version)):  # some clock was wrong
+        last += following + LEAST_SKIPPED
     return head.skipping_to(last) if backup.page.level >= SKIPPING_LEVEL else head
 
 

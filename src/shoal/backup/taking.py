@@ -65,6 +65,9 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
 def _why_worse(backup: Backup, earlier: Backup) -> str | None:
     if backup.page.first != earlier.page.first or backup.head.version < earlier.head.version:
         return "that one is of another cluster, or has later results than this one; choose a new folder"
+    is_behind = any(first <= earlier.head.version <= last for first, last in backup.head.skipped)
+    if is_behind or (earlier.has_messages and backup.page.lost_before > earlier.page.lost_before):
+        return "this cluster was restored from a backup that had less than that one; choose a new folder"
     if lacked := backup.lacked - earlier.lacked:
         advice = "see `shoal status` and try again, or save the rest in a new folder"
         return f"no node could give {counted(len(lacked), 'object')}; {advice}"

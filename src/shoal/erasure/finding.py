@@ -1,6 +1,7 @@
 """Works out whom a name means, and all that is theirs. It changes nothing."""
 
 import asyncio
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,7 @@ from shoal.identity.names import as_shown, founding_name, held_until
 from shoal.records.record import Alias, stable_hash, stable_hashes
 from shoal.refresh.archive.versions import Archive
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import FAR, Erasure, Stretch
+from shoal.windows.erasures import FAR, LEFT_LEVEL, Erasure, Stretch
 
 MOST_SIGHTED = 50_000  # of their newest records; 530 kB of the ledger's entry
 MOST_NAMED = 50
@@ -47,6 +48,7 @@ class Subject(NamedTuple):
     erasure: Erasure
     names: set[str]
     spared: int = 0
+    nicks_unlisted: int = 0
 
 
 class _Search:
@@ -92,7 +94,11 @@ class Finder:
         newest = sorted(await asyncio.to_thread(people.holders.said_by, who), key=lambda each: each.ts)[-MOST_SIGHTED:]
         times = np.array([each.ts for each in newest], np.float64)
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
-        return Subject(replace(erasure, sightings=sightings, asked=asked.hashed), people.holders.names_of(who), spared)
+        left = erasure.left if self._calendar.page.level >= LEFT_LEVEL else {}
+        erasure = replace(erasure, sightings=sightings, asked=asked.hashed, left=left)
+        allowed = set(map(stable_hash, (await self._casework.decisions.allowlist()).users))
+        nicks_unlisted = len(allowed.intersection(erasure.unlisted).difference(erasure.names))
+        return Subject(erasure, people.holders.names_of(who), spared, nicks_unlisted)
 
     async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:
         """A name with no record may be a nick. If an erasure has taken its records, this is a repeat of that."""
@@ -105,14 +111,15 @@ class Finder:
         is_repeat = any(each.messages and stable_hash(name) in each.own for each in self._calendar.erased.each)
         spared, showing = (len(showing.keys() - named), {}) if is_repeat else (0, showing)
         candidates = {who: first for who, (first, _) in showing.items()} | named
-        meant = set(candidates)
-        if at is not None:
-            meant = people.at(name, at) & named.keys() | {who for who, (a, b) in showing.items() if a <= at <= b}
-        if len(meant) == 1:
+
+        def meant_at(ts: float) -> set[Identity]:
+            return people.at(name, ts) & named.keys() or {who for who, (a, b) in showing.items() if a <= ts <= b}
+
+        if len(meant := set(candidates) if at is None else meant_at(at)) == 1:
             return meant.pop(), spared
         if not candidates:
             return people.holders.at(name, FAR if at is None else at), spared
-        raise InDoubt(_listing(candidates, people, name, is_time_wrong=not meant))
+        raise InDoubt(await asyncio.to_thread(_listing, candidates, people, meant_at, is_time_wrong=not meant))
 
     def earlier_erasure(self, asked: Request, after: int) -> Erasure | None:
         """One that this request would only repeat, as any since number `after` with the same words would.
@@ -145,11 +152,14 @@ class Finder:
         return None
 
 
-def _listing(candidates: dict[Identity, float], people: People, name: str, is_time_wrong: bool) -> str:
-    """Each name and time can be typed back as it is shown, so a time is never rounded."""
+def _listing(
+    candidates: dict[Identity, float], people: People, meant_at: Callable[[float], set[Identity]], is_time_wrong: bool
+) -> str:
+    """A time is shown only if it means that person alone, and so it is never rounded."""
     newest = sorted(candidates, key=candidates.__getitem__)[-MOST_NAMED:]
-    listed = [f"{people.holders.shown(who)} at {candidates[who]!r}" for who in newest]
+    times = {who: f" at {candidates[who]!r}" for who in newest if meant_at(candidates[who]) == {who}}
+    listed = [people.holders.shown(who) + times.get(who, "") for who in newest]
     listed = [f"{more:,} earlier", *listed] if (more := len(candidates) - len(newest)) else listed
     doubt = f"{len(candidates)} people have had that name"
-    doubt = f"nobody is known to have had {name} at that time, but at these" if is_time_wrong else doubt
+    doubt = "nobody is known to have had that name at that time, but at these" if is_time_wrong else doubt
     return f"nothing was erased: {doubt} ({'; '.join(listed)}); give the time or the name of the one to erase"

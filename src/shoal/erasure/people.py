@@ -52,12 +52,16 @@ class People:
         return 2 * place.start - place.end < self._since
 
     def _speaker(self, mention: Mention) -> Identity | None:
-        """The one person who spoke under all its other names, or else under the first while the member had that."""
+        """The one person who spoke under all its other names, or else under the first while the member had that.
+
+        If several did, it is the one of them who spoke under the first too, or else who has ever had it.
+        """
         (member, place), until = mention, held_until(mention.member.label) or FAR
+        under_first = self.holders.speakers(member.founder, place.start, min(place.end, until))
         found = [self.holders.speakers(name, place.start, place.end) for name in member.names]
-        found = found or [self.holders.speakers(member.founder, place.start, min(place.end, until))]
-        common = set.intersection(*found)
-        return common.pop() if len(common) == 1 else None
+        common = set.intersection(*found) if found else under_first
+        ever = {who for (start, _), who in self.holders.stretches(member.founder) if start < min(place.end, until)}
+        return next((some.pop() for some in (common, common & under_first, common & ever) if len(some) == 1), None)
 
     def _reissued(self, mention: Mention) -> Mention | None:
         """The member who has this one's name in a later version of the range, if that no longer has this one."""
@@ -110,12 +114,20 @@ class People:
         return spans
 
     def at(self, name: str, ts: float) -> set[Identity]:
-        """Who had the name then. Where the messages have expired, a result may know better than the aliases."""
+        """Who may have had the name then. Where the messages have expired, a result may know better than the aliases.
+
+        A name counts before a nick. A result does not say when in its range each holder had the name.
+        """
         holder = self.holders.at(name, ts)
-        old = (each for each in self._mentions.under([name]) if each.place.start <= ts < each.place.end)
-        old = (each for each in old if each.place.start < self._since)
-        found = {self.behind(each)[0] for each in old if name != each.member.founder or self._labelled(each) == holder}
-        return {holder} if holder in found or not found else found
+        old = [each for each in self._mentions.under([name]) if each.place.start <= ts < each.place.end]
+        old = [each for each in old if each.place.start < self._since]
+        found = {
+            self.behind(each)[0]
+            for each in old
+            if name in each.member.names or (name == each.member.founder and self._labelled(each) == holder)
+        } or {self.behind(each)[0] for each in old if name in each.member.nicks}
+        is_known = holder.name != name or holder.until - ts < 2 * JUST_BEFORE_S  # by an alias, or a label's time
+        return {holder} if not found or (holder in found and is_known) else found
 
     def mentions_of(self, who: Identity) -> set[Mention]:
         return {each for each in self._mentions.under(self.holders.names_of(who)) if who in self.behind(each)} | {

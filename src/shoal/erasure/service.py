@@ -37,6 +37,7 @@ class ErasedPerson(msgspec.Struct):
     Others have also held `shared_names` of those, and keep what they said under them. Records from before `until` are
     refused from now on. The nodes that are `away` erase their disks when they return, before they answer any call.
     If the name had been erased already, `spared` counts the people who show it as a nick, and were left alone.
+    `nicks_unlisted` counts the nicks of theirs that have left the allowlist, where one may have meant a silent account.
     If it `awaits_upgrade`, etcd's write-ahead log may keep a name until the upgrade is finished.
     """
 
@@ -47,6 +48,7 @@ class ErasedPerson(msgspec.Struct):
     shared_names: int
     away: list[str]
     spared: int = 0
+    nicks_unlisted: int = 0
     awaits_upgrade: bool = True  # a node of release 0.3.0 does not say
 
 
@@ -88,9 +90,11 @@ class Eraser:
             raise RetryLater("the erasure is still under way; ask again to wait for it") from None
         if left := await self._finder.what_is_left(found):
             raise CannotErase(f"erasure {erasure.number} has left {left}; see `shoal upgrade`, then erase them again")
-        names = len(erasure.names), len(erasure.shared)
+        counts = erasure.messages, len(erasure.names), len(erasure.shared)
         awaits_upgrade = self._calendar.page.level < PURGE_LEVEL and bool(await self._keeper.ledger.members())
-        return ErasedPerson(erasure.number, erasure.until, erasure.messages, *names, away, found.spared, awaits_upgrade)
+        return ErasedPerson(
+            erasure.number, erasure.until, *counts, away, found.spared, found.nicks_unlisted, awaits_upgrade
+        )
 
     async def until_purged(self) -> None:
         """Raises RetryLater if it takes long. It goes on all the same."""

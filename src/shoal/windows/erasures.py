@@ -22,6 +22,7 @@ from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 
 ERASURES = "erasure/"
 ERASURE_LEVEL = 3
+LEFT_LEVEL = 4  # a node of 0.3.0 ignores `left`, and would drop a stranger's records that a newer one had saved
 PURGE_LEVEL = 4  # from which every etcd member can clear its write-ahead log
 STEPS = 3
 FAR = 1e18  # seconds; JSON has no infinity
@@ -97,7 +98,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     def is_news(self, alias: Alias) -> bool:
         """Whether it gave them a name before the erasure, and came after it."""
         user, ts, same_as = stable_hash(alias.user), alias.ts, stable_hash(alias.same_as)
-        is_unknown = user not in self.own and not self.held(user, ts) and (user, ts, same_as) not in self.aliases
+        is_unknown = not self.held(user, ts) and (user, ts, same_as) not in self.aliases
         return is_unknown and self.held(same_as, math.nextafter(ts, 0))
 
     def with_late(self, aliases: Iterable[Alias]) -> "Erasure":
@@ -191,7 +192,9 @@ class Erased:
         aliases = _aliases_in(blob, rows)
         news = {place for place, alias in aliases.items() if any(each.is_news(alias) for each in self.each)}
         wider = Erased(each.with_late(aliases.values()) for each in self.each) if news else self
-        return [place for place in wider._erased(blob, rows) if place not in news]
+        own = (place for place in news if any(stable_hash(aliases[place].user) in each.own for each in self.each))
+        saved = news.difference(own)
+        return [place for place in wider._erased(blob, rows) if place not in saved]
 
     def _erased(self, blob: bytes, rows: NDArray[np.void]) -> list[int]:
         if not (self.each and len(rows)):

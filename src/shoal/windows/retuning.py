@@ -25,8 +25,8 @@ class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     horizon_s: int | None = None
     retain_s: int | None = None
 
-    def applied_to(self, settings: Settings, in_force: Timing) -> Timing:
-        """Raises ValueError with the reason if the cluster could not run so.
+    def applied_to(self, settings: Settings, in_force: Timing) -> tuple[Timing, str]:
+        """With the setting that follows, if one does. Raises ValueError if the cluster could not run so.
 
         A setting that has followed the other, in a change that is still to come, follows anew from what is in force.
         """
@@ -42,15 +42,16 @@ class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
             raise ValueError(
                 f"horizon ({horizon_s} s) must be at least every ({every_s} s), or some chat would be in no result"
             )
-        coming, retain_s = settings.newest, retain_s or settings.retain_s
-        is_level = coming.every_s == coming.horizon_s
+        coming, follower = settings.newest, settings.earlier_timings[-1].follower if settings.earlier_timings else ""
         if every_s and not horizon_s:
-            has_followed = is_level and coming.horizon_s > in_force.horizon_s
-            horizon_s = max((in_force if has_followed else coming).horizon_s, every_s)
+            left = (in_force if follower == "horizon_s" else coming).horizon_s
+            horizon_s, follower = max(left, every_s), "horizon_s" if every_s > left else ""
         elif horizon_s and not every_s:
-            has_followed = is_level and coming.every_s < in_force.every_s
-            every_s = min((in_force if has_followed else coming).every_s, horizon_s)
-        return Timing(every_s or coming.every_s, horizon_s or coming.horizon_s, retain_s)
+            left = (in_force if follower == "every_s" else coming).every_s
+            every_s, follower = min(left, horizon_s), "every_s" if horizon_s < left else ""
+        elif every_s or coming == in_force:
+            follower = ""
+        return Timing(every_s or coming.every_s, horizon_s or coming.horizon_s, retain_s or coming.retain_s), follower
 
 
 class ShownSettings(Settings, frozen=True, kw_only=True):
@@ -95,19 +96,19 @@ def retuned(page: Page, asked: NewTiming) -> Page:
         raise UpgradeUnfinished("the settings cannot change until `shoal upgrade --finish` has been run")
     old, open_slots = page.settings, page.open_to_late_records()
     final_through = (page.closed + 2) * old.window_s
-    wanted = asked.applied_to(old, in_force := old.at(final_through))
+    wanted, follower = asked.applied_to(old, in_force := old.at(final_through))
     _with(old, wanted, ())  # the settings' own checks
     if wanted == old.newest:
         return page
     soonest = (max((page.closed + 1, *open_slots)) + 1) * old.window_s
     if _takes_back(in_force, old.newest, wanted):
-        settings = _changed(page, wanted, final_through, soonest)
+        settings = _changed(page, wanted, follower, final_through, soonest)
         if all(settings.oldest_in(slot) <= old.oldest_in(slot) for slot in open_slots):
             return replace(page, settings=settings)
-    return replace(page, settings=_changed(page, wanted, soonest, soonest))
+    return replace(page, settings=_changed(page, wanted, follower, soonest, soonest))
 
 
-def _changed(page: Page, wanted: Timing, kept_through: int, soonest: int) -> Settings:
+def _changed(page: Page, wanted: Timing, follower: str, kept_through: int, soonest: int) -> Settings:
     """Without the changes from `kept_through` on, and with one to the `wanted` timing from `soonest` or later."""
     in_force, earlier = page.settings.at(kept_through), _still_needed(page, kept_through)
     settings = _with(page.settings, in_force, earlier)
@@ -117,7 +118,7 @@ def _changed(page: Page, wanted: Timing, kept_through: int, soonest: int) -> Set
         raise ValueError(f"the settings have changed {MOST_EARLIER} times within the retained data; try later")
     floor = max(page.floor, settings.floor_at((page.closed + 1) * settings.window_s))
     until = settings.end_after(max(soonest, _first_with_look_back(wanted, floor * settings.window_s)) - 1)
-    before = EarlierTiming(in_force.every_s, in_force.horizon_s, in_force.retain_s, until)
+    before = EarlierTiming(in_force.every_s, in_force.horizon_s, in_force.retain_s, until, follower)
     return _with(settings, wanted, (*earlier, before))
 
 

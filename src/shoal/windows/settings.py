@@ -44,10 +44,14 @@ class Timing(msgspec.Struct, frozen=True):
     retain_s: int
 
 
-class EarlierTiming(Timing, frozen=True):
-    """What applied to the ranges that end by `until`, which is the end of the last of them."""
+class EarlierTiming(Timing, frozen=True, omit_defaults=True):
+    """What applied to the ranges that end by `until`, which is the end of the last of them.
+
+    `follower` names the setting that then changed only because the other did.
+    """
 
     until: int
+    follower: str = ""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):

@@ -44,6 +44,9 @@ def _text(erased: ErasedPerson) -> str:
     if erased.spared:
         people = f"{erased.spared:,} who showed it as a nick"
         lines.append(f"That name had been erased already. It left alone {people}; give their own names to erase them.")
+    if erased.nicks_unlisted:
+        nicks = counted(erased.nicks_unlisted, "nick")
+        lines.append(f"The allowlist has lost {nicks} of theirs. If one was another account's name, add it again.")
     if erased.away:
         lines.append(harmless(f"Still to erase its disk, when it is back: {some(erased.away, MOST_NAMED)}."))
     if erased.awaits_upgrade:
