@@ -70,7 +70,7 @@ def test_a_relay_that_alone_sees_one_side_of_some_edits_is_not_outvoted(alone, k
 
 def test_a_relay_that_cuts_every_text_is_outvoted_all_the_same():
     cuts = [each for n in range(9) for each in ((n, "a", 100, LONG), (n, "b", 100, LONG), (n, "c", 70, LONG[:20]))]
-    assert found(cuts, seats=3) == [WrongClock("c", -30, -30, 70, 71, alters=True)]
+    assert found(cuts, seats=3) == [WrongClock("c", -30, -30, 70, 71 + vote.LEAST_AHEAD_S, alters=True)]
 
 
 def test_findings_only_grow_and_say_what_they_gained():

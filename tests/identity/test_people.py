@@ -10,12 +10,13 @@ import pytest
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
 from shoal.identity import aliases as resolving
-from shoal.identity.clocks import from_errors
+from shoal.identity.clocks import WrongClock, from_errors
 from shoal.identity.names import as_shown, founding_name
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, Message, encode, fold, stable_hash
+from shoal.records.record import Alias, Message, Stamp, encode, fold, stable_hash
+from shoal.records.stamps import stamp_key
 from shoal.records.stubs import Stubs
 from shoal.records.table import UNREAD, Table
 from tests.promises.oracle import resolve
@@ -363,6 +364,23 @@ def test_a_far_clocks_rename_splits_nobody():
     aliases, messages = renames(20_150, "a", "b") + renames(150, "a", "b"), [said("a", 140.0, "1"), said("a", 160.0)]
     found = rows(count(messages, aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)))
     assert [row[0] for row in found] == ["a", "a"]
+
+
+def test_hundreds_of_lagging_relays_cost_no_more_than_a_few():
+    aliases = [alias for n in range(200) for ts in (120, 125 + n % 7) for alias in renames(ts, f"a{n}", f"b{n}")]
+    messages = [said(f"b{n}", ts, str(id)) for n in range(200) for id in range(10) for ts in (150.0, 157.0)]
+    clocks = tuple(WrongClock(f"r{n}", 3 + n % 4, 8 + n % 5) for n in range(600))
+    began, nearby = time.process_time(), Nearby(100, 200, clocks=clocks)
+    people = counted([Table.of(list(map(encode, messages)))], aliases, QUESTION, 1000, Team.solo(), nearby)
+    assert set(people.table.names) == {until(f"a{n}", 120) for n in range(200)}
+    assert time.process_time() - began < 10  # going through all for each alias takes minutes
+
+
+def test_one_relays_late_copy_goes_to_the_speaker_though_no_clock_is_known_to_be_wrong():
+    seen = {"r1": said("a", 145.0), "r2": said("a", 145.0), "r3": said("a", 155.0)}
+    nearby = Nearby(100, 200, stamps=[Stamp(stamp_key(m), relay, m.ts, stable_hash("a")) for relay, m in seen.items()])
+    table = Table.of(list(map(encode, seen.values())))
+    assert counted([table], renames(150, "a", "b"), QUESTION, 1000, Team.solo(), nearby).messages == 1
 
 
 def test_stacked_marks_are_compared_in_linear_time():

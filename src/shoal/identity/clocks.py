@@ -6,13 +6,15 @@ listing is given the same ones. So neighbouring ranges never disagree on whose m
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 AGREE_S = 2.0  # times this close differ by rounding and by the way to the relay, not by a wrong clock
 MOST_BYTES = 128 << 10  # of findings, which go into the head and each result, and to every seat
 FINDING_BYTES = 96  # beyond its relay's name
+MOST_ALIKE = 3  # findings of one band of errors that are told apart, where no stamp says whose a time is
 FOREVER = 1 << 40
 
 Spans = tuple[tuple[int, int], ...]
@@ -58,32 +60,61 @@ def adopted(known: Clocks, found: Iterable[WrongClock]) -> tuple[Clocks, bool]:
     An error that is known gets more time. A wider one is a finding of its own, so that it changes nothing earlier.
     Fast clocks and lags move no message, and may fill only half of the room.
     """
-    clocks, is_capped = list(known), False
+    by_relay, is_capped, size = of_each_relay(known), False, sum(map(_size, known))
     for new in sorted(found, key=lambda each: (each.most > 0, each)):
-        near = [each for each in clocks if each.is_near(new)]
-        wide = [
-            each for each in near if each.least <= new.least and new.most <= each.most and each.alters >= new.alters
-        ]
+        own = by_relay.setdefault(new.relay, [])
+        near = [each for each in own if each.is_near(new)]
+        wide = [e for e in near if e.least <= new.least and new.most <= e.most and e.alters >= new.alters]
         if wide:
             old = min(wide, key=lambda each: max(each.since - new.since, 0) + max(new.until - each.until, 0))
-            clocks[clocks.index(old)] = replace(old, since=min(old.since, new.since), until=max(old.until, new.until))
-            continue
-        all_ = [new, *(each for each in near if each.since < new.until and new.since < each.until)]
-        least, most = min(each.least for each in all_), max(each.most for each in all_)
-        size = sum(FINDING_BYTES + len(each.relay.encode()) for each in (*clocks, new))
-        if size > (MOST_BYTES if most < 0 else MOST_BYTES // 2):
+            own[own.index(old)] = replace(old, since=min(old.since, new.since), until=max(old.until, new.until))
+        elif size + _size(new) > (MOST_BYTES if new.most < 0 else MOST_BYTES // 2):
             is_capped = True
         else:
-            clocks.append(replace(new, least=least, most=most, alters=any(each.alters for each in all_)))
-    return tuple(sorted(clocks)), is_capped
+            widest = _spanning([new, *(each for each in near if each.since < new.until and new.since < each.until)])
+            own.append(replace(widest, since=new.since, until=new.until))
+            size += _size(new)
+    return tuple(sorted(chain.from_iterable(by_relay.values()))), is_capped
+
+
+def _size(clock: WrongClock) -> int:
+    return FINDING_BYTES + len(clock.relay.encode())
+
+
+def _spanning(some: Sequence[WrongClock]) -> WrongClock:
+    """Under the first one's relay."""
+    _, least, most, since, until, alters = zip(*map(astuple, some), strict=True)
+    return WrongClock(some[0].relay, min(least), max(most), min(since), max(until), any(alters))
+
+
+def of_each_relay(clocks: Clocks) -> dict[str, list[WrongClock]]:
+    by_relay = dict[str, list[WrongClock]]()
+    for each in clocks:
+        by_relay.setdefault(each.relay, []).append(each)
+    return by_relay
+
+
+def banded(clocks: Clocks) -> Clocks:
+    """For times without stamps. Where many findings overlap, as when all relays lag at times, a few stand for all."""
+    bands, reach = list[list[WrongClock]](), -FOREVER
+    for each in sorted(clocks, key=lambda each: (each.least, each)):
+        if each.least > reach + 1 or reach < 0 < each.least:
+            bands.append([])
+        bands[-1].append(each)
+        reach = max(reach, each.most)
+    kept = list[WrongClock]()
+    for band in bands:
+        relays, whole = sorted({each.relay for each in band})[:MOST_ALIKE], _spanning(band)
+        kept += band if len(band) <= MOST_ALIKE else (replace(whole, relay=relay) for relay in relays)
+    return tuple(kept)
 
 
 def gained(before: Clocks, after: Clocks) -> list[WrongClock]:
     """What `adopted` has added, each with only its new times."""
-    gains = list[WrongClock]()
+    gains, gone = list[WrongClock](), of_each_relay(tuple(set(before).difference(after)))
     for new in set(after).difference(before):
         timeless = replace(new, since=0, until=0)
-        same = (each for each in set(before).difference(after) if replace(each, since=0, until=0) == timeless)
+        same = (each for each in gone.get(new.relay, ()) if replace(each, since=0, until=0) == timeless)
         old = min((each for each in same if new.since <= each.since and each.until <= new.until), default=None)
         gains += [replace(new, until=old.since), replace(new, since=old.until)] if old else [new]
     return [each for each in gains if each.since < each.until]

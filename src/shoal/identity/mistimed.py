@@ -2,9 +2,10 @@
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from functools import cached_property
 
 from shoal.collectives.team import Team
-from shoal.identity.clocks import AGREE_S, Clocks, WrongClock
+from shoal.identity.clocks import AGREE_S, Clocks, WrongClock, banded
 from shoal.records.record import Alias, stable_hashes
 
 TrueTimes = dict[float, float]
@@ -19,7 +20,7 @@ def without_mistimed(aliases: list[Alias], clocks: Clocks, until: int, team: Tea
     A slow clock's giving of a name stays, since the messages that only that relay saw need it, unless the name still
     had another holder then.
     """
-    if not clocks:
+    if not (clocks := banded(clocks)):
         return aliases
     times = defaultdict[str, dict[str, set[float]]](lambda: defaultdict(set))
     for alias in aliases:
@@ -75,14 +76,19 @@ class _History:
     def _happened_between(self, clock: WrongClock, one: float, other: float) -> bool:
         """Whether the name has an alias in between that this clock did not repeat. The two are then two events."""
         if clock not in self._unrepeated:
-            self._unrepeated[clock] = sorted(ts for some in self._times.values() for ts in self._alone(clock, some))
+            seen = ((ts, to) for ts, to in self._originals if ts + clock.most < self._until)
+            self._unrepeated[clock] = [ts for ts, to in seen if not _copies(clock, ts, self._times[to])]
         first, last = min(one, other) + AGREE_S, max(one, other) - AGREE_S
         return bisect_right(self._unrepeated[clock], first) < bisect_left(self._unrepeated[clock], last)
 
-    def _alone(self, clock: WrongClock, times: list[float]) -> list[float]:
-        copies = {ts for each in self._clocks for true in times for ts in _copies(each, true, times)}
-        alone = (ts for ts in times if ts not in copies and not _copies(clock, ts, times))
-        return [ts for ts in alone if ts + clock.most < self._until and not self._may_be_early(ts)]
+    @cached_property
+    def _originals(self) -> list[tuple[float, str]]:
+        """The time and `same_as` of each alias that is surely no wrong clock's copy, in order."""
+        originals = list[tuple[float, str]]()
+        for to, times in self._times.items():
+            copies = {ts for each in self._clocks for true in times for ts in _copies(each, true, times)}
+            originals += ((ts, to) for ts in times if ts not in copies and not self._may_be_early(ts))
+        return sorted(originals)
 
     def _may_be_early(self, ts: float) -> bool:
         """Whether it may be a slow clock's copy of an alias that has not been read."""

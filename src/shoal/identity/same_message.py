@@ -15,7 +15,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from shoal.identity import texts
-from shoal.identity.clocks import AGREE_S, Clocks, WrongClock
+from shoal.identity.clocks import AGREE_S, Clocks, WrongClock, banded, of_each_relay
 from shoal.records.record import Message
 from shoal.records.stamps import Witnesses
 
@@ -56,7 +56,7 @@ class _Wording:
 
 class CopyRules:
     def __init__(self, clocks: Clocks, witnesses: Witnesses) -> None:
-        self._clocks, self._witnesses = clocks, witnesses
+        self._of_relay, self._bands, self._witnesses = of_each_relay(clocks), banded(clocks), witnesses
 
     def messages(self, sightings: Sequence[Message]) -> list[OneMessage]:
         wordings = [self._timed(some) for some in texts.wordings(sightings)]
@@ -96,7 +96,7 @@ class CopyRules:
         ts = [each[0].ts for each in moments]
         places = range(min(len(ts), MOST_SLOW + 1))
         at = max(at for at in places if self._follows_slow_clocks(at, ts, relays))
-        later = (moments[i] for i in range(at + 1, len(ts)) if self._is_fast(ts[i], relays[i], ts[at]))
+        later = (moments[i] for i in range(at + 1, len(ts)) if self._lags(ts[i], relays[i], ts[at], relays[at]))
         return _Wording(moments, moments[at], set(chain(*moments[:at], *later)))
 
     def _follows_slow_clocks(self, at: int, ts: list[float], relays: list[set[str]]) -> bool:
@@ -111,20 +111,27 @@ class CopyRules:
         return is_enough and all(self._is_slow(ts[i], relays[i]) for i in range(at) if relays[i])
 
     def _is_slow(self, ts: float, relays: set[str]) -> bool:
-        return relays <= {each.relay for each in self._clocks if each.most < 0 and each.since <= ts < each.until}
+        return relays <= {each.relay for each in self._clocks_of(relays, ts) if each.most < 0}
 
-    def _is_fast(self, ts: float, relays: set[str], true_ts: float) -> bool:
-        fast = {each.relay for each in self._clocks if each.most > 0 and each.since <= ts < each.until}
+    def _lags(self, ts: float, relays: set[str], true_ts: float, majority: set[str]) -> bool:
+        """A later copy moves no message, so for this its own stamps are proof enough."""
+        if 0 < len(relays) < len(majority) and relays.isdisjoint(majority):
+            return True
+        fast = {each.relay for each in self._clocks_of(relays, ts) if each.most > 0}
         return relays <= fast if relays else bool(self._blamed(ts, relays, true_ts))
 
     def _blamed(self, ts: float, relays: set[str], true_ts: float) -> list[WrongClock]:
         """The clocks that may have given this time. A copy that any other relay is known to have sent is right."""
-        clocks = [each for each in self._clocks if each.explains(ts, true_ts) and (not relays or each.relay in relays)]
+        suspects = self._clocks_of(relays, ts) if relays else self._bands
+        clocks = [each for each in suspects if each.explains(ts, true_ts)]
         return clocks if relays <= {each.relay for each in clocks} else []
+
+    def _clocks_of(self, relays: set[str], ts: float) -> list[WrongClock]:
+        return [each for relay in relays for each in self._of_relay.get(relay, ()) if each.since <= ts < each.until]
 
     def _is_mistimed_copy(self, one: _Wording, other: _Wording, is_altered: bool) -> bool:
         """Without a stamp of its own, a text is taken for such a copy only if a relay with that error alters texts."""
-        if not any(each.explains(one.ts, other.ts) for each in self._clocks):
+        if not any(each.explains(one.ts, other.ts) for each in self._bands):
             return False
         relays = self._witnesses.relays(one.in_time)
         blamed = self._blamed(one.ts, relays, other.ts)

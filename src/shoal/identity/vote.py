@@ -21,6 +21,7 @@ from shoal.records.stubs import Stubs
 
 LEAST_MESSAGES = 2  # one odd message decides nothing
 LEAST_ERRORS = 3  # of a relay that is off by another amount each time
+LEAST_AHEAD_S = 300  # however short the horizon: a slow clock's copies come late, and a fault delays the next vote
 
 
 class Ballot(NamedTuple):
@@ -128,8 +129,9 @@ def outvoted(everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: 
         in_time = _in_time({each.clock.relay for each in doubtful}, stamps, spans)
         in_time = team.agree(in_time, _united)
         found += [each for each in doubtful if each.clock.relay not in in_time]
+    ahead_s = max(margin_s, LEAST_AHEAD_S)
     return [
-        replace(clock, since=max(clock.since - margin_s, 0), until=clock.until + margin_s, alters=altered > 0)
+        replace(clock, since=max(clock.since - margin_s, 0), until=clock.until + ahead_s, alters=altered > 0)
         for clock, _, altered in found
     ]
 
