@@ -33,3 +33,4 @@ Two of 24 histories showed it. The speaker must now be the only one under all of
   so the command says that it happened.
 - She stayed in a version where a stranger had also spoken under her one other name. The label's own name now settles such
   a tie. If that fits both or neither, the member is still left as it is.
+- A node of 0.3.0 ignores the new fields and writes no stand-ins, so an upgraded node refuses to erase while one is running.

@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from shoal.backup.folder import BackupFolder
 from shoal.deploy.local import cluster as local
 from tests.support import site as sites
 from tests.support.cluster import Rig, call, json_lines, rig, shoal, shoal_json, wait_for
@@ -84,7 +85,11 @@ def test_a_backup_under_load_has_all_from_before_it_began(tmp_path, etcd):
         assert read(new, paths) == before
         assert [call(new.url("n2"), "GET", "/v1/status", token=each).status for each in (ana, revoked)] == [200, 401]
         last = new.latest()
-        for version in versions_of(new):
+        versions, backed_up = versions_of(new), BackupFolder(tmp_path / "backup").read().head.version
+        since = versions[backed_up:]
+        assert versions[:backed_up] == list(range(1, backed_up + 1))
+        assert all(later == earlier + 1 for earlier, later in itertools.pairwise(since))
+        for version in versions:
             result = new.call("GET", f"/v1/results/{version}").json()
             assert result["messages"] == first["messages"] or (not result["messages"] and result["coverage"]["outages"])
 
