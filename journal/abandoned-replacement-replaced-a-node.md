@@ -10,3 +10,6 @@ wrong address.
 the roster has it. A plain add retires the folder that was made for the replacement, and gives the host a new name.
 
 **Test.** `test_a_replacement_that_was_given_up_replaces_nobody_later` in `tests/cli/test_host_folders.py`.
+
+The tester of that fix, a model, found that `nodes tidy` then took a pending replacement's folder for a leaver's. It now leaves a
+folder that is newer than its node's own, and the same test covers that.

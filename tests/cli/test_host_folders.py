@@ -135,6 +135,7 @@ async def test_a_replacement_that_was_given_up_replaces_nobody_later(found):
     before = Deployment.read(directory).nodes
     for _ in range(2):
         await membership.add(directory, [parse_host("e")], "n3", False, False)
+    await membership.tidy(directory, False)
     assert Deployment.read(directory).nodes == before and not cluster.revoked
     pending = serials(directory / "hosts" / "e")
     await membership.add(directory, [parse_host("e")], None, False, False)

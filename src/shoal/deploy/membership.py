@@ -191,7 +191,18 @@ async def tidy(directory: Path, keep_etcd: bool) -> None:
     known = Deployment.read(directory).nodes
     async with Cluster.open(directory) as cluster:
         staying = [*known, *(await _roster(cluster)).values()]
-        await retire_folders(directory, cluster, staying, lambda *_: True, keep_etcd)
+        folders = {node.name: folder_of(directory, node) for node in staying}
+
+        def has_left(name: str, folder: Path) -> bool:
+            """A folder that is newer than its node's own was made for a replacement, which may yet come."""
+            own = folders.get(name)
+            return not (own and (own / NODE_FILE).exists() and _written_at(folder) > _written_at(own))
+
+        await retire_folders(directory, cluster, staying, has_left, keep_etcd)
+
+
+def _written_at(folder: Path) -> int:
+    return (folder / NODE_FILE).stat().st_mtime_ns
 
 
 async def _roster(cluster: Cluster) -> dict[str, Member]:
