@@ -41,6 +41,7 @@ every 4 ms. The lag is the longest from a range's end to its first version, whic
 | All | 20% | 2 | 11 | 53 | Failed: never healthy |
 | All | 20% | 3 | 12 | 66 | Failed: never healthy |
 | All | 20% | 4 | 18 | 23 | Failed: never healthy |
+| All, as the suite runs it | 0 | 1 | | | Passed in 273 s |
 
 With a fifth taken, results now keep coming, mostly 10 to 25 s after their range. But the tripled requests still fill the core, so the node whose disk was
 full does not fetch its thousand small objects in two minutes. Even with nothing taken, the audit's 16 central analyses on that core take half of the ten minutes.
