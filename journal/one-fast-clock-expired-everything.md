@@ -25,3 +25,6 @@ It costs time. A cluster on one machine that was stopped for over ten minutes ha
 `--retain`, it idles for that long instead. A true step of its clock is followed after ten minutes. If
 that one machine starts with a fast clock and its feeds stamp records by the same clock, nothing contradicts it, and the
 messages still expire.
+
+One machine of several that starts alone has no agreed time to go on from. The tester showed that it closed the future if
+it was under ten minutes fast. It now waits for another machine, or for ten minutes at least, whatever the distance.

@@ -60,7 +60,24 @@ def test_a_machine_that_boots_first_with_a_fast_clock_closes_nothing(hosts, fast
         await is_back_to_normal(world, machines[0])
 
     world, machines = world_of(hosts)
-    world.promises.history.was_up_between = lambda *_: 0  # time that no clock can vouch for is listed as an outage
+    if fast == len(hosts):  # the only machine closes one period ahead, and lists that time as an outage
+        world.promises.history.was_up_between = lambda *_: 0
+    world.run(script)
+
+
+@pytest.mark.parametrize("fast_by_s", [90, 500])
+def test_one_machine_of_several_that_boots_alone_and_a_little_fast_closes_nothing(fast_by_s):
+    async def script(world):
+        await asyncio.sleep(35)
+        for machine in machines:
+            world.stop(machine)
+        for machine in machines[:2]:
+            machine.skew_s = fast_by_s
+            world.start(machine)
+        await asyncio.sleep(300)
+        assert world.promises.history.page.closed_through < world.wall()
+
+    world, machines = world_of("aabbcc")
     world.run(script)
 
 

@@ -126,7 +126,7 @@ class MachineClock:
         """A leap that would expire everything waits until all would have expired anyway."""
         retain_s = self._calendar.page.timing.retain_s
         is_plain_stop = self._sure_offset is None and self._is_only_machine and abs(leap_s) < retain_s
-        wait_s = min(abs(leap_s), retain_s, PROBATION_S if is_plain_stop else retain_s)
+        wait_s = min(max(abs(leap_s), PROBATION_S), retain_s, PROBATION_S if is_plain_stop else retain_s)
         return steady - max(self._sure_at, self._used_at) >= wait_s
 
     def _held(self, leapt_to: float, steady: float) -> float | None:
@@ -196,6 +196,7 @@ class MachineClock:
         open_until = page.closed_through + page.settings.window_s + page.settings.grace_s
         past_calendar_s = now - min(max(now, page.closed_through), open_until)
         if self._sure_offset is None:
+            least_s = least_s if self._is_only_machine else 0  # other machines will soon say how long the stop was
             return past_calendar_s if abs(past_calendar_s) > least_s and not page.is_unused else 0.0
         leap_s = now - steady - self._sure_offset
         return leap_s if min(abs(leap_s), abs(past_calendar_s)) > least_s else 0.0
