@@ -73,6 +73,12 @@ def test_a_relay_that_cuts_every_text_is_outvoted_all_the_same():
     assert found(cuts, seats=3) == [WrongClock("c", -30, -30, 70, 71 + vote.LEAST_AHEAD_S, alters=True)]
 
 
+def test_edits_whose_right_copies_are_still_to_come_neither_widen_an_error_nor_show_altered_texts():
+    plain = [(n, relay, ts, "hi") for n in (100, 101) for relay, ts in (("a", 500), ("b", 500), ("c", 470))]
+    edits = [e for n in range(6, 50) for e in ((n, "a", 890, "hi"), (n, "b", 890, "hi"), (n, "c", 860 + n // 2, "hi?"))]
+    assert found(plain + edits, seats=3) == found(plain)
+
+
 def test_findings_only_grow_and_say_what_they_gained():
     known = (WrongClock("c", -31, -29, 100, 200),)
     assert adopted(known, [WrongClock("c", -30, -30, 120, 180)]) == (known, False)

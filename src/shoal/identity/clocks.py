@@ -71,7 +71,7 @@ def adopted(known: Clocks, found: Iterable[WrongClock]) -> tuple[Clocks, bool]:
         elif size + _size(new) > (MOST_BYTES if new.most < 0 else MOST_BYTES // 2):
             is_capped = True
         else:
-            widest = _spanning([new, *(each for each in near if each.since < new.until and new.since < each.until)])
+            widest = spanning([new, *(each for each in near if each.since < new.until and new.since < each.until)])
             own.append(replace(widest, since=new.since, until=new.until))
             size += _size(new)
     return tuple(sorted(chain.from_iterable(by_relay.values()))), is_capped
@@ -81,7 +81,7 @@ def _size(clock: WrongClock) -> int:
     return FINDING_BYTES + len(clock.relay.encode())
 
 
-def _spanning(some: Sequence[WrongClock]) -> WrongClock:
+def spanning(some: Sequence[WrongClock]) -> WrongClock:
     """Under the first one's relay."""
     _, least, most, since, until, alters = zip(*map(astuple, some), strict=True)
     return WrongClock(some[0].relay, min(least), max(most), min(since), max(until), any(alters))
@@ -104,7 +104,7 @@ def banded(clocks: Clocks) -> Clocks:
         reach = max(reach, each.most)
     kept = list[WrongClock]()
     for band in bands:
-        relays, whole = sorted({each.relay for each in band})[:MOST_ALIKE], _spanning(band)
+        relays, whole = sorted({each.relay for each in band})[:MOST_ALIKE], spanning(band)
         kept += band if len(band) <= MOST_ALIKE else (replace(whole, relay=relay) for relay in relays)
     return tuple(kept)
 

@@ -14,7 +14,7 @@ from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import runs
 from shoal.collectives.team import Team
 from shoal.identity import texts
-from shoal.identity.clocks import AGREE_S, Spans, WrongClock
+from shoal.identity.clocks import AGREE_S, Spans, WrongClock, spanning
 from shoal.records.record import Message, Stamp, decode_message, stable_hashes
 from shoal.records.stamps import TEXT_BITS, Witnesses
 from shoal.records.stubs import Stubs
@@ -86,14 +86,12 @@ def mistimed(stamps: Iterable[Stamp]) -> list[tuple[str, int, float]]:
 
 
 def _merged(some: Iterable[Ballot]) -> list[Ballot]:
-    """One for each run of a relay's errors. It is the same however the ballots were split."""
+    """One for each run of a relay's errors, and each single error with altered texts. Any split gives the same."""
     merged = list[Ballot]()
-    for each in sorted(some):
-        if merged and (last := merged[-1]).clock.is_near(each.clock):
-            one, other = last.clock, each.clock
-            since, until = min(one.since, other.since), max(one.until, other.until)
-            clock = replace(one, most=max(one.most, other.most), since=since, until=until)
-            merged[-1] = Ballot(clock, last.same + each.same, last.altered + each.altered)
+    for each in sorted(some, key=lambda each: (not each.same, each)):
+        last = merged[-1] if merged and bool(merged[-1].same) == bool(each.same) else None
+        if last and last.clock.is_near(each.clock) and (each.same or last.clock.least == each.clock.least):
+            merged[-1] = Ballot(spanning([last.clock, each.clock]), last.same + each.same, last.altered + each.altered)
         else:
             merged.append(each)
     return merged
@@ -115,25 +113,32 @@ def outvoted(everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: 
 
     Only a sample shows when a clock was wrong, so a finding reaches `margin_s` further each way.
 
-    An altered text at another time may be an edit that only that relay missed. So such texts alone outvote only a
-    relay that is in time with nobody.
+    An altered text at another time may be one side of an edit. So it shows that a relay alters texts only if it has
+    that relay's known error, and it alone outvotes only a relay that is in time with nobody, by its commonest error.
     """
-    cast = _unpacked(everyones)
-    found, errors = (
-        [each for each in cast if each.same >= LEAST_MESSAGES],
-        Counter(e.clock.relay for e in cast if e.same),
-    )
-    unsteady = {relay for relay in errors if errors[relay] >= LEAST_ERRORS}.difference(e.clock.relay for e in found)
-    found += [each for each in cast if each.same and each.clock.relay in unsteady]
-    if doubtful := [each for each in cast if each.altered >= LEAST_MESSAGES and each not in found]:
-        in_time = _in_time({each.clock.relay for each in doubtful}, stamps, spans)
-        in_time = team.agree(in_time, _united)
-        found += [each for each in doubtful if each.clock.relay not in in_time]
+    cast, altered = _unpacked(everyones), defaultdict[str, list[Ballot]](list)
+    for each in (each for each in cast if each.altered):
+        altered[each.clock.relay].append(each)
+    found, errors = [e.clock for e in cast if e.same >= LEAST_MESSAGES], Counter(e.clock.relay for e in cast if e.same)
+    unsteady = {relay for relay in errors if errors[relay] >= LEAST_ERRORS}.difference(each.relay for each in found)
+    found += [each.clock for each in cast if each.same and each.clock.relay in unsteady]
+    found = [_with_altered(each, altered.get(each.relay, ())) for each in found]
+    commonest = (max(altered[r], key=lambda e: e.altered) for r in sorted(altered.keys() - {e.relay for e in found}))
+    if doubtful := [
+        clock for each in commonest if (clock := _with_altered(each.clock, altered[each.clock.relay])).alters
+    ]:
+        in_time = team.agree(_in_time({each.relay for each in doubtful}, stamps, spans), _united)
+        found += [each for each in doubtful if each.relay not in in_time]
     ahead_s = max(margin_s, LEAST_AHEAD_S)
-    return [
-        replace(clock, since=max(clock.since - margin_s, 0), until=clock.until + ahead_s, alters=altered > 0)
-        for clock, _, altered in found
-    ]
+    return [replace(each, since=max(each.since - margin_s, 0), until=each.until + ahead_s) for each in found]
+
+
+def _with_altered(clock: WrongClock, altered: Iterable[Ballot]) -> WrongClock:
+    alike = [each for each in altered if clock.least - 1 <= each.clock.least <= clock.most + 1]
+    if sum(each.altered for each in alike) < LEAST_MESSAGES:
+        return clock
+    whole = spanning([clock, *(each.clock for each in alike)])
+    return replace(clock, since=whole.since, until=whole.until, alters=True)
 
 
 def _in_time(relays: set[str], stamps: Sequence[Stamp], spans: Spans) -> list[str]:
