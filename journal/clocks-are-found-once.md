@@ -53,3 +53,6 @@ more exchange. A query reads the head from the ledger. After an upgrade, the lea
 
 In heavy traffic most copies have no stamp. If one relay is slow and another is fast by as much, such a pair takes the later time. If a slow relay also cuts texts,
 an edit that adds words just its error later is taken for its copy. `tests/identity/test_known_limits.py` shows both. Only saving each relay would settle them.
+
+A clock that only a fresh backlog shows, or only data from before an upgrade, is unknown until the lead has voted after the next refresh. Until then queries and listings take its
+times, and count its cut copies as edits. Release 0.3.0 had those right, since each query voted. The tester of counting, a model, found this. A vote that the lead takes at once would mend it.
