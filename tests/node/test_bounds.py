@@ -1,10 +1,12 @@
 """What requests may hold of a real node: its files, its memory and its room for live records."""
 
 import contextlib
+import http.client
 import os
 import resource
 import select
 import socket
+import time
 from pathlib import Path
 
 import psutil
@@ -52,6 +54,26 @@ def test_idle_connections_leave_a_node_the_files_that_it_needs(tmp_path, monkeyp
         assert (result["failure"], result["messages"]) == (None, saved)
 
 
+def test_connections_that_are_never_idle_make_way_for_a_new_one(tmp_path, monkeypatch):
+    def is_answered():
+        for each in busy:
+            if each.sock:  # else it was told that the connection ends
+                each.request("GET", "/v1/status", headers={"Authorization": f"Bearer {token}"})
+                each.getresponse().read()
+        return select.select([newcomer], [], [], 0)[0]
+
+    few = "import shoal.node.http.connections as c; c.MOST_CONNECTIONS, c.LEAST_IDLE_S, c.STALL_S = 8, 600, 600"
+    with node_with(few + "; c.KEEP_ALIVE_S = 600", tmp_path, monkeypatch) as (cluster, clients):
+        port, token = cluster.local.configs["n0"].port, cluster.local.tokens["admin"]
+        busy = [http.client.HTTPConnection("127.0.0.1", port, timeout=60) for _ in range(8)]
+        for each in busy:
+            clients.callback(each.close)
+            each.connect()
+        newcomer = clients.enter_context(begin(cluster, "GET /v1/status", token))
+        wait_for(is_answered, "an answer on the new connection", patience_s=30)
+        assert status_of(newcomer) == 200
+
+
 def test_a_connection_that_never_asks_anything_is_closed(tmp_path, monkeypatch):
     hasty = "import shoal.node.http.connections as c; c.STALL_S = c.SWEEP_EVERY_S = 1"
     with node_with(hasty, tmp_path, monkeypatch) as (cluster, _), connect(cluster) as client:
@@ -59,11 +81,18 @@ def test_a_connection_that_never_asks_anything_is_closed(tmp_path, monkeypatch):
         wait_for(lambda: select.select([client], [], [], 0)[0], "the node to hang up")
 
 
-def test_backlog_that_comes_slowly_leaves_room_for_live_records(tmp_path, monkeypatch):
+UNDATED = pytest.mark.xfail(strict=False, reason="it is taken for live, and then races the live records for room")
+
+
+@pytest.mark.parametrize(
+    "first_text", ["hi", "." * 5000, pytest.param("." * 40_000, marks=UNDATED)], ids=["short", "long", "over 32 KiB"]
+)
+def test_backlog_that_comes_slowly_leaves_room_for_live_records(tmp_path, monkeypatch, first_text):
     hasty = "import shoal.node.http.records as r, shoal.node.http.web as w; r.STALLED_AFTER_S, w.STALL_S = 0.01, 600"
     with node_with(hasty, tmp_path, monkeypatch) as (cluster, clients):
         cluster.close_through(END)
-        front = json_lines(sighting(number, START) for number in range(100)).encode().ljust(4 * MIB - 1, b" ")
+        old = [{**sighting("first", START), "text": first_text}, *(sighting(number, START) for number in range(100))]
+        front = json_lines(old).encode().ljust(4 * MIB - 1, b" ")
         senders = [clients.enter_context(begin_post(cluster, f"Content-Length: {4 * MIB}")) for _ in range(16)]
         for sender in senders:
             sender.sendall(front)
@@ -100,6 +129,20 @@ def test_listings_that_are_not_read_are_few_and_are_cut_off(tmp_path, monkeypatc
             assert cluster.call("GET", path).status == 503
             clients.close()
         assert len(cluster.messages(START, END)) == 4000
+
+
+def test_a_listing_is_not_cut_off_while_it_is_read_slowly(tmp_path, monkeypatch):
+    with node_with("import shoal.node.http.web as w; w.READER_STALL_S = 6", tmp_path, monkeypatch) as (cluster, _):
+        save_a_long_listing(cluster)
+        client = http.client.HTTPConnection("127.0.0.1", cluster.local.configs["n0"].port)
+        with contextlib.closing(client):
+            token = {"Authorization": f"Bearer {cluster.local.tokens['admin']}"}
+            client.request("GET", f"/v1/messages?from={START}&to={END}", headers=token)
+            listing, lines = client.getresponse(), 0
+            for _ in range(80):  # in 6 s, far less than the system's buffer holds
+                lines += listing.read(12 << 10).count(b"\n")
+                time.sleep(0.1)
+            assert lines + listing.read().count(b"\n") == 4000
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
-from shoal.node.http.web import STALL_S, Handler
+from shoal.node.http.web import STALL_S, Handler, unsent_bytes
 from shoal.runtime.children import open_file_limit
 from shoal.runtime.tasks import spawn
 
@@ -43,7 +43,10 @@ class Connections:
         if connection := self._open.get(request.protocol):
             connection.idle_since = None
         try:
-            return await handler(request)
+            response = await handler(request)
+            if len(self._open) >= self._most and not response.prepared:
+                response.force_close()  # so that those in constant use take turns with those that wait
+            return response
         finally:
             if connection:
                 connection.idle_since, connection.patience_s = time.monotonic(), KEEP_ALIVE_S
@@ -109,7 +112,8 @@ class Connections:
         self._open = {key: each for key, each in self._open.items() if key.transport or not each.opening.done()}
         for handler, each in self._open.items():
             if each.idle_since is not None:
-                if (unsent := handler.transport.get_write_buffer_size() if handler.transport else 0) != each.unsent:
+                is_sending = handler.transport and handler.transport.get_write_buffer_size()
+                if (unsent := unsent_bytes(handler.transport) if is_sending else 0) != each.unsent:
                     each.idle_since, each.unsent = now, unsent
                 idle.append((handler, each, now - each.idle_since))
         return idle

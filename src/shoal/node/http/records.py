@@ -34,7 +34,7 @@ FEW_REJECTED = 100  # so many of a request's lines need no room, so a stray line
 MOST_ARRAY_COMMAS = 1 << 21  # more than a body of records has; each may part two elements, which take 60 bytes
 GIVE_UP_AFTER_S = 60.0
 SMALL_BYTES = 16 << 10  # such a body never waits
-SAMPLE_BYTES = 2 << 10
+SAMPLES_BYTES = (2 << 10, 32 << 10)  # the longer one is read if the shorter holds no whole record
 UNZIPS_TO = 4  # times its size, about
 STALLED_AFTER_S = 5.0
 
@@ -75,7 +75,7 @@ async def _answer(request: web.Request, receipt: Receipt) -> web.StreamResponse:
     response.content_type, response.content_length = "application/json", len(encoded)
     try:
         await response.prepare(request)
-        await write(response, encoded)
+        await write(request, response, encoded)
     except OSError:
         hang_up(request)
     return response
@@ -90,9 +90,11 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
     hold, front = stack.enter_context(rooms.bodies.share()), b""
     if not SMALL_BYTES < size <= MOST_BODY_BYTES:
         return await read_body(request, MOST_BODY_BYTES, hold)
-    while len(front) < SAMPLE_BYTES and (piece := await next_piece(request)):
-        front += piece
-    first = _first_records(front)
+    for sample_bytes in SAMPLES_BYTES:
+        while len(front) < sample_bytes and (piece := await next_piece(request)):
+            front += piece
+        if len((first := _first_records(front, sample_bytes)).rows):
+            break
     if not len(first.rows) or not is_backlog(float(first.ts.max()), keeper.liveness.now(), keeper.calendar.page):
         return await read_body(request, MOST_BODY_BYTES, hold, front)
     sender, size = (request.remote, first.relay_names[-1]), size * (UNZIPS_TO if front.startswith(GZIP_MARK) else 1)
@@ -110,12 +112,12 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
         stalled.cancel()
 
 
-def _first_records(front: bytes) -> Parsed:
+def _first_records(front: bytes, sample_bytes: int = SAMPLES_BYTES[0]) -> Parsed:
     """The first few of a body that begins so."""
     if front.startswith(GZIP_MARK):
         with contextlib.suppress(zlib.error):
-            front = zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(front, SAMPLE_BYTES)
-    sample = front[:SAMPLE_BYTES]
+            front = zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(front, sample_bytes)
+    sample = front[:sample_bytes]
     if start := _ARRAY_START.match(sample):
         sample = _BETWEEN_ELEMENTS.sub(b"}\n{", sample[start.end() :].replace(b"\n", b" "))
     return parse(sample.rpartition(b"\n")[0])

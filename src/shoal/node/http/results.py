@@ -95,7 +95,7 @@ async def _list_messages(request: web.Request, asked: Export, memory: ListingMem
         reset_if_closed(request, is_on=True)  # HTTP/1.0 has no other way to show that a body is broken
         await response.prepare(request)
         while lines is not None:
-            await write(response, lines)
+            await write(request, response, lines)
             lines = await anext(pieces, None)
         reset_if_closed(request, is_on=False)
     except Exception as error:

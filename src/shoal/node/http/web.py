@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import fcntl
 import gzip
 import io
 import logging
 import re
 import socket
 import struct
+import termios
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Mapping
@@ -145,11 +147,33 @@ def json(value: object, status: int = 200, headers: Mapping[str, str] | None = N
     )
 
 
-async def write(response: web.StreamResponse, data: bytes) -> None:
+def unsent_bytes(transport: asyncio.Transport | None) -> int:
+    """With those in the system's buffer, which can hold megabytes and makes room only in large steps."""
+    if not transport or transport.is_closing():
+        return 0
+    unsent, connection = transport.get_write_buffer_size(), transport.get_extra_info("socket")
+    with contextlib.suppress(OSError, ValueError):  # only Linux tells
+        unsent += struct.unpack("i", fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4)))[0]
+    return unsent
+
+
+async def write(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
     """Returns once the reader has taken nearly all of it. Raises TimeoutError if the reader stalls."""
+    loop, look_every_s = asyncio.get_running_loop(), READER_STALL_S / 12
+
+    def look(before: int | None) -> None:
+        nonlocal looking
+        if (unsent := unsent_bytes(request.transport)) != before and not patience.expired():
+            patience.reschedule(loop.time() + READER_STALL_S)
+        looking = loop.call_later(look_every_s, look, unsent)
+
     for start in range(0, len(data), WRITE_BYTES):
-        async with asyncio.timeout(READER_STALL_S):
-            await response.write(data[start : start + WRITE_BYTES])
+        async with asyncio.timeout(READER_STALL_S) as patience:
+            looking = loop.call_later(look_every_s, look, None)
+            try:
+                await response.write(data[start : start + WRITE_BYTES])
+            finally:
+                looking.cancel()
 
 
 async def read_body(
