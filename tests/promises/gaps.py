@@ -1,6 +1,8 @@
 """Where the cluster has no answer, it says so: outages, and ranges that could not be analysed."""
 
+import contextlib
 import itertools
+import json
 
 from tests.promises.counting import describe
 
@@ -9,6 +11,20 @@ DOWN_AFTER_S = 10  # a slot that closes this late had nobody to close it
 
 def _covers(outages, start, end):
     return any(outage["from"] <= start and end <= outage["to"] for outage in outages)
+
+
+def _took_a_record(history, start, end):
+    """Whether one that is dated in this stretch, and was not late, was sent and acknowledged in it."""
+    batches = {batch["number"]: batch["lines"] for batch in history.of("batch")}
+    for call in history.answered("send"):
+        if start <= call["began"] and call["ended"] < end:
+            dated = 0
+            for line in batches[call["request"]]:
+                with contextlib.suppress(ValueError, TypeError, KeyError):
+                    dated += start <= json.loads(line)["ts"] < end
+            if dated > call["answer"]["late"] + len(call["answer"]["rejected"]):
+                return True
+    return False
 
 
 def outages_are_shown(history, oracle):
@@ -52,6 +68,10 @@ def no_outage_is_invented(history, oracle):
                 yield f"{describe(call)} has the slot {slot} as down, outside every outage"
             elif not _covers(outages, slot, end) and any(each["records"] for each in windows if each["start"] == slot):
                 yield f"{describe(call)} has the slot {slot} as down, though it took records beside the outage"
+            elif (began := min(each["from"] for each in outages if slot < each["to"])) > slot and _took_a_record(
+                history, slot, began
+            ):
+                yield f"{describe(call)} has the slot {slot} as down, though it acknowledged a record before the outage"
 
 
 def a_failure_claims_nothing_new(history, oracle):

@@ -12,6 +12,7 @@
 | drill                           | at; from then on, every absence of a node is noted                           |
 | away                            | nodes, from, to                                                              |
 | out_of_memory                   | at, node, bytes                                                              |
+| exited                          | at, node: its process was gone; only a trial on one core looks for that      |
 | upgraded                        | at; the release before this one answered until then                          |
 | erased                          | user, from, to: the erasure began and was done                               |
 | period_changed                  | every_s, of the ranges that end later than after                             |

@@ -50,6 +50,9 @@ class Machine:
         """Since it was last started."""
         return words.encode() in self.log.read_bytes()[self.log_start :]
 
+    def has_exited(self):
+        return _gone(self.process)
+
     def pause(self):
         self._each(psutil.Process.suspend)
 

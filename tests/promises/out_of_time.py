@@ -10,11 +10,16 @@ def only_ran_out_of_time(history, found, trouble):
 
     What is excused is only what was never asked or never came: the read-back, the audit, and the reissues that were
     still due. Each answer that was given, and each version as of the windows that it read, is checked as usual.
+    The cluster must have been at work: it acknowledged records and published versions, and no node exited.
     """
     last_words = trouble.strip().rpartition("\n")[2]
     is_cut_off, is_unsettled = last_words == CUT_OFF, history.settled_at() == math.inf
     gave_up = last_words.startswith("TimeoutError: gave up waiting for")
     if not (is_cut_off or gave_up or (is_unsettled and history.of("settled") and not trouble)):
+        return False
+    is_any_saved = any(call["answer"]["saved"] for call in history.receipts())
+    is_any_published = any(call["answer"]["to"] > history.header["origin"] for call in history.versions())
+    if not is_any_saved or not is_any_published or history.of("exited"):
         return False
 
     def is_unfinished(violation):

@@ -47,6 +47,11 @@ class Stage:
         except TimeoutError:
             raise TimeoutError(f"gave up waiting for {what}") from None
 
+    async def note_first_exit(self):
+        while not (exited := [node for node in self.nodes if node.has_exited()]):
+            await asyncio.sleep(1)
+        self.client.write("exited", at=now(), node=exited[0].name)
+
     def any_node(self):
         """Each node owns some window in every slot."""
         return self.random.choice(self.nodes)

@@ -152,6 +152,12 @@ def begin_outage_in_a_slot(events):
     return events
 
 
+def acknowledge_before_the_outage(events, ts=131, at=131, late=0):
+    begin_outage_in_a_slot(events)["last batch"] = {"kind": "batch", "number": 4, "lines": [line(6, ts, "erin")]}
+    events["last"] = call("send", at, 4, {"saved": 1, "late": late, "rejected": []})
+    return events
+
+
 def fail_first_version(events):
     for name in ("v1", "v1 again"):
         answer(events, name).update(failure="out of memory", messages=0, users=0, groups=[])
@@ -224,6 +230,7 @@ DOCTORINGS = {
     ],
     "no_outage_is_invented": [
         acknowledge_all_through,
+        acknowledge_before_the_outage,
         lambda e: windows(e, "query")[0].update(state="down", records=0),
         lambda e: windows(begin_outage_in_a_slot(e), "query")[7].update(state="sealed", records=1),
     ],
@@ -324,6 +331,11 @@ def test_an_outage_may_begin_in_the_middle_of_a_slot_that_never_opened():
     assert caught(begin_outage_in_a_slot(honest())) == set()
 
 
+@pytest.mark.parametrize("record", [{"late": 1}, {"ts": 129.9}, {"at": 149}])
+def test_a_record_that_is_late_or_of_another_time_opens_no_slot(record):
+    assert "no_outage_is_invented" not in caught(acknowledge_before_the_outage(honest(), **record))
+
+
 def run_out_of_time(events):
     """Before the reissue came."""
     for name in ("v2", "v2 again", "verify", "settled", "query"):
@@ -343,6 +355,13 @@ def run_out_of_time(events):
         (lambda e: answer(e, "at once").update(messages=3), CUT_OFF, False),
         (lambda e: lose_window(e, "v1", "v1 again", messages=2), CUT_OFF, False),
         (fail_first_version, CUT_OFF, False),
+        (
+            lambda e: [e[name].update(status=None, answer="TimeoutError") for name in ("first", "second", "late")],
+            CUT_OFF,
+            False,
+        ),
+        (lambda e: [e.pop(name) for name in ("v1", "v1 again", "webhook", "posted")], CUT_OFF, False),
+        (lambda e: e.update(exit={"kind": "exited", "at": 130, "node": "n1"}), CUT_OFF, False),
         (lambda e: e.update(settled=honest()["settled"]), CUT_OFF, False),
     ],
 )

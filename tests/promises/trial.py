@@ -72,6 +72,8 @@ async def _play(scenario, site, seed, folder, rate, released):
         recorder.traffic.as_released = bool(commit := released or scenario.starts_on)
         recorder.sends_wrong_tokens = commit != RELEASE_0_2  # they freeze it, which would hide its other faults
         stage = Stage(site, recorder, seed)
+        if scenario.on_one_core:
+            stage.watch = asyncio.create_task(stage.note_first_exit())  # through the read-back, until the loop ends
         await stage.healthy()
         await stage.result()
         if scenario.is_drill:
