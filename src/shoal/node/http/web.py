@@ -160,6 +160,7 @@ def unsent_bytes(transport: asyncio.Transport | None) -> int:
 async def write(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
     """Returns once the reader has taken nearly all of it. Raises TimeoutError if the reader stalls."""
     loop, look_every_s = asyncio.get_running_loop(), READER_STALL_S / 12
+    looking: asyncio.TimerHandle
 
     def look(before: int | None) -> None:
         nonlocal looking
