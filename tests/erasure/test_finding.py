@@ -258,3 +258,12 @@ def test_a_member_whose_other_name_a_stranger_also_used_is_told_by_the_label():
     people = People(holders := NameHolders(aliases, said, Lifetime(9000), 0), Mentions(), 0, 0)
     member = Mentioned("cat", frozenset(["eve"]), frozenset())
     assert people.behind(Mention(member, Place(100, 200, 1))) == [holders.at("eve", 110)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no retained record shows that the name is another's")
+def test_a_quiet_bot_stays_allowed_when_somebody_who_showed_its_name_as_a_nick_is_erased():
+    with rig(1, clock=START) as cluster:
+        cluster.request("PATCH", "/v1/allowlist", json={"add": ["quizbot"], "reason": "ours"})
+        publish(cluster, START, [sighting("m", START + 5, "troll") | {"nick": "QuizBot"}])
+        shoal("erase", "troll", "--cluster", cluster.directory)
+        assert [each["users"] for each in cluster.call("GET", "/v1/allowlist").json()["entries"]] == [["quizbot"]]
