@@ -294,3 +294,66 @@ def test_a_rotated_file_is_unpacked_by_its_bytes_and_not_its_name(log, reader, e
     log.path.with_name(f"chat.jsonl.1{ending}").write_bytes(PACKERS[suffix](log.lines(5)))
     log.write(5)
     assert reader.ids() == log.written
+
+
+def without_ids(numbers):
+    return "".join(json.dumps({"ts": START + n, "user": "ann", "text": f"line {n}"}) + "\n" for n in numbers)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize(
+    ("lost", "backup"), [([199], None), ([100], None), ([0], None), (range(150), None), ([199], ".bak"), ([0], "~")]
+)
+def test_a_log_without_ids_counts_once_when_it_is_rewritten(log, reader, lost, backup, is_stopped):
+    log.path.write_text(without_ids(range(200)))
+    reader.ids()
+    if is_stopped:
+        reader.stop()
+    if backup:
+        shutil.copy(log.path, f"{log.path}{backup}")
+    (edited := log.path.with_name("edited")).write_text(without_ids(n for n in range(210) if n not in lost))
+    edited.rename(log.path)
+    if is_stopped:
+        reader.restart()
+    assert len(set(reader.ids())) == 210
+    reader.restart()
+    with log.path.open("a") as file:
+        file.write(without_ids([209]))
+    assert len(set(reader.ids())) == 211
+
+
+def test_a_restart_in_the_middle_of_a_rewritten_log_counts_nothing_twice(log, reader, monkeypatch):
+    monkeypatch.setattr(follow, "CHUNK_BYTES", 5000)
+    log.path.write_text(without_ids(range(500)))
+    reader.ids()
+    log.path.write_text(without_ids(range(499)))
+    while reader.follower.step():
+        reader.restart()
+    assert len(set(reader.ids())) == 500
+
+
+@pytest.mark.parametrize("rotate", [Log.rename, Log.copy_and_truncate])
+def test_equal_lines_without_ids_count_apart_across_a_rotation(log, reader, rotate):
+    log.path.write_text(without_ids([0] * 200))
+    reader.ids()
+    rotate(log)
+    log.path.write_text(without_ids([0] * 100))
+    reader.restart()
+    assert len(set(reader.ids())) == 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a rotation, after which repeats are new")
+def test_a_log_without_ids_counts_once_when_its_start_is_cut_off_and_a_copy_is_kept(log, reader):
+    log.path.write_text(without_ids(range(200)))
+    reader.ids()
+    log.rename()
+    log.path.write_text(without_ids(range(150, 200)))
+    assert len(set(reader.ids())) == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a rewritten log, whose repeats are copies")
+def test_equal_lines_without_ids_count_apart_across_a_rotation_that_keeps_no_copy(log, reader):
+    log.path.write_text(without_ids(range(200)))
+    reader.ids()
+    log.path.write_text(without_ids([199]))
+    assert len(set(reader.ids())) == 201

@@ -24,8 +24,7 @@ def listening(irc, directory, *flags, **variables):
 def spooled(directory):
     with contextlib.closing(sqlite3.connect(directory / "spool" / "spool-1.db", 60)) as spool:
         bodies = [body for (body,) in spool.execute("SELECT body FROM waiting")]
-    records = map(json.loads, b"".join(bodies).splitlines())
-    return [(each["room"], each["text"]) for each in records if "same_as" not in each]
+    return list(map(json.loads, b"".join(bodies).splitlines()))
 
 
 def await_listener(user, *rooms):
@@ -43,8 +42,16 @@ def test_bytes_that_are_not_utf8_lose_nothing(tmp_path):
             ann.do("@+x=\udcff PRIVMSG #café :tagged")
             ann.do("PRIVMSG #lat\udce9 :th\udce9")
             ann.do("PRIVMSG #café :привет \udcd0")
-            wait_for(lambda: len(spooled(tmp_path)) == 3, "three messages")
-    assert spooled(tmp_path) == [("#café", "tagged"), ("#laté", "thé"), ("#café", "привет Ð")]
+            wait_for(lambda: sum("text" in each for each in spooled(tmp_path)) == 3, "three messages")
+    records, expected, quarter = spooled(tmp_path), [], None
+    said = [("#café", "tagged"), ("#laté", "thé"), ("#café", "привет Ð")]
+    for ts, message in zip([each["ts"] for each in records if "text" in each], said, strict=True):
+        # One alias comes before the speaker's first message in each quarter hour.
+        expected += [*[("ann!ann@127.0.0.1", "ann@127.0.0.1")] * (ts // 900 != quarter), message]
+        quarter = ts // 900
+    assert [
+        (each["user"], each["same_as"]) if "same_as" in each else (each["room"], each["text"]) for each in records
+    ] == expected
 
 
 def test_an_operator_hears_secret_rooms(tmp_path):

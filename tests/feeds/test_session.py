@@ -133,7 +133,8 @@ def test_a_server_that_refuses_tags_cannot_be_used():
 def test_a_withdrawn_capability_is_a_trouble_until_it_is_back(session):
     hear(session, ":s CAP me ACK :message-tags", ":s CAP me DEL :message-tags", ":a!i@h PRIVMSG #a :untagged")
     assert session.troubles == ["the server has withdrawn message-tags, so copies may count twice"]
-    assert [each["text"] for each in session.records if "same_as" not in each] == ["untagged"]
+    alias, sighting = session.records
+    assert (alias["user"], alias["same_as"], sighting["text"]) == ("a!i@h", "i@h", "untagged")
     assert hear(session, ":s CAP me NEW :message-tags other") == ["CAP REQ message-tags"]
     assert hear(session, ":s CAP me ACK :message-tags") == []
     assert session.troubles == []
@@ -178,3 +179,18 @@ def test_an_invitation_just_after_a_refusal_is_taken_up():
 def test_rooms_are_told_apart_as_the_server_does(session, program, asked):
     hear(session, f":s 004 me s {program} i n", ":s 005 me CASEMAPPING=rfc1459 :ok", ":me!i@h JOIN #a~")
     assert listing(session, "#a~ 2", "#a^ 2") == asked
+
+
+def heard_on_inspircd(session, *said):
+    hear(session, ":s 004 me s InspIRCd-3 i n", ":s 005 me CASEMAPPING=rfc1459 :ok")
+    hear(session, *(f"@msgid=m{number} :{line}" for number, line in enumerate(said)))
+    return [(each["user"], each["room"]) for each in session.records if "text" in each]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 folded ^ to ~ on every server")
+def test_records_are_spelt_as_every_release_spells_them(session):
+    assert heard_on_inspircd(session, "A^!i@h PRIVMSG #A^b :hi") == [("a~!i@h", "#a~b")]
+
+
+def test_two_rooms_that_the_server_keeps_apart_have_two_names(session):
+    assert len(set(heard_on_inspircd(session, "a!i@h PRIVMSG #a^ :hi", "a!i@h PRIVMSG #a~ :hi"))) == 2

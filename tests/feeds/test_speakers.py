@@ -1,13 +1,19 @@
 """Listeners that have seen different things agree on who spoke."""
 
+import asyncio
+import contextlib
 import itertools
+import json
+import time
 from datetime import UTC, datetime
 
 import pytest
 from irctokens import tokenise
 
 import shoal
+from shoal.client.feeds.irc.listener import IrcServer, Listener
 from shoal.client.feeds.irc.session import Login, Session
+from shoal.client.feeds.spool import Spool
 
 START = 1_767_225_600
 
@@ -30,9 +36,9 @@ class Room:
     def do(self, nick, command, tags=""):
         ts = next(self._seconds)
         for number, session in enumerate(self.listeners):
-            time = datetime.fromtimestamp(ts - 0.04 * number, UTC).isoformat()
+            stamp = datetime.fromtimestamp(ts - 0.04 * number, UTC).isoformat()
             told = tags if "account-tag" in session._capabilities.enabled else ""
-            session.hear(tokenise(f"@msgid=m{ts};time={time}{told} :{nick}!home@h {command}"))
+            session.hear(tokenise(f"@msgid=m{ts};time={stamp}{told} :{nick}!home@h {command}"))
 
     def join(self, *nicks):
         for nick in nicks:
@@ -131,3 +137,49 @@ def test_a_clone_that_is_renamed_unseen_is_the_same_person(room):
     room.join("rob")
     room.say("rob")
     assert room.users() == 2
+
+
+def heard_by_listeners(*runs):
+    """Each run is a spool's folder, and the lines of each connection that a listener makes before it is ended."""
+    seconds, records = itertools.count(int(time.time()) - 600, 5), []
+
+    async def listen(spool, connections):
+        done = asyncio.Event()
+
+        async def serve(reader, writer):
+            with contextlib.closing(writer):
+                if not connections:
+                    done.set()
+                    return
+                writer.write(b":s CAP * LS :message-tags\r\n:s CAP * ACK :message-tags\r\n:s 001 me :hi\r\n")
+                for line in connections.pop(0):
+                    stamp = datetime.fromtimestamp(ts := next(seconds), UTC).isoformat()
+                    writer.write(f"@msgid=m{ts};time={stamp} :{line.replace(' ', '!home@h ', 1)}\r\n".encode())
+                writer.write_eof()
+                await reader.read()
+
+        async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
+            address = IrcServer(*server.sockets[0].getsockname())
+            listening = asyncio.create_task(Listener(address, Login("me"), "r", ["#a"], spool).run())
+            await asyncio.wait([listening, asyncio.create_task(done.wait())], return_when=asyncio.FIRST_COMPLETED)
+            assert listening.cancel()
+
+    for folder, *connections in runs:
+        with Spool.open(folder) as spool:
+            asyncio.run(listen(spool, connections))
+            spool.remove(chunks := dict(spool.oldest_first()))
+        records += [json.loads(line) for chunk in chunks.values() for line in chunk.body.splitlines()]
+    return records
+
+
+EACH_ALONE = ["ann JOIN #a", "ann PRIVMSG #a :one", "ann QUIT :bye", "bob JOIN #a", "bob PRIVMSG #a :two"]
+TOGETHER = ["ann JOIN #a", "bob JOIN #a", "ann PRIVMSG #a :three", "bob PRIVMSG #a :four"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new connection does not know which aliases were sent")
+@pytest.mark.parametrize("restarts", [False, True])
+def test_clones_that_each_spoke_alone_are_two_people_after_a_reconnect_or_a_restart(tmp_path, restarts):
+    connections = EACH_ALONE, TOGETHER, TOGETHER
+    runs = [(tmp_path, each) for each in connections] if restarts else [(tmp_path, *connections)]
+    result = shoal.analyze(heard_by_listeners(*runs))
+    assert (result.messages, result.users) == (6, 2)

@@ -1,6 +1,8 @@
 """A spool on a disk that fills. Each test has a small disk of its own, in a mount namespace."""
 
 import contextlib
+import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -53,12 +55,35 @@ def filled_by_others_and_restarted(disk):
     assert (disk / "spool" / "rejected.jsonl").read_bytes() == b"oops\n"
 
 
-@pytest.mark.parametrize("scene", [filled_by_its_own_lines, filled_by_others_and_restarted])
-def test_a_full_spool_drains(tmp_path, scene):
+def killed_while_full(disk):
+    """Prints how many chunks outlast the kill. A listener has no log from which to read its one again."""
+    if not (child := os.fork()):
+        with Spool.open(disk / "spool") as spool:
+            fill(disk)
+            spool.add(CHUNKS[:1])
+            assert spool.trouble
+            os.kill(os.getpid(), signal.SIGKILL)
+    assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == -signal.SIGKILL
+    (disk / "other").unlink()
+    with Spool.open(disk / "spool") as spool:
+        print(len(drained(spool)))
+
+
+def on_a_small_disk(tmp_path, scene):
     apart = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=12m tmpfs "$0" && exec "$@"', tmp_path]
     if sys.platform != "linux" or subprocess.run([*apart, "true"], check=False).returncode:
         pytest.skip("it needs the right to mount a tmpfs")
-    subprocess.run([*apart, sys.executable, __file__, scene.__name__, tmp_path], check=True)
+    return subprocess.check_output([*apart, sys.executable, __file__, scene.__name__, tmp_path])
+
+
+@pytest.mark.parametrize("scene", [filled_by_its_own_lines, filled_by_others_and_restarted])
+def test_a_full_spool_drains(tmp_path, scene):
+    on_a_small_disk(tmp_path, scene)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what a full disk will not take is only in memory")
+def test_a_listener_that_is_killed_while_its_disk_is_full_loses_nothing(tmp_path):
+    assert int(on_a_small_disk(tmp_path, killed_while_full)) == 1
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Files in the shapes that chat exporters, pandas and spreadsheets give them."""
 
+import csv
 import gzip
 import io
 import itertools
@@ -444,3 +445,70 @@ def test_a_date_finds_its_time_column_or_says_that_it_has_none(read, notes):
     assert read("Date,Time (UTC),user,text\n2026-01-15,10:00,u,x\n")[0].ts == TS
     assert read("Date,Uhr,user,text\n2026-01-15,10:00,u,x\n")[0].ts == TS - 36_000
     assert "--map ts=DATE+TIME" in notes[-1]
+
+
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+@pytest.mark.parametrize("columns", itertools.permutations(["ts", "user", "text"]), ids="-".join)
+def test_a_text_of_several_lines_is_read_whole_in_any_column(read, columns, quoting):
+    texts = ["hi all\nsee you", "hi all\nwell, see you", "a, 1\n\nb, c, 2", 'she said "go"\nso, "we" did', "end\n"]
+    writer = csv.DictWriter(table := io.StringIO(), columns, quoting=quoting)
+    writer.writeheader()
+    writer.writerows({"ts": TS + n, "user": "ann", "text": text} for n, text in enumerate(texts))
+    assert [(each.user, each.text) for each in read(table.getvalue())] == [("ann", text) for text in texts]
+
+
+@pytest.mark.parametrize("between", [0, 1, 5])
+@pytest.mark.parametrize("columns", itertools.permutations(["ts", "user", "text"]), ids="-".join)
+def test_two_stray_quotes_cost_one_row_in_any_column(read, columns, between):
+    texts = ['"as she said', *["more"] * between, 'it is 27"']
+    rows = [{"ts": str(TS + n), "user": "ann", "text": text} for n, text in enumerate(texts)]
+    lines = ["\t".join(columns), *("\t".join(each[name] for name in columns) for each in rows)]
+    assert [each.text for each in read("\n".join(lines), rejected=["quote"])] == texts[1:]
+
+
+@pytest.mark.parametrize("key", ["reactions", "edits", "fwd_messages"])
+def test_only_replies_count_among_what_is_inside_a_message(read, notes, key):
+    assert [each.text for each in read(json.dumps([row(0, **{key: [row(1)]})]))] == ["line 0"]
+    assert f'left out 1 item of "{key}"' in notes[-1]
+
+
+@pytest.mark.parametrize("indent", [None, 1])
+@pytest.mark.parametrize("header", [{"message": "success", "timestamp": TS}, {"user": "exporter", "date": ISO}])
+def test_a_document_whose_header_is_nearly_a_message_is_read(read, header, indent):
+    document = json.dumps({"channel": "general", **header, "posts": [row(0), row(1)]}, indent=indent)
+    assert [(each.room, each.text) for each in read(document)] == [("general", "line 0"), ("general", "line 1")]
+
+
+def test_a_row_that_is_nearly_a_message_is_no_document(read):
+    rows = [{"ts": TS, "user": "ann", "forwarded": [row(7)]}, row(1)]
+    messages = read("\n".join(json.dumps(each, indent=1) for each in rows), rejected=["text"])
+    assert [each.text for each in messages] == ["line 1"]
+
+
+@pytest.mark.parametrize("value", ["", None])
+@pytest.mark.parametrize("name", ["channel", "channel_name"])
+@pytest.mark.parametrize("column", ["channel_id", "room_id", "chat_id"])
+def test_a_row_with_an_empty_id_for_its_room_goes_by_the_rooms_name(read, column, name, value):
+    assert read(json_lines([row(0, **{column: value, name: "general"})]))[0].room == "general"
+    assert read(f"ts,user,text,{column},{name}\n5,u,x,{value or ''},general\n")[0].room == "general"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 sent the room's name, and a copy needs its room")
+def test_a_document_that_an_earlier_release_sent_counts_once_when_it_is_sent_again(read):
+    message = {"id": "1", "ts": TS, "user": "ann", "text": "hi"}
+    sent_before = read(json_lines([message | {"room": "general"}]))
+    assert read(json.dumps({"channel": {"id": "8", "name": "general"}, "messages": [message]})) == sent_before
+
+
+@pytest.mark.parametrize(
+    ("date", "column", "time"),
+    [
+        (int(TS), "time_utc", ISO),
+        (int(TS), "time_of_day", "morning"),
+        (int(TS) * 1000, "time", "10:00"),
+        ("2026-01-15", "time_utc", ISO),
+    ],
+)
+def test_a_whole_time_is_not_joined_to_the_column_beside_it(read, date, column, time):
+    assert read(f"date,{column},user,text\n{date},{time},u,x\n")[0].ts == TS
+    assert read(json_lines([{"date": date, column: time, "user": "u", "text": "x"}]))[0].ts == TS

@@ -208,3 +208,11 @@ def test_a_flood_that_fills_two_rooms_counts_in_each(tmp_path):
 def test_a_room_whose_name_starts_with_a_dot_is_read(tmp_path):
     write(tmp_path, {name: table(talk(name, range(3))) for name in (".gg.csv", ".net/a.csv", "._a.csv")})
     assert len(read([tmp_path])[0]) == 6
+
+
+def test_a_copy_in_a_hidden_folder_is_named_and_not_counted(tmp_path):
+    day = [{"user": "U1", "ts": f"{TS + n}.000100", "text": f"line {n}"} for n in range(3)]
+    _, copy = write(tmp_path, {"general/2026-01-15.json": day, "general/.saved/2026-01-15-checkpoint.json": day})
+    messages, notes = read([tmp_path])
+    assert [each.room for each in messages] == ["general"] * 3
+    assert notes == [f"passed over {copy}, hidden and with only another file's messages"]

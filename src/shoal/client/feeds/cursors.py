@@ -7,6 +7,7 @@ import math
 import os
 import time
 import zlib
+from array import array
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import IO, Any
@@ -131,6 +132,11 @@ class LogFile:
     def begins_as(self, cursors: Iterable[Cursor]) -> list[Cursor]:
         head = self.head()
         return [cursor for cursor in cursors if cursor.head.length and cursor.head.starts(head)]
+
+    def repeats_start_of(self, cursor: Cursor) -> bool:
+        """Whether two different first lines are in both. One could be a greeting, or a flood's line."""
+        own, other = (set(array("I", marks)) for marks in (_line_marks(self.head()), cursor.first_lines))
+        return len(own & other) > 1
 
     def continues(self, cursor: Cursor) -> bool:
         return cursor.tail.starts(self.read(cursor.offset - cursor.tail.length, cursor.tail.length))

@@ -6,7 +6,7 @@ import math
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from pathlib import Path
 
@@ -228,6 +228,8 @@ class LogFollower:
         """`block` starts with the cursor's tail."""
         read, tail = block[cursor.tail.length :], FileMark.of(block[-MARK_BYTES:])
         body = read.lstrip(b"\0")
+        if not cursor.offset and not self._is_sequel(file):
+            self._repeats.start_again()
         if not cursor.head.length:
             body = self._mended(body)
         elif not body.endswith(b"\n"):
@@ -242,6 +244,15 @@ class LogFollower:
         self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
         self._spool.add(chunks, msgspec.json.encode(self._cursors), self._repeats.changes())
 
+    def _is_sequel(self, file: LogFile) -> bool:
+        """Whether it follows what was last read. A log that was edited or cut in place holds the same lines again."""
+        if not self._cursors or (last := self._cursors[-1]).old:
+            return True
+        with contextlib.suppress(OSError, *UNFINISHED):
+            if file.repeats_start_of(last):
+                return False
+        return self._is_held(last, (each for each in self._files.values() if each is not file and each.stat().st_nlink))
+
     def _keep_unconverted(self, file: LogFile, body: bytes, lines: range, rejected: list[RejectedLine]) -> None:
         if rejected:
             texts = body.split(b"\n")
@@ -254,15 +265,19 @@ class LogFollower:
             return self._fragment + body
         return body
 
-    def _warn_if_gone(self, cursor: Cursor) -> None:
-        for file in self._files.values():
+    def _is_held(self, cursor: Cursor, files: Iterable[LogFile]) -> bool:
+        for file in files:
             with contextlib.suppress(OSError, *UNFINISHED):
                 if file.begins_as([cursor]) or (file is not self._live and file.is_part_of(cursor)):
-                    return
-        note(
-            f"warning: {self._path} was emptied or replaced, and no file beside it holds its old lines; "
-            f"any after line {cursor.line - 1:,} are lost"
-        )
+                    return True
+        return False
+
+    def _warn_if_gone(self, cursor: Cursor) -> None:
+        if not self._is_held(cursor, self._files.values()):
+            note(
+                f"warning: {self._path} was emptied or replaced, and no file beside it holds its old lines; "
+                f"any after line {cursor.line - 1:,} are lost"
+            )
 
 
 def _inode(path: Path) -> int:

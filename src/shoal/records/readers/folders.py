@@ -14,6 +14,7 @@ from shoal.records.readers.files import GZIP_MARK, chunks
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.readers.paths import ENDINGS
 from shoal.records.readers.remarks import OnNote, some_files
+from shoal.records.record import Message, decode
 from shoal.runtime.terminal import note
 
 LOOK_BYTES = 1 << 16
@@ -39,13 +40,43 @@ def _of_folder(folder: str, layout: Layout, on_note: OnNote) -> list[str]:
         raise BadFile(f"no file in {folder} holds messages: {passed_over[by_size[0]]}")
     if passed_over:
         on_note(f"passed over {some_files(by_size)}, in which no message was found")
-    return [path for path in problems if path not in passed_over]
+    found = [path for path in problems if path not in passed_over]
+    if copies := _hidden_copies(found, folder, layout):
+        on_note(f"passed over {some_files(copies)}, hidden and with only another file's messages")
+    return [path for path in found if path not in copies]
+
+
+def _is_hidden(path: str, folder: str) -> bool:
+    return any(name.startswith(".") for name in os.path.relpath(path, folder).split(os.sep))
 
 
 def _is_wanted(path: str, folder: str, layout: Layout) -> bool:
     """Hidden files are mostly other programs', but a room's name may start with a dot too."""
-    is_hidden = any(name.startswith(".") for name in os.path.relpath(path, folder).split(os.sep))
-    return not is_hidden or (os.path.isfile(path) and _may_be_chat(path, layout))
+    return not _is_hidden(path, folder) or (os.path.isfile(path) and _may_be_chat(path, layout))
+
+
+def _hidden_copies(paths: list[str], folder: str, layout: Layout) -> list[str]:
+    """Editors and backup tools hide copies, whose paths would put the same messages in another room."""
+    if not (hidden := [path for path in paths if _is_hidden(path, folder)]):
+        return []
+    first = {path: next(_said(path, layout), None) for path in paths}
+    shown = [path for path in paths if first[path] and not _is_hidden(path, folder)]
+    return [
+        path
+        for path in hidden
+        if any(first[each] == first[path] and set(_said(path, layout)) <= set(_said(each, layout)) for each in shown)
+    ]
+
+
+def _said(path: str, layout: Layout) -> Iterator[object]:
+    """Its records, with no id or room. Damage ends them with a mark that no other file has."""
+    try:
+        with contextlib.closing(chunks(path, LOOK_BYTES, layout, lambda _: None)) as read:
+            for chunk in read:
+                for each in map(decode, parse(chunk.body).records):
+                    yield (each.ts, each.user, each.text) if isinstance(each, Message) else repr(each)
+    except BadFile:
+        yield path
 
 
 def _data_files(folder: str, on_note: OnNote) -> Iterator[str]:

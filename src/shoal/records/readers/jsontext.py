@@ -139,6 +139,13 @@ class JsonText:
                 return UNDECODED
             raise NotJson(f"{cause} on line {self.line:,}", was_at_end)
 
+    def ends_after_value(self) -> bool:
+        """Whether nothing follows the value that `peek_value` gave."""
+        while _SPACE.fullmatch(self._text, self._value_end):
+            if not self._read_more():
+                return True
+        return False
+
     def pass_value(self) -> None:
         self._at = self._value_end
 

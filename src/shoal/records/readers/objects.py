@@ -1,10 +1,11 @@
 """The fields of a JSON object, wherever an exporter has put them. Each object is read by itself alone."""
 
+import re
 from collections.abc import Iterable, Iterator
 from decimal import Decimal
 from typing import Any
 
-from shoal.records.readers.layout import Places, joined
+from shoal.records.readers.layout import Places, joined, plain
 from shoal.records.readers.rows import NESTED, Converter, Fields, Row
 from shoal.records.receipt import RejectedLine
 
@@ -21,6 +22,10 @@ _NOTICES = {
     "type": ("service", "GuildMemberJoin", "ChannelPinnedMessage", "ThreadCreated", "RecipientAdd", "RecipientRemove"),
     "subtype": ("channel_join", "channel_leave", "group_join", "group_leave", "pinned_item"),
 }
+# Reactions, earlier versions and forwards have a message's fields too, so only its name shows an array to hold replies.
+_REPLIES = re.compile(
+    r"(replies|comments|children|answers|responses|posts)(list)?$|^(thread|reply|child|sub)(s|messages)?$"
+)
 _MATRIX_MESSAGES = ("m.room.message", "m.sticker")
 
 
@@ -85,12 +90,13 @@ class ObjectReader:
         return [{each: _field(each, [at(value, name) for name in names]) for each, names in places.items()}]
 
     def _replies(self, value: dict[str, Any], room: object, depth: int) -> Iterator[Outcome]:
-        """Those that have their fields where it has. Others may be quotations or previews, and are only named."""
-        for key, items in _arrays_of_objects(value, _USUAL_DEPTH):
+        """Those that are called replies and have their fields where it has. Others are only named."""
+        for key, is_named, items in _arrays_of_objects(value, _USUAL_DEPTH):
             if not (inner := [item for item in items if self.is_chat(item)]):
                 continue
             places = self._shape(value)[0]
-            if not depth or not (key == "messages" or any(_alike(places, self._shape(item)[0]) for item in inner)):
+            are_replies = is_named and any(_alike(places, self._shape(item)[0]) for item in inner)
+            if not depth or not (key == "messages" or are_replies):
                 self.leave_out(f'of "{key:.40}" inside other messages', len(inner))
                 continue
             for item in filter(lambda item: isinstance(item, dict), items):
@@ -143,12 +149,14 @@ def _leaves(value: dict[str, Any]) -> list[str]:
     return names
 
 
-def _arrays_of_objects(value: dict[str, Any], depth: int) -> Iterator[tuple[str, list[Any]]]:
+def _arrays_of_objects(value: dict[str, Any], depth: int) -> Iterator[tuple[str, bool, list[Any]]]:
+    """Each with its name, and whether that, or the name of the object around it, is one for replies."""
     for key, inner in value.items():
         if type(inner) is list and inner:
-            yield key, inner
+            yield key, bool(_REPLIES.search(plain(key))), inner
         elif type(inner) is dict and depth > 1:
-            yield from _arrays_of_objects(inner, depth - 1)
+            for name, is_named, items in _arrays_of_objects(inner, depth - 1):
+                yield name, is_named or bool(_REPLIES.search(plain(key))), items
 
 
 def _field(name: str, values: list[Any]) -> object:

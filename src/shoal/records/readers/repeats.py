@@ -17,7 +17,12 @@ class Repeats:
     def going_on_from(cls, changes: bytes) -> "Repeats":
         """For a reader that is restarted. It is given what `changes` gave, joined, and must go on calling that."""
         repeats, pairs = cls(), array("Q", changes)
-        repeats._earlier, repeats._changes = dict(zip(pairs[::2], pairs[1::2], strict=True)), array("Q")
+        repeats._changes = array("Q")
+        for key, count in zip(pairs[::2], pairs[1::2], strict=True):
+            if count:
+                repeats._earlier[key] = count
+            else:
+                repeats._earlier.clear()
         return repeats
 
     def count(self, digest: int, witness: str) -> int:
@@ -29,6 +34,12 @@ class Repeats:
         if self._changes is not None:
             self._changes.extend((key, count))
         return count
+
+    def start_again(self) -> None:
+        """Before rows that may have been counted already. Among the changes, a count of 0 stands for this."""
+        self._counts, self._earlier = {}, {}
+        if self._changes is not None:
+            self._changes.extend((0, 0))
 
     def changes(self) -> bytes:
         """Since it was last called."""

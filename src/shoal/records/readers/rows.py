@@ -10,7 +10,7 @@ import xxhash
 from shoal.records.parse import HALF_A_PAIR, LINE_TOO_LONG, LONGEST_LINE_BYTES, NOT_UTF8
 from shoal.records.readers.cells import name_cell, time_cell
 from shoal.records.readers.chunk import Chunk
-from shoal.records.readers.layout import DayOrder, Layout, Places, plain
+from shoal.records.readers.layout import SPARE_ROOM, DayOrder, Layout, Places, plain
 from shoal.records.readers.overlaps import FileOverlaps, made_id
 from shoal.records.readers.paths import room_in, room_name_in
 from shoal.records.readers.remarks import Remarks
@@ -56,7 +56,7 @@ class Converter:
         """Says once which columns were taken for which fields, where the user did not."""
         if self._told:
             return
-        guessed = {each: names for each, names in places.items() if each not in self.layout.names}
+        guessed = {each: names for each, names in places.items() if each not in (*self.layout.names, SPARE_ROOM)}
         said = [f"{each} from {'+'.join(names)}" for each, names in guessed.items() if plain(names[0]) != plain(each)]
         if said:
             self._told = True
@@ -101,6 +101,8 @@ class Converter:
             fields["ts"] = time
             if len(time) == len("2026-01-31") and time[4] == "-":
                 self.remarks.at_midnight[self.source] += 1
+        if (spare := fields.pop(SPARE_ROOM, None)) not in (None, "") and fields.get("room") in (None, ""):
+            fields["room"] = spare
         for name in _NAMES:
             if type(value := fields.get(name)) is str:
                 fields[name] = value.strip(PADDING)

@@ -10,7 +10,7 @@ from functools import cached_property
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
 from shoal.records.readers.cells import name_cell, time_cell
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
-from shoal.records.readers.layout import Layout, Places, joined
+from shoal.records.readers.layout import SPARE_ROOM, Layout, Places, joined
 from shoal.records.readers.rows import PADDING, Converter, Fields, Row
 from shoal.records.receipt import RejectedLine
 from shoal.records.times import epoch_seconds
@@ -21,6 +21,7 @@ _HEADER_WITHIN = 30  # lines; a title and notes may stand above it
 _MOST_REREAD = 200_000  # lines, beyond four for each line of the file
 _NEAR_S = 10 * 366 * 86_400  # a number further than this from a row's time is no time of the same chat
 _MAY_BE_TIME = re.compile(r"(?:^|\W)[0-9]")
+_LINE_END = re.compile(r"\r\n?|\n")
 _STRAY_QUOTE = "a quote is misplaced or never closed"
 
 
@@ -197,10 +198,16 @@ def _later_header(converter: Converter, lines: _Lines, header: _Header) -> _Head
 
 
 def _swallows_rows(taken: list[bytes], cells: list[str], header: _Header) -> bool:
-    """Whether most lines of a quoted cell are whole rows by themselves, as when two stray quotes have paired up."""
-    if len(taken) < 2 or not (inner := [line.decode(errors="replace") for line in taken[1:] if line.strip()]):
+    """Whether most lines of a quoted cell are whole rows by themselves, as when two stray quotes have paired up.
+
+    The line that holds the row's own time proves nothing.
+    """
+    if len(taken) < 2:
         return False
     own_time, rows = header.time_in(cells), 0
+    lines = [line.decode(errors="replace") for line in [taken[0].replace(b'"', b""), *taken[1:]]]
+    own_line = 0 if own_time is None else len(_LINE_END.findall(" ".join(cells[: header.columns["ts"][0]])))
+    inner = [line for number, line in enumerate(lines) if number != own_line and line.strip()]
     for line in inner:
         alone = next(header.reader([line[: csv.field_size_limit()].rstrip("\r\n")], strict=False))
         if len(alone) >= len(header.names) and (time := header.time_in(alone)) is not None:
@@ -227,7 +234,7 @@ def _fields(cells: list[str], header: _Header) -> Fields | None:
             fields[field] = cell if field == "text" else cell.strip(PADDING)
     if not any(map(str.strip, fields.values())):
         return None
-    for field in ("id", "user", "same_as", "room", "relay"):
+    for field in ("id", "user", "same_as", "room", SPARE_ROOM, "relay"):
         if fields.get(field, "")[:1].isdigit():
             fields[field] = name_cell(field, fields[field])
     return fields

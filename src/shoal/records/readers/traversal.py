@@ -100,7 +100,7 @@ class Traversal:
 
     def _item(self, array: _Array, depth: int) -> Iterator[Row]:
         value, found = self._text.peek_value(), self.found
-        is_document = not depth and isinstance(value, dict) and not self._objects.is_nearly_chat(value)
+        is_document = not depth and isinstance(value, dict) and self._is_document(value)
         if value is UNDECODED or is_document or holds_chat(value, self._objects):
             value = yield from self._container(array.name, array.holder, depth + 1)
         else:
@@ -118,6 +118,14 @@ class Traversal:
         if isinstance(value, dict) and array.name:
             advice = f'"{array.name:.40}" has {self._objects.advice_on(value)}'
             self.advice = max(self.advice, advice, key=lambda each: (each != "", "named ts, user" not in each))
+
+    def _is_document(self, value: dict[str, Any]) -> bool:
+        """A header can have two of a message's fields. Such an object is a row only if it is one of several."""
+        objects = self._objects
+        if not objects.is_nearly_chat(value):
+            return True
+        may_be = not (self.found or self._outermost.near_misses or objects.is_chat(value))
+        return may_be and _has_chat(value, objects, _DEEPEST) and self._text.ends_after_value()
 
     def _others(self, array: _Array) -> Iterator[Row]:
         for outcome in array.others.taken():

@@ -1,0 +1,12 @@
+# Reactions, edits and forwards were counted as replies
+
+**Found by** the tester of the fixes to feeds and files. Reactions added 96 messages, 12 users and a group to 2,000
+messages, with no note.
+
+**Cause.** Any array inside a message was taken for replies if its items had a message's fields.
+
+**Fix.** The array must also have a name that is used for replies. Any other is left out with a note.
+
+**Test.** `test_only_replies_count_among_what_is_inside_a_message` in `tests/records/test_exports.py`.
+
+Replies under an unusual name are now left out too, and the note names them.
