@@ -4,7 +4,7 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from shoal.identity.clocks import gained
+from shoal.identity.clocks import adopted, gained
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.erasing import known_without
@@ -64,7 +64,8 @@ class Publisher:
         )
         if not result.failure:
             after = after.with_stale(await self._unsettled_by(result, head))
-            after = replace(after, clocks=result.coverage.clock_findings)
+            # Refreshes that overtook a reissue may have found more.
+            after = replace(after, clocks=adopted(result.coverage.clock_findings, after.clocks)[0])
         after = replace(after, has_voted=head.has_voted or not head.version)
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
         head = await self._archive.advance(head, after, also)
