@@ -10,7 +10,7 @@ every error that it found to everybody's records. Most miscounts came from one o
 1. A range's vote only adds **findings**: a relay, its least and most error, and the times for which that holds. The lead stores them in the
    head, in the write that publishes the result. That write also queues every published range that the addition touches.
 2. Which copy counts follows from the message's own copies, their own stamps and the stored findings (`identity/same_message.py`). Every
-   range that holds one of the copies has all three, so all pick the same copy. Queries and listings take no vote. For times
+   range that holds one of the copies has all three, so all pick the same copy. Queries and listings vote only [until the lead has](queries-missed-a-new-wrong-clock.md). For times
    after the last refresh, they take a clock that was then wrong to be wrong still.
 3. A stamp's key now covers the whole text, so a stamp says which relay sent a given saved record. A copy with a right relay's stamp is never moved.
 
@@ -53,6 +53,3 @@ more exchange. A query reads the head from the ledger. After an upgrade, the lea
 
 In heavy traffic most copies have no stamp. If one relay is slow and another is fast by as much, such a pair takes the later time. If a slow relay also cuts texts,
 an edit that adds words just its error later is taken for its copy. `tests/identity/test_known_limits.py` shows both. Only saving each relay would settle them.
-
-A clock that only a fresh backlog shows, or only data from before an upgrade, is unknown until the lead has voted after the next refresh. Until then queries and listings take its
-times, and count its cut copies as edits. Release 0.3.0 had those right, since each query voted. The tester of counting, a model, found this. A vote that the lead takes at once would mend it.

@@ -3,8 +3,6 @@
 import pytest
 
 from tests.identity.test_people import LONG, count, path, renames, rows, said
-from tests.support.cluster import rig
-from tests.support.scripted import END, START, sighting
 
 
 @pytest.mark.xfail(
@@ -37,17 +35,3 @@ def test_a_far_clocks_rename_in_an_earlier_range_takes_nobodys_name():
     assert [row[0] for row in rows(count([said("b")], aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)))] == [
         "b"
     ]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="queries take no vote, and the lead votes only after a refresh"
-)
-def test_a_query_allows_for_a_wrong_clock_that_only_a_fresh_backlog_shows():
-    talk = [sighting(f"m{n}", START + 400 + n, f"user{n}", LONG) for n in range(20)]
-    slow = [each | {"relay": "slow", "ts": each["ts"] - 300, "text": LONG[:19]} for each in talk]
-    with rig(3, clock=float(START)) as cluster:
-        cluster.save([sighting("first", START)])
-        cluster.close_through(END)
-        cluster.latest(lambda result: result["to"] == END)
-        cluster.save([*(each | {"relay": relay} for each in talk for relay in "abc"), *slow])
-        assert cluster.query(START, END)["messages"] == len(talk) + 1

@@ -1,7 +1,7 @@
 """Finds wrong clocks, by a vote among the relays that stamped the same messages."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import chain
 from operator import attrgetter
 from typing import Any, NamedTuple
@@ -109,7 +109,29 @@ _unpacked = msgspec.msgpack.Decoder(list[Ballot]).decode
 
 
 def outvoted(everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: int, team: Team) -> list[WrongClock]:
-    """The findings from the team's `joined` ballots. A collective operation, which seldom needs a hop.
+    """The findings from the team's `joined` ballots. A collective operation, which seldom needs a hop."""
+    return _findings(everyones, margin_s, lambda relays: team.agree(_in_time(relays, stamps, spans), _united))
+
+
+class Tally:
+    """The same vote for one reader, which holds only some names' records at a time."""
+
+    def __init__(self, spans: Spans) -> None:
+        self._spans, self._ballots, self._in_time = spans, packed([]), set[str]()
+
+    def add(self, parts: Callable[[], Sequence[Stubs]], stamps: Sequence[Stamp]) -> None:
+        """The records are asked for only if some stamps disagree."""
+        if disputed := _disputed(stamps):
+            self._ballots = joined([self._ballots, packed(ballots(parts(), disputed, self._spans))])
+        if unsure := {each.relay for each in stamps} - self._in_time:
+            self._in_time.update(_in_time(unsure, stamps, self._spans))
+
+    def outvoted(self, margin_s: int) -> list[WrongClock]:
+        return _findings(self._ballots, margin_s, lambda _: self._in_time)
+
+
+def _findings(everyones: bytes, margin_s: int, in_time_of: Callable[[set[str]], Collection[str]]) -> list[WrongClock]:
+    """`in_time_of` gives those of some relays that are in time with another.
 
     Only a sample shows when a clock was wrong, so a finding reaches `margin_s` further each way.
 
@@ -127,7 +149,7 @@ def outvoted(everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: 
     if doubtful := [
         clock for each in commonest if (clock := _with_altered(each.clock, altered[each.clock.relay])).alters
     ]:
-        in_time = team.agree(_in_time({each.relay for each in doubtful}, stamps, spans), _united)
+        in_time = in_time_of({each.relay for each in doubtful})
         found += [each for each in doubtful if each.relay not in in_time]
     ahead_s = max(margin_s, LEAST_AHEAD_S)
     return [replace(each, since=max(each.since - margin_s, 0), until=each.until + ahead_s) for each in found]

@@ -11,8 +11,10 @@ import zstandard
 from msgspec.structs import asdict, replace
 
 from shoal.collectives.team import Team
+from shoal.identity.clocks import adopted
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
+from shoal.identity.vote import Tally
 from shoal.records.question import Question
 from shoal.records.record import Alias, Message, Stamp, decode_message, encode, stable_hashes
 from shoal.records.seconds import first_in_each_second
@@ -63,7 +65,8 @@ async def lines(
     Only a name in an alias can have a copy in another lane, so only those wait until every lane has been read.
     Where the lanes have grown, it goes by the fewest, so that no window is fetched for more than two.
 
-    A range that may be too large is measured first, so that it is refused before any line is given.
+    A range that may be too large is measured first, so that it is refused before any line is given. Records that
+    the lead has not voted on yet need a pass of their own too, for a vote on the clocks like a query's.
     """
     aliases = [alias for lane in lanes for alias in lane.aliases]
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
@@ -105,6 +108,11 @@ async def lines(
         alone, rivals = _by_rivalry([each for each in messages if each.user not in aliased])
         return written(alone + count(rivals, [], stamps))
 
+    def vote_on(tally: Tally, lane: int, blobs: list[bytes]) -> None:
+        windows = windows_of(lane, blobs)
+        stamps = [stamp for each in windows for stamp in each.stamps]
+        tally.add(lambda: [Stubs.of_blob(each.blob, []) for each in windows], stamps)
+
     def kept_of(lane: int, blobs: list[bytes]) -> int:
         records = (record for each in windows_of(lane, blobs) for record in each.messages)
         sizes = [len(record) for record in records if decode_message(record).user in aliased]
@@ -124,6 +132,12 @@ async def lines(
             memory.need((largest := max(largest, memory_for(*each))) + kept)
             kept += await _in_thread(partial(kept_of, *each)) if aliased else 0
     memory.need(largest + kept)
+    if any(lane.needs_vote for lane in lanes):
+        tally = Tally(around.spans)
+        async for each in in_turn():
+            memory.need(memory_for(*each) + kept)
+            await _in_thread(partial(vote_on, tally, *each))
+        around = around._replace(clocks=adopted(scope.clocks, tally.outvoted(settings.at(scope.end).horizon_s))[0])
     async for each in in_turn():
         memory.need(memory_for(*each) + kept)
         yield await _in_thread(partial(of_lane, *each))

@@ -5,16 +5,18 @@ import math
 
 from shoal.identity.clocks import carried_on
 from shoal.records.question import Question
+from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job
-from shoal.refresh.work.reading import Scope, doubt_gaps, look_back_retained, look_elsewhere
+from shoal.refresh.work.reading import Scope, doubt_gaps, look_ahead, look_back_retained, look_elsewhere
 from shoal.runtime.terminal import counted, moment
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
 from shoal.windows.seal.open_windows import OpenSlots
+from shoal.windows.settings import Settings
 
 MISSING_RETRY_S = 5
 
@@ -42,7 +44,17 @@ class Queries:
         """With the `last` answer to the question, the range is read again, but analysed only if it has changed."""
         scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
         question, unless = Question(start, end, rooms), last.signature if last else None
-        job = Job(question, scope.read_through, "query", unless, None, scope.open, scope.elsewhere, scope.clocks)
+        job = Job(
+            question,
+            scope.read_through,
+            "query",
+            unless,
+            None,
+            scope.open,
+            scope.elsewhere,
+            scope.clocks,
+            scope.voted_to,
+        )
         if (result := await self._run_job(job)) is None:
             assert last
             await self.confirm(scope, 0)
@@ -80,7 +92,8 @@ class Queries:
         head = await self._archive.fresh_head()
         elsewhere = look_elsewhere(start, end, closed_through, head.far_clocks, page, open_slots.slots)
         since, clocks = look_back_retained(start, end, page), carried_on(head.clocks, head.done)
-        return Scope(start, end, closed_through, since, open_slots, elsewhere, clocks)
+        voted_to = _voted_to(head, since, look_ahead(end, closed_through, settings), settings)
+        return Scope(start, end, closed_through, since, open_slots, elsewhere, clocks, voted_to)
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""
@@ -93,3 +106,13 @@ class Queries:
                 "missing; ask again later, or allow missing windows",
                 MISSING_RETRY_S,
             )
+
+
+def _voted_to(head: Head, since: int, until: int, settings: Settings) -> int:
+    """The lead has voted on what the windows before this time hold of the stretch.
+
+    That is none while a range in it waits to be made again, or while the versions are those of 0.3.0 or earlier.
+    """
+    waiting = [(end, end) for end in (*head.stale, *head.deferred)] + ([head.overflow] if head.overflow else [])
+    is_waiting = any(since < last and settings.start_of(first) < until for first, last in waiting)
+    return head.reviewed if head.has_voted and not is_waiting else 0

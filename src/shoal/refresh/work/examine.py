@@ -29,7 +29,7 @@ from shoal.windows.settings import Settings
 class Holdings:
     """What a seat read from its lanes, and which windows that was.
 
-    If it `votes`, the result adds to the findings on clocks in `nearby`, and the caller must store them.
+    If it `votes`, the result adds to the findings on clocks in `nearby`.
     """
 
     tables: Sequence[Table]

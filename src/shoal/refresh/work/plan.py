@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.clocks import Clocks, Spans
+from shoal.identity.clocks import FOREVER, Clocks, Spans
 from shoal.records.question import Question
 from shoal.refresh.work.reading import Scope, look_back_retained
 from shoal.runtime.grid import Grid
@@ -22,7 +22,7 @@ JobKind = Literal["refresh", "reissue", "query"]
 
 
 class Job(msgspec.Struct, frozen=True):
-    """`unless` is the signature of a result that need not be made again. The last four are as in `Scope`."""
+    """`unless` is the signature of a result that need not be made again. The last five are as in `Scope`."""
 
     question: Question
     read_through: int
@@ -32,6 +32,7 @@ class Job(msgspec.Struct, frozen=True):
     open: OpenSlots = OpenSlots()
     elsewhere: Spans = ()
     clocks: Clocks = ()
+    voted_to: int = FOREVER
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""
@@ -39,9 +40,9 @@ class Job(msgspec.Struct, frozen=True):
 
     @property
     def scope(self) -> Scope:
-        start = self.question.start
+        start, end = self.question.start, self.question.end
         since = start if self.since is None else self.since
-        return Scope(start, self.question.end, self.read_through, since, self.open, self.elsewhere, self.clocks)
+        return Scope(start, end, self.read_through, since, self.open, self.elsewhere, self.clocks, self.voted_to)
 
 
 class Plan(msgspec.Struct, frozen=True):

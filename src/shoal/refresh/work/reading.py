@@ -11,7 +11,7 @@ from typing import Generic, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.clocks import AGREE_S, Clocks, Spans
+from shoal.identity.clocks import AGREE_S, FOREVER, Clocks, Spans
 from shoal.native import blobs
 from shoal.records.record import Alias
 from shoal.refresh.archive.entries import FarClock
@@ -44,7 +44,7 @@ class Scope(msgspec.Struct, frozen=True):
     """The range of `ts` to count, the end of the last slot to read, and how far back earlier copies are sought.
 
     A query also takes the late records of the `open` slots. Copies are also sought `elsewhere`: see `look_elsewhere`.
-    `clocks` are the stored findings on wrong ones.
+    `clocks` are the stored findings on wrong ones, which may lack what the windows from `voted_to` on show.
     """
 
     start: int
@@ -54,6 +54,7 @@ class Scope(msgspec.Struct, frozen=True):
     open: OpenSlots = OpenSlots()
     elsewhere: Spans = ()
     clocks: Clocks = ()
+    voted_to: int = FOREVER
 
     def stretches(self, settings: Settings) -> list[range]:
         """The slots that may hold the range's messages or their copies."""
@@ -110,6 +111,7 @@ class Reading(Generic[T, E]):
 
     `nearby` has what `load_nearby` made of each other source that may hold copies from before or after it. `late` has
     the records of either kind that wait in open windows. `drafts` are the seals that are still to be confirmed.
+    It `needs_vote` if any of those records may show a wrong clock that the stored findings lack.
     """
 
     parts: list[T] = field(default_factory=list)
@@ -119,6 +121,7 @@ class Reading(Generic[T, E]):
     windows: list[CoveredWindow] = field(default_factory=list)
     alias_gaps: list[AliasGap] = field(default_factory=list)
     drafts: list[Seal] = field(default_factory=list)
+    needs_vote: bool = False
 
 
 def doubt_gaps(liveness: Liveness, coverage: Coverage, started: float) -> None:
@@ -214,6 +217,7 @@ class Reader:
                     if not source.is_late:
                         await take(source)
                 late_sources.extend(its_late)
+                reading.needs_vote |= bool(sources) and slot * settings.window_s >= scope.voted_to
                 reading.aliases += aliases
                 reading.drafts += [seal] * is_draft
                 return seal
@@ -232,6 +236,7 @@ class Reader:
                 reading.windows.append(self._covered(window, None))
             elif any(late):
                 reading.late.append(late)
+                reading.needs_vote = True
                 reading.aliases += late.aliases
                 records = blobs.count([late.blob]) + len(late.aliases)
                 reading.windows.append(replace(self._covered(window, None), state="open", records=records))

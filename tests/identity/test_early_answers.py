@@ -1,0 +1,46 @@
+"""Queries and listings allow for a wrong clock before the lead has voted on the records that show it."""
+
+import pytest
+from msgspec.structs import replace
+
+from shoal.refresh.archive.entries import Head
+from shoal.refresh.queries import _voted_to
+from shoal.windows.settings import Settings
+from tests.identity.test_people import LONG
+from tests.support.cluster import rig
+from tests.support.scripted import END, START, sighting
+
+
+def test_a_wrong_clock_that_only_unreviewed_records_show_is_allowed_for():
+    def check(relay, start, end, first_ts, error):
+        talk = [sighting(f"{relay}{n}", first_ts + n, f"user{n}", LONG) for n in range(20)]
+        wrong = [each | {"relay": relay, "ts": each["ts"] + error, "text": LONG[:19]} for each in talk]
+        cluster.save([*(each | {"relay": right} for each in talk for right in "abc"), *wrong])
+        if end > END:
+            cluster.close_through(end)
+        answer = cluster.query(start, end)
+        assert (answer["messages"], answer["coverage"]["wrong_clocks"][relay]) == (len(talk), [error])
+        assert sorted((m["ts"], m["text"]) for m in cluster.messages(start, end)) == [(m["ts"], LONG) for m in talk]
+
+    with rig(3, clock=float(START)) as cluster:
+        cluster.save([sighting("first", START)])
+        cluster.close_through(END)
+        cluster.latest(lambda result: result["to"] == END)
+        check("backlog", START + 1, END, START + 400, -300)
+        check("fresh", END, END + 150, END + 60, -40)
+
+
+@pytest.mark.parametrize(
+    ("changes", "voted_to"),
+    [
+        ({}, 9000),
+        ({"has_voted": False}, 0),
+        ({"stale": (3600,)}, 0),
+        ({"deferred": (2700,)}, 0),
+        ({"overflow": (900, 9000)}, 0),
+        ({"stale": (1800, 4500), "overflow": (5400, 9000)}, 9000),
+    ],
+)
+def test_nothing_is_voted_on_after_an_upgrade_or_while_a_range_in_the_stretch_waits(changes, voted_to):
+    head = replace(Head(version=9, done=9000, reviewed=9000, has_voted=True), **changes)
+    assert _voted_to(head, 1800, 3600, Settings(lanes=3)) == voted_to
