@@ -113,7 +113,7 @@ def outvoted(everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: 
     return _findings(everyones, margin_s, lambda relays: team.agree(_in_time(relays, stamps, spans), _united))
 
 
-class Tally:
+class ReadersVote:
     """The same vote for one reader, which holds only some names' records at a time."""
 
     def __init__(self, spans: Spans) -> None:

@@ -14,7 +14,7 @@ from shoal.collectives.team import Team
 from shoal.identity.clocks import adopted
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
-from shoal.identity.vote import Tally
+from shoal.identity.vote import ReadersVote
 from shoal.records.question import Question
 from shoal.records.record import Alias, Message, Stamp, decode_message, encode, stable_hashes
 from shoal.records.seconds import first_in_each_second
@@ -108,7 +108,7 @@ async def lines(
         alone, rivals = _by_rivalry([each for each in messages if each.user not in aliased])
         return written(alone + count(rivals, [], stamps))
 
-    def vote_on(tally: Tally, lane: int, blobs: list[bytes]) -> None:
+    def vote_on(tally: ReadersVote, lane: int, blobs: list[bytes]) -> None:
         windows = windows_of(lane, blobs)
         stamps = [stamp for each in windows for stamp in each.stamps]
         tally.add(lambda: [Stubs.of_blob(each.blob, []) for each in windows], stamps)
@@ -133,7 +133,7 @@ async def lines(
             kept += await _in_thread(partial(kept_of, *each)) if aliased else 0
     memory.need(largest + kept)
     if any(lane.needs_vote for lane in lanes):
-        tally = Tally(around.spans)
+        tally = ReadersVote(around.spans)
         async for each in in_turn():
             memory.need(memory_for(*each) + kept)
             await _in_thread(partial(vote_on, tally, *each))
