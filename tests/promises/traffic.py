@@ -33,7 +33,8 @@ class Traffic:
         self.words = [f"w{number}" for number in range(2000)]
         self.groups, self.planted = {}, itertools.count()
         self.plant_groups()
-        self.as_released = False  # no edits and no freed names, which release 0.1.0 counted in another way
+        # No edits, no freed names and no copies on both sides of a rename; releases counted those otherwise.
+        self.as_released = False
         self.guests = []  # (a name with an alias, the name that it points to)
         self.ids = itertools.count(int(origin) * 10**8)
         self.due = defaultdict(lambda: defaultdict(list))  # tick -> stream -> lines
@@ -97,19 +98,20 @@ class Traffic:
 
     def _chat(self, ts):
         chance, message = self.random.random, self._message(ts)
-        if self.guests and chance() < 0.1:
+        if is_guests := bool(self.guests and chance() < 0.1):
             guest, known_as = self.random.choice(self.guests[-30:])
             message["user"] = guest
             if chance() < 0.5:
                 self._sight(message | {"user": known_as})
         self._sight(message)
         for _ in range(self.random.choice([0, 0, 0, 1, 1, 4])):
-            self._sight(message | (self._disagreement(message) if chance() < 0.1 else {}))
+            disagrees = chance() < 0.1 and not (is_guests and self.as_released)
+            self._sight(message | (self._disagreement(message) if disagrees else {}))
 
     def _first_of_two(self, ts):
         """Either copy may be under a guest's name, and the first often arrives after the second."""
         names = [self.random.choice(self.users)] * 2
-        if self.guests and self.random.random() < 0.3:
+        if self.guests and self.random.random() < 0.3 and not self.as_released:
             names = self.random.sample(self.random.choice(self.guests[-30:]), 2)
         message = {"id": next(self.ids), "ts": ts, "room": self.random.choice(ROOMS), "text": "again"}
         self._sight(message | {"user": names[0]}, 0.3)
