@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from shoal.client.cluster import Cluster, Unavailable
+from shoal.deploy import membership
 from tests.support.cluster import rig, wait_for
 from tests.support.scripted import START, bot_names, bots, chatter, member_lists
 
@@ -51,6 +52,25 @@ def test_a_drained_node_can_go_and_one_more_can_fail():
             cluster.kill(name)
         assert_whole(cluster.query(START, START + PERIOD_S))
         run_period(cluster, 3)
+
+
+def test_a_drain_that_is_run_again_succeeds_if_the_node_leaves_meanwhile(monkeypatch, capsys):
+    read_roster = membership._roster
+
+    async def then_it_leaves(client):
+        monkeypatch.undo()
+        roster = await read_roster(client)
+        await asyncio.to_thread(leave)
+        return roster
+
+    def leave():
+        cluster.request("DELETE", "/v1/nodes/n3")
+        wait_for(lambda: cluster.local.processes["n3"].poll() is not None, "n3 to leave")
+
+    with rig(4, clock=START) as cluster:
+        monkeypatch.setattr(membership, "_roster", then_it_leaves)
+        asyncio.run(membership.drain(cluster.directory, ["n3"], wait=True, keep_etcd=False))
+    assert "n3 has left the cluster." in capsys.readouterr().err
 
 
 def test_a_dead_node_can_be_drained_and_then_two_more_can_fail():

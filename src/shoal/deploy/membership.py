@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 from collections.abc import Sequence
+from http import HTTPStatus
 from pathlib import Path
 from urllib.parse import quote
 
@@ -10,7 +11,7 @@ import msgspec
 from yarl import URL
 
 from shoal.access.calls import Revocation
-from shoal.client.cluster import Cluster
+from shoal.client.cluster import Cluster, Refused
 from shoal.deploy.certificates import FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment, editing
 from shoal.deploy.hosts import Host, require_distinct
@@ -145,8 +146,7 @@ async def drain(directory: Path, names: Sequence[str], wait: bool, keep_etcd: bo
         if not keep_etcd:
             await _require_spare_members(directory, cluster, names, roster)
         for name in [name for name in names if name in roster]:
-            await cluster.request("DELETE", f"/v1/nodes/{quote(name, safe='')}")
-            note(f"Draining {name}. Do not stop it before it has left; stopping this command changes nothing.")
+            await _start_draining(cluster, name)
         while roster.keys() & names:
             if not wait:
                 return
@@ -161,6 +161,17 @@ async def drain(directory: Path, names: Sequence[str], wait: bool, keep_etcd: bo
         if not is_deployed:  # `shoal up` would start it again when it resumes, and wait for it in vain
             LocalFolder(directory).config_file(name).unlink(missing_ok=True)
         note(f"{name} has left the cluster.")
+
+
+async def _start_draining(cluster: Cluster, name: str) -> None:
+    """A node that was draining already can leave at any moment, also between two tries of this call."""
+    try:
+        await cluster.request("DELETE", f"/v1/nodes/{quote(name, safe='')}")
+    except Refused as refusal:
+        if refusal.status != HTTPStatus.NOT_FOUND:
+            raise
+    else:
+        note(f"Draining {name}. Do not stop it before it has left; stopping this command changes nothing.")
 
 
 def _was_made(directory: Path, name: str) -> bool:
