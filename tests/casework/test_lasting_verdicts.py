@@ -1,5 +1,7 @@
 """A verdict stays with the people who were ruled on, and keeps all that was seen. Each test runs a real cluster."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from tests.casework.test_kept_cases import MONTH, case_files
 from tests.casework.test_webhooks import receiver
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
@@ -96,6 +98,18 @@ def test_a_ruled_group_keeps_its_id_in_old_ranges_and_is_known_by_its_last_membe
             publish(cluster, period)
         publish(cluster, period + 1, acting(period + 1, crew(62)))
         assert verdict_on(cluster, "crew62") == "watch"
+
+
+def test_verdicts_that_are_given_at_once_keep_one_case():
+    def rule_at(node, verdict):
+        return cluster.call("PUT", f"/v1/verdicts/{id}", {"verdict": verdict, "reason": node}, node=node).status
+
+    with rig(3, clock=float(START)) as cluster:
+        id = group_of(publish(cluster, 0, acting(0, BOTS)), BOTS[0])["id"]
+        with ThreadPoolExecutor(3) as threads:
+            assert set(threads.map(rule_at, ("n0", "n1", "n2"), ("watch", "coordinated", "benign"))) == {200}
+        wait_for(lambda: len(read(cluster, "/v1/lookup", user=BOTS[0])["cases"]) == 1, "one case to be left")
+        assert len(read(cluster, "/v1/case", group=id, version=1, kept="true")["messages"]) == len(acting(0, BOTS))
 
 
 def test_each_verdict_keeps_what_was_seen_and_a_look_up_finds_every_case_of_a_person():

@@ -7,6 +7,7 @@ copy on a disk whether it is wanted.
 import asyncio
 import math
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 
 import msgspec
 import zstandard
@@ -16,7 +17,7 @@ from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.erasing import case_without
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import together
+from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Erased
 from shoal.windows.seal.contents import digest_of
@@ -73,8 +74,27 @@ class CaseStore:
         blob = await self._objects.fetch(pointer.digest, pointer.holders, pointer.lane)
         return await asyncio.to_thread(lambda: msgspec.json.decode(zstandard.decompress(blob), type=CaseFile))
 
-    async def add(self, case: CaseFile, ended: int) -> None:
-        """Returns once two nodes have synced it. The group's oldest cases make way, but for its first."""
+    async def add(self, case: CaseFile, ended: int, is_alike: Callable[[KeptCase], bool]) -> None:
+        """Unless the last case that `is_alike` has all that this one has. Returns once two nodes have synced it.
+
+        Of the nodes that add one case at once, the last to finish sees every copy, and leaves only the first.
+        The group's oldest cases make way, but for its first.
+        """
+        before = await self._oldest_first(is_alike)
+        if before and (last := await or_none(self.read(before[-1]))) and not case.adds_to(last):
+            return
+        await self._store(case, ended)
+        known = {each.number for each in before}
+        for sooner, later in pairwise(each for each in await self._oldest_first(is_alike) if each.number not in known):
+            if not (await self.read(later)).adds_to(await self.read(sooner)):
+                await self._forget(later)
+        own = await self._oldest_first(lambda each: each.group == case.group)
+        await together(map(self._forget, own[1 : 1 - MOST_FOR_A_GROUP]))
+
+    async def _oldest_first(self, is_wanted: Callable[[KeptCase], bool]) -> list[CasePointer]:
+        return sorted((each for each, kept in await self.listed() if is_wanted(kept)), key=lambda each: each.number)
+
+    async def _store(self, case: CaseFile, ended: int) -> None:
         pointer = await self._reserve(case)
         await self._calendar.refresh()  # an erasure that this does not show will find the pointer
         if (left := await asyncio.to_thread(case_without, case, self.erased_since(ended))) is None:
@@ -87,9 +107,6 @@ class CaseStore:
         holders = await self._objects.store([(pointer.copies[0], blob)], self._calendar.placement().crews[pointer.lane])
         if not await self._change(pointer, lambda now: replace(now, holders=holders)):
             raise RetryLater("the case was given up while it was being stored")
-        own = [each for each, kept in await self.listed() if kept.group == case.group]
-        by_age = sorted(own, key=lambda each: each.number)
-        await together(map(self._forget, by_age[1 : 1 - MOST_FOR_A_GROUP]))
 
     def erased_since(self, ended: int) -> Erased:
         """What was read once that many erasures had ended lacks their people, but for what they have said since."""

@@ -177,9 +177,8 @@ class Keeping:
         basis = Basis.of(result, group)
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
         if case := await self._case_of(result, group.id, origin):
-            earlier = await self.read(group.id, lambda each: each.is_of(basis))
-            if earlier is None or case.adds_to(earlier):
-                await self._store.add(case, ended)
+            ids = (await self._archive.restored.read()).ids_of(group.id)
+            await self._store.add(case, ended, lambda each: each.group in ids and each.is_of(basis))
 
     async def _in_version(self, version: int, id: str) -> Found | None:
         if (published := await self._archive.read(version)) is None:
