@@ -75,19 +75,20 @@ def no_outage_is_invented(history, oracle):
 
 
 def a_failure_claims_nothing_new(history, oracle):
-    """It repeats the range's last version, or else has every window missing."""
-    previous = {}
+    """A failed reissue publishes nothing. A failed first version counts nothing, and has every window missing."""
+    sound = set()
     for call in history.versions():
         result = call["answer"]
         span = result["from"], result["to"]
-        if result.get("failure"):
-            last = previous.get(span, {"messages": 0, "users": 0, "groups": []})
-            states = {window["state"] for window in result["coverage"]["windows"]}
-            if any(result[field] != last[field] for field in ("messages", "users", "groups")):
-                yield f"{describe(call)} failed, and differs from the range's last version"
-            if span not in previous and states != {"missing"}:
-                yield f"{describe(call)} failed, and lists windows as {sorted(states)}"
-        previous[span] = result
+        if not result.get("failure"):
+            sound.add(span)
+            continue
+        if span in sound:
+            yield f"{describe(call)} failed, and replaces a sound version"
+        if any(result[field] for field in ("messages", "users", "groups")):
+            yield f"{describe(call)} failed, and still counts something"
+        if (states := {window["state"] for window in result["coverage"]["windows"]}) != {"missing"}:
+            yield f"{describe(call)} failed, and lists windows as {sorted(states)}"
 
 
 def no_range_fails(history, oracle):

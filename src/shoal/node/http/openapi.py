@@ -28,7 +28,7 @@ _ERRORS = {
     403: "The token's role may not make this call",
     404: "There is no such thing",
     408: "The body stopped arriving",
-    409: "A window is open, or missing without `allow_missing` (see `Retry-After`); or somebody ruled since `seen`",
+    409: "A window is open or missing (see `Retry-After`), somebody ruled since `seen`, or the change cannot be made",
     410: "The messages are no longer retained",
     413: "The body is too large",
     415: "The body's `Content-Encoding` is neither `identity` nor `gzip`",
