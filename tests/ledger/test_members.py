@@ -11,9 +11,8 @@ import pytest
 
 from shoal.deploy.etcd_config import etcd_program, read_etcd_config
 from shoal.deploy.local.etcd import client_tls, local_members
-from shoal.ledger.etcd.wal import log_position
+from shoal.ledger.etcd.wal import last_added, log_position
 from shoal.node.tls import client_context
-from shoal.runtime.errors import LedgerUnavailable
 from tests.support.etcd import PATIENCE_S, etcd_cluster, patiently, until
 
 
@@ -220,16 +219,46 @@ async def test_a_member_whose_database_has_rotted_joins_afresh(etcd, stopped):
         assert (await patiently(ledger.get, "a")).value == b"kept, and sound" and await etcd.identity(0) != identity
 
 
-@pytest.mark.xfail(strict=True, raises=LedgerUnavailable, reason="Two members need both, and none can then be added.")
-async def test_the_ledger_outlasts_a_lost_disk_while_a_revoked_member_is_out(etcd):
-    await put(etcd, "a")
-    identity = await etcd.identity(0)
-    etcd.kill(0)
+async def take_out(etcd, number):
+    """As a revocation does."""
+    identity, others = await etcd.identity(number), [other for other in range(3) if other != number]
+    etcd.kill(number)
+    await put(etcd, "without it", *others)
     async with aiohttp.ClientSession() as session:
-        await put(etcd, "b", 1, 2)
-        url = f"{etcd.urls[1]}/v3/cluster/member/remove"
+        url = f"{etcd.urls[others[0]]}/v3/cluster/member/remove"
         (await session.post(url, json={"ID": identity}, ssl=etcd.ssl_context)).raise_for_status()
+
+
+@pytest.mark.parametrize(("spoil", "returning"), [(empty, [0, 2]), (empty, [2]), (damaged, [2])])
+async def test_the_ledger_outlasts_a_lost_disk_while_a_revoked_member_is_out(etcd, spoil, returning):
+    await take_out(etcd, 0)
+    await put(etcd, "a", 1, 2)
     etcd.kill(2)
+    spoil(etcd.disk(2), None)
+    etcd.start(*returning)
+    await assert_kept(etcd, "a", 1, *returning)
+    etcd.start(*{0} - {*returning})
+    await assert_kept(etcd, "a", 0)
+    etcd.kill(1)
+    await assert_kept(etcd, "a", 0, 2)
+
+
+async def test_the_last_copy_keeps_a_write_that_it_never_saw_committed(etcd):
+    """etcd notes a commit on its disk only with the next entry, so a power cut leaves the last write unmarked."""
+    await take_out(etcd, 0)
+    await put(etcd, "a", 2)
+    etcd.kill(1, 2)
     empty(etcd.disk(2), None)
-    etcd.start(0, 2)
+    etcd.start(0, 1, 2)
+    await assert_kept(etcd, "a", 0, 1, 2)
+
+
+async def test_the_last_added_member_is_read_from_the_log(etcd):
+    etcd.kill(0)
+    empty(etcd.disk(0), None)
+    etcd.start(0)
+    await put(etcd, "a", 0)
     await assert_kept(etcd, "a", 1)
+    assert last_added(etcd.disk(1)) == int(await etcd.identity(0))
+    await take_out(etcd, 0)
+    assert last_added(etcd.disk(1)) is None

@@ -2,7 +2,7 @@
 
 import itertools
 
-from shoal.ledger.etcd.restart import Step, Waiting, all_blank, quorum, without_quorum
+from shoal.ledger.etcd.restart import Step, Waiting, all_blank, is_lost, quorum, without_quorum
 from shoal.ledger.etcd.wal import Position
 
 DISKS = [None, Position(0, 0), Position(1, 3), Position(2, 9), Position(2, 10), Position(3, 8)]
@@ -45,3 +45,11 @@ def test_blank_disks_found_a_ledger_together():
 def test_empty_disks_never_found_a_rival_to_a_running_or_silent_member():
     for third in ("running", "silent", Waiting(Position(0, 0))):
         assert without_quorum("a", {"a": Waiting(None), "b": Waiting(None), "c": third})[0] is Step.WAIT
+
+
+def test_no_member_goes_on_without_one_that_may_serve_or_that_has_a_longer_log():
+    own = Position(2, 9)
+    for report in ("running", "silent", Waiting(Position(2, 5)), Waiting(Position(2, 10), failures=3)):
+        assert not is_lost(report, own)
+    for report in (Waiting(None), Waiting(Position(0, 0)), Waiting(own, failures=1)):
+        assert is_lost(report, own)

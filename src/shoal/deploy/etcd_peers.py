@@ -36,6 +36,14 @@ class Listing(msgspec.Struct):
     members: list[Listed] = []
 
 
+class Voter(msgspec.Struct):
+    """A member as the peer port lists it."""
+
+    id: int
+    peer_urls: list[str] = msgspec.field(name="peerURLs")
+    name: str = ""
+
+
 @contextlib.asynccontextmanager
 async def reporting(config: EtcdConfig, report: Callable[[], Waiting]) -> AsyncIterator[None]:
     """Answers on the member's peer port while etcd does not. Raises OSError if something else is listening there."""
@@ -69,7 +77,7 @@ class Peers:
         )
 
     async def reports(self) -> dict[str, Report]:
-        reports = await asyncio.gather(*map(self._report, self._config.others))
+        reports = await asyncio.gather(*map(self.report, self._config.others))
         return {member.name: report for member, report in zip(self._config.others, reports, strict=True)}
 
     async def has_quorum(self, member: EtcdMember) -> bool:
@@ -87,6 +95,18 @@ class Peers:
     async def members(self, through: EtcdMember) -> list[Listed]:
         return (await self.call(through, "cluster/member/list", {}, Listing)).members
 
+    async def voters(self, of: EtcdMember) -> list[Voter]:
+        """As far as that member knows. It answers this even if it has had no quorum since it started."""
+        async with self.session.get(f"{of.peer_url}/members") as response:
+            response.raise_for_status()
+            return msgspec.json.decode(await response.read(), type=list[Voter])
+
+    async def is_alone(self, member: EtcdMember) -> bool:
+        try:
+            return len(await self.voters(member)) == 1
+        except TROUBLE:
+            return False
+
     async def remove(self, member: EtcdMember, through: EtcdMember) -> None:
         for listed in await self.members(through):
             if member.peer_url in listed.peer_urls:
@@ -98,7 +118,7 @@ class Peers:
         names = {member.peer_url: member.name for member in self._config.members}
         return {names.get(url, each.name or each.id): url for each in listing.members for url in each.peer_urls}
 
-    async def _report(self, member: EtcdMember) -> Report:
+    async def report(self, member: EtcdMember) -> Report:
         try:
             async with self.session.get(member.peer_url + REPORT_PATH) as response:
                 if response.status == 404:  # etcd's own answer

@@ -13,11 +13,12 @@ from typing import Literal, NoReturn
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, corruption_check, etcd_argv, etcd_program
 from shoal.deploy.etcd_history import keep_dropping_history
 from shoal.deploy.etcd_integrity import Integrity
+from shoal.deploy.etcd_last_copy import LastCopy
 from shoal.deploy.etcd_peers import TROUBLE, Peers, reporting
 from shoal.deploy.etcd_revocations import EtcdRevocations
 from shoal.deploy.etcd_space import Space
 from shoal.ledger.etcd.restart import Report, Step, Waiting, all_blank, without_quorum
-from shoal.ledger.etcd.wal import log_position
+from shoal.ledger.etcd.wal import commit_through, log_position
 from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
@@ -72,17 +73,18 @@ class Supervisor:
         self._said, self._has_served = "", asyncio.Event()
         self._stalls, self._serve_by = 0, 0.0
         self._space, self._integrity = Space(config, peers), Integrity(config, peers)
-        self._revocations = EtcdRevocations(config, peers)
+        self._revocations, self._last_copy = EtcdRevocations(config, peers), LastCopy(config, peers)
 
     async def supervise(self) -> None:
         await first_done(self._keep_running(), self._revocations.follow())
         self._say("stopping: this member's certificate has been revoked")
 
     async def _keep_running(self) -> None:
-        failures = 0
+        failures, pause_s = 0, 0.0
         while True:
             self._state = Waiting(log_position(Path(self._config.dir)), failures)
             async with reporting(self._config, lambda: self._state):
+                await asyncio.sleep(pause_s)  # long enough for the others to hear of a failure
                 while not (argv := await self._prepare()):
                     await asyncio.sleep(POLL_S)
             self._trust_disk = False
@@ -90,7 +92,7 @@ class Supervisor:
             process, served = await first_value(self._run(argv), self._drop_history())
             failures = 0 if served else failures + (process.returncode >= 0)  # a signal says nothing of the disk
             self._say(f"etcd stopped with status {process.returncode}")
-            await asyncio.sleep(RESTART_S)
+            pause_s = RESTART_S
 
     async def _run(self, argv: list[str]) -> tuple[subprocess.Popen[bytes], bool]:
         """Waits for etcd to end, and says whether it ever served."""
@@ -113,11 +115,20 @@ class Supervisor:
             elif served and await self._revocations.needs_restart():
                 self._say("starting again on the same disk, to drop any connection with a revoked certificate")
                 process.terminate()
-                while process not in self._children.reap():
-                    await asyncio.sleep(POLL_S)
+                await self._until_ended(process)
                 process, served = self._start(argv), False
+            elif position := await self._last_copy.position():
+                self._say("starting again alone: this member has every write, and the others' disks are lost")
+                process.kill()
+                await self._until_ended(process)
+                alone = ["--force-new-cluster"] if commit_through(Path(self._config.dir), position) else []
+                process, served = self._start([*argv, *alone]), False
             await asyncio.sleep(POLL_S)
         return process, served
+
+    async def _until_ended(self, process: subprocess.Popen[bytes]) -> None:
+        while process not in self._children.reap():
+            await asyncio.sleep(POLL_S)
 
     async def _drop_history(self) -> NoReturn:
         await self._has_served.wait()
@@ -165,9 +176,9 @@ class Supervisor:
         return etcd_argv(self._config, state, peer_urls, self._space.quota)
 
     async def _member_with_quorum(self, reports: dict[str, Report]) -> EtcdMember | None:
-        """Two may be a quorum even of five, since a member that rejoins leaves first. One never is."""
+        """Two may be a quorum even of five, since a member that rejoins leaves first. One is if it went on alone."""
         running = [member for member in self._config.others if reports.get(member.name) == "running"]
-        if len(running) < 2:
+        if len(running) == 1 and not await self._peers.is_alone(running[0]):
             return None
         answers = await asyncio.gather(*map(self._peers.has_quorum, running))
         return next((member for member, answer in zip(running, answers, strict=True) if answer), None)

@@ -9,10 +9,12 @@ acknowledged write, and so erase it. It cannot tell an old disk by looking, so i
 - If they have none, it waits to hear from every member. Then the longest waiting log starts, one at a time, until
   just a quorum runs. That quorum holds the longest log of all, and an election needs every vote in it. With at most
   one bad disk, that log has every acknowledged write. The rest then join as above.
+- While a revoked member is out, two are left, and each write needs both. If one of them then loses its disk, the other
+  has every write and can never have a quorum. So it commits its whole log and goes on alone, and the rest join it.
 - A new cluster is made only when every member has seen that every disk is blank.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from enum import Enum
 from typing import Literal
 
@@ -50,6 +52,20 @@ def quorum(members: int) -> int:
 
 def all_blank(reports: Mapping[str, Report]) -> bool:
     return all(isinstance(report, Waiting) and report.blank for report in reports.values())
+
+
+def has_every_write(voters: Sequence[str]) -> bool:
+    """Whether each of these voters has, if it has started. One that has yet to start has no name, and took no write."""
+    return sum(map(bool, voters)) <= 2
+
+
+def is_lost(report: Report, own: Position) -> bool:
+    """Whether another member's disk can add nothing to a log that reaches `own`, and cannot serve beside it."""
+    if not isinstance(report, Waiting):
+        return False
+    if report.position is None or report.position.term <= FOUNDING_TERM:
+        return True
+    return report.failures > 0 and report.position <= own
 
 
 def without_quorum(name: str, reports: Mapping[str, Report]) -> tuple[Step, str]:

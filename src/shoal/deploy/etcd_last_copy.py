@@ -1,0 +1,40 @@
+"""Notices that a running etcd member has the ledger's last copy, and no quorum with which to make another."""
+
+import asyncio
+import contextlib
+import time
+from pathlib import Path
+
+from shoal.deploy.etcd_config import EtcdConfig
+from shoal.deploy.etcd_peers import TROUBLE, Peers
+from shoal.ledger.etcd import wal
+from shoal.ledger.etcd.restart import has_every_write, is_lost
+
+LOOK_EVERY_S = 0.5
+
+
+class LastCopy:
+    def __init__(self, config: EtcdConfig, peers: Peers) -> None:
+        self._config, self._peers, self._next_look = config, peers, 0.0
+
+    async def position(self) -> wal.Position | None:
+        """Call it often. If this member must go on alone, it gives the end of the log for which that holds."""
+        if time.monotonic() >= self._next_look and self._config.others:
+            self._next_look = time.monotonic() + LOOK_EVERY_S
+            with contextlib.suppress(*TROUBLE):
+                return await self._look()
+        return None
+
+    async def _look(self) -> wal.Position | None:
+        me, folder = self._config.me, Path(self._config.dir)
+        voters = await self._peers.voters(me)
+        urls = {url for voter in voters for url in voter.peer_urls}
+        mates = [member for member in self._config.others if member.peer_url in urls]
+        if not mates or not has_every_write([voter.name for voter in voters]) or await self._peers.has_quorum(me):
+            return None
+        if (own := await asyncio.to_thread(wal.log_position, folder)) is None:
+            return None
+        if await asyncio.to_thread(wal.last_added, folder) not in {None, *(voter.id for voter in voters)}:
+            mates = self._config.others  # any of them may be the newcomer, and have made a quorum without this member
+        reports = await asyncio.gather(*map(self._peers.report, mates))
+        return own if all(is_lost(report, own) for report in reports) else None
