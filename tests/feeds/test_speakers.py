@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import random
 import time
 from datetime import UTC, datetime
 
@@ -11,6 +12,7 @@ import pytest
 from irctokens import tokenise
 
 import shoal
+from shoal.client.feeds.irc import listener, speakers
 from shoal.client.feeds.irc.listener import IrcServer, Listener
 from shoal.client.feeds.irc.session import Login, Session
 from shoal.client.feeds.spool import Spool
@@ -173,13 +175,46 @@ def heard_by_listeners(*runs):
 
 
 EACH_ALONE = ["ann JOIN #a", "ann PRIVMSG #a :one", "ann QUIT :bye", "bob JOIN #a", "bob PRIVMSG #a :two"]
+NICKS = "ann", "bob", "cat"
 TOGETHER = ["ann JOIN #a", "bob JOIN #a", "ann PRIVMSG #a :three", "bob PRIVMSG #a :four"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new connection does not know which aliases were sent")
 @pytest.mark.parametrize("restarts", [False, True])
 def test_clones_that_each_spoke_alone_are_two_people_after_a_reconnect_or_a_restart(tmp_path, restarts):
     connections = EACH_ALONE, TOGETHER, TOGETHER
     runs = [(tmp_path, each) for each in connections] if restarts else [(tmp_path, *connections)]
     result = shoal.analyze(heard_by_listeners(*runs))
     assert (result.messages, result.users) == (6, 2)
+
+
+def comings_and_goings(chance):
+    """The lines of several connections of a listener. Each starts with whoever is in the room, as NAMES would."""
+    present, connections = [], []
+    for _ in range(4):
+        connections.append(lines := [f"{nick} JOIN #a" for nick in present])
+        for _ in range(6):
+            if (nick := chance.choice(NICKS)) not in present:
+                present.append(nick)
+                lines += [f"{nick} JOIN #a", f"{nick} PRIVMSG #a :hi"]
+            else:
+                present.remove(nick)
+                lines.append(f"{nick} QUIT :bye")
+    return connections
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_connections_that_speak_together_are_different_people_after_any_restarts(tmp_path, seed, monkeypatch):
+    monkeypatch.setattr(listener, "FIRST_RETRY_S", 0)
+    connections = comings_and_goings(random.Random(seed))
+    last = [f"{nick} {command}" for command in ("JOIN #a", "PRIVMSG #a :last") for nick in NICKS]
+    records = heard_by_listeners(*((tmp_path, each) for each in [*connections, last]))
+    result = shoal.analyze([each for each in records if each.get("text") != "hi"])
+    assert result.users == result.messages == len(NICKS)
+
+
+def test_people_leave_the_spool_once_they_are_forgotten(tmp_path, monkeypatch):
+    heard_by_listeners((tmp_path, EACH_ALONE, TOGETHER))
+    assert b"ann!home@h" in (tmp_path / "spool-1.db").read_bytes()
+    monkeypatch.setattr(speakers, "REMEMBER_S", 0)
+    heard_by_listeners((tmp_path, []))
+    assert b"home@h" not in (tmp_path / "spool-1.db").read_bytes()

@@ -6,7 +6,7 @@ import math
 import os
 import sqlite3
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 from pathlib import Path
 
@@ -32,6 +32,7 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS remembered (name TEXT PRIMARY KEY, value BLOB);
 """
 _REPEATS = "CREATE TABLE IF NOT EXISTS repeats (until INTEGER PRIMARY KEY, counts BLOB)"
+_REMEMBER = "REPLACE INTO remembered VALUES (?, ?)"
 
 Numbered = tuple[int, Chunk]
 
@@ -65,6 +66,7 @@ class Spool:
         self._held: dict[int, Chunk] = {}
         self._checkpoint: bytes | None = None
         self._repeats, self._unkept = bytearray(), bytearray()
+        self._notes: dict[str, bytes | None] = {}
         self._delivered: set[int] = set()
 
     @classmethod
@@ -107,13 +109,26 @@ class Spool:
         row = self._database.execute("SELECT value FROM remembered WHERE name = ?", [name]).fetchone()
         return bytes(row[0]) if row else None
 
+    def recall_all(self, prefix: str) -> list[bytes]:
+        rows = self._database.execute("SELECT value FROM remembered WHERE instr(name, ?) = 1", [prefix])
+        return [bytes(value) for (value,) in rows]
+
     def remember(self, name: str, value: bytes) -> None:
         """For what a source would like to know after a restart, and need not be in step with its lines."""
         with _unless_full(), self._database:
-            self._database.execute("REPLACE INTO remembered VALUES (?, ?)", [name, value])
+            self._database.execute(_REMEMBER, [name, value])
 
-    def add(self, chunks: Sequence[Chunk], checkpoint: bytes | None = None, repeats: bytes = b"") -> None:
-        """Chunks get rising numbers, and none is used twice in one run. `repeats` is an appendix to the checkpoint."""
+    def add(
+        self,
+        chunks: Sequence[Chunk],
+        checkpoint: bytes | None = None,
+        repeats: bytes = b"",
+        notes: Mapping[str, bytes | None] | None = None,
+    ) -> None:
+        """Chunks get rising numbers, and none is used twice in one run. `repeats` is an appendix to the checkpoint.
+
+        `notes` are remembered in step with the lines, and one that is None is forgotten.
+        """
         for chunk in (each for each in chunks if each.body):
             if self.is_full and self.held_bytes >= MOST_HELD_BYTES:
                 if not self.dropped:
@@ -125,6 +140,7 @@ class Spool:
             self.held_bytes += len(chunk.body)
             self.waiting_bytes += len(chunk.body)
         self._checkpoint = checkpoint or self._checkpoint
+        self._notes.update(notes or {})
         self._repeats += repeats
         del self._repeats[:-MOST_REPEATS_BYTES]
         self.catch_up()
@@ -212,6 +228,11 @@ class Spool:
                 self._database.executemany("INSERT INTO waiting VALUES (?, ?, ?, ?)", rows)
             if self._checkpoint:
                 self._database.execute("REPLACE INTO checkpoint VALUES (0, ?)", [self._checkpoint])
+            for name, value in self._notes.items():
+                if value is None:
+                    self._database.execute("DELETE FROM remembered WHERE name = ?", [name])
+                else:
+                    self._database.execute(_REMEMBER, [name, value])
             if self._repeats:
                 self._database.execute(_REPEATS)
                 until = len(self._repeats) + (
@@ -220,6 +241,7 @@ class Spool:
                 self._database.execute("INSERT INTO repeats VALUES (?, ?)", [until, self._repeats])
                 self._database.execute("DELETE FROM repeats WHERE until < ?", [until - MOST_REPEATS_BYTES])
         self._held, self.held_bytes, self._checkpoint, self._repeats = {}, 0, None, bytearray()
+        self._notes = {}
 
 
 @contextlib.contextmanager

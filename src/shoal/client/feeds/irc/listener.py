@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import re
 import ssl
 import time
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 import msgspec
 from irctokens.line import build
 
+from shoal.client.feeds.irc.holders import NOTE_PREFIX, Holders
 from shoal.client.feeds.irc.session import Login, Session
 from shoal.client.feeds.irc.wire import bytes_of, line_from, readable
 from shoal.client.feeds.spool import Spool
@@ -40,13 +42,15 @@ class IrcServer:
 class Listener:
     """Its checkpoint holds the addresses that clones have spoken from. `trouble` says why it cannot hear, if it cannot.
 
-    It also keeps its rooms in the spool, because a server may refuse to list them to a client that has just connected.
+    The spool also keeps who holds each name, in step with the aliases. It keeps the rooms too, because a server may
+    refuse to list them to a client that has just connected.
     """
 
     def __init__(self, server: IrcServer, login: Login, relay: str, rooms: Sequence[str], spool: Spool) -> None:
         self._server, self._login, self._relay, self._rooms, self._spool = server, login, relay, rooms, spool
         self._shared = msgspec.json.decode(spool.checkpoint or b"{}", type=dict[str, float])
         self._shared_saved = len(self._shared)
+        self._holders, self._forgot_at = Holders(spool.recall_all(NOTE_PREFIX)), -math.inf
         self._records = 0
         self._known_rooms = (spool.recall(ROOMS) or b"").decode(errors="surrogateescape").split(" ")
         self.trouble: str | None = None
@@ -54,9 +58,8 @@ class Listener:
     async def run(self) -> None:
         retry_s, said = FIRST_RETRY_S, None
         while True:
-            session = Session(
-                str(self._server), self._login, self._rooms, self._shared, [*filter(None, self._known_rooms)]
-            )
+            known_rooms = [*filter(None, self._known_rooms)]
+            session = Session(str(self._server), self._login, self._rooms, self._shared, known_rooms, self._holders)
             try:
                 await self._attend(session)
             except OSError as error:
@@ -97,6 +100,9 @@ class Listener:
     async def _hear(self, session: Session, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         rest = b""
         while True:
+            if time.monotonic() - self._forgot_at > FORGET_EVERY_S:
+                self._forgot_at = time.monotonic()
+                session.speakers.forget_stale(time.time())
             writer.write(b"".join(map(bytes_of, session.replies)))
             session.replies.clear()
             *lines, rest = (rest + await _arrived(reader, writer)).split(b"\n")
@@ -112,8 +118,8 @@ class Listener:
                 raise ConnectionError("what it sends is not IRC")
 
     def _save(self, session: Session) -> None:
-        changed = len(self._shared) != self._shared_saved
-        if session.records or changed:
+        changed, notes = len(self._shared) != self._shared_saved, self._holders.changes()
+        if session.records or changed or notes:
             records = [
                 {name: readable(value) if isinstance(value, str) else value for name, value in each.items()}
                 for each in session.records
@@ -121,7 +127,7 @@ class Listener:
             body = msgspec.json.Encoder().encode_lines([{**each, "relay": self._relay} for each in records])
             lines = range(self._records + 1, self._records + 1 + len(session.records))
             checkpoint = msgspec.json.encode(self._shared) if changed else None
-            self._spool.add([Chunk(str(self._server), body, lines)], checkpoint)
+            self._spool.add([Chunk(str(self._server), body, lines)], checkpoint, notes=notes)
             self._records, self._shared_saved = self._records + len(lines), len(self._shared)
             session.records.clear()
 
@@ -146,11 +152,7 @@ async def _arrived(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -
 
 
 async def _ask(session: Session, writer: asyncio.StreamWriter) -> None:
-    forgot_at = time.monotonic()
     while True:
         await asyncio.sleep(REQUEST_S if session.welcomed else REQUEST_S / 10)
         if session.welcomed and (request := session.rooms.next_request()):
             writer.write(bytes_of(request))
-        if time.monotonic() - forgot_at > FORGET_EVERY_S:
-            forgot_at = time.monotonic()
-            session.speakers.forget_stale(time.time())

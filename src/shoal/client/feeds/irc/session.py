@@ -14,6 +14,7 @@ from irctokens.hostmask import Hostmask, hostmask
 from irctokens.line import Line, build
 
 from shoal.client.feeds.irc.capabilities import Capabilities
+from shoal.client.feeds.irc.holders import Holders
 from shoal.client.feeds.irc.rooms import JoinedRooms
 from shoal.client.feeds.irc.speakers import LISTENER_IDENT, Record, Speakers, is_listener
 from shoal.client.feeds.irc.wire import readable
@@ -54,7 +55,13 @@ class Session:
     """The caller sends `replies` and saves `records`, and empties both."""
 
     def __init__(
-        self, server: str, login: Login, rooms: Sequence[str], shared: dict[str, float], remembered: Sequence[str] = ()
+        self,
+        server: str,
+        login: Login,
+        rooms: Sequence[str],
+        shared: dict[str, float],
+        remembered: Sequence[str] = (),
+        holders: Holders | None = None,
     ) -> None:
         self._server, self._login, self._nick = server, login, login.nick
         self._capabilities = Capabilities(with_sasl=bool(login.account))
@@ -70,7 +77,7 @@ class Session:
         if login.password and not login.account:
             self.replies.append(build("PASS", [login.password]))
         self.replies += build("NICK", [login.nick]), build("USER", [LISTENER_IDENT, "0", "*", "Shoal listener"])
-        self.speakers = Speakers(shared, self.records)
+        self.speakers = Speakers(shared, holders or Holders(), self.records)
         self.rooms = JoinedRooms(rooms, remembered, self._fold, self.speakers.listeners_in)
         self._handlers: dict[str, Callable[[Line, float], object]] = {
             "PRIVMSG": self._message,

@@ -13,6 +13,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Literal
 
+from shoal.client.feeds.irc.holders import Holders, Keyholder
+
 SLACK_S = 0.5  # an alias starts this early, since each server stamps a line by its own clock; more would make it late
 RENEW_S = 900.0  # well within --retain, after which an alias lapses
 SPLIT_S = 3600.0  # a clone that went out of sight may speak elsewhere for this long
@@ -26,16 +28,6 @@ Leaving = Literal["quit", "part", "split"]
 def is_listener(address: str) -> bool:
     """Anybody may take this ident, so it decides only whether a silent room is worth staying in."""
     return address.lstrip("~").startswith(f"{LISTENER_IDENT}@")
-
-
-@dataclass(eq=False)
-class Keyholder:
-    """`key` is what their aliases point to, and `mask` the last that they wore."""
-
-    key: str
-    mask: str = ""
-    seen_at: float = 0.0
-    announced: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass(eq=False)
@@ -56,14 +48,13 @@ class Speaker:
 class Speakers:
     """Nicks, addresses and rooms are given folded. Aliases are appended to `records`.
 
-    `shared` has the last time at which a clone spoke from each address, and outlasts a connection to the server.
+    `shared` has the last time at which a clone spoke from each address. It and `holders` outlast a connection.
     """
 
-    def __init__(self, shared: dict[str, float], records: list[Record]) -> None:
-        self._shared, self._records = shared, records
+    def __init__(self, shared: dict[str, float], holders: Holders, records: list[Record]) -> None:
+        self._shared, self._holders, self._records = shared, holders, records
         self._by_nick: dict[str, Speaker] = {}
         self._at_address = defaultdict[str, set[Speaker]](set)
-        self._holders: dict[str, Keyholder] = {}  # who each key, or alias of a key, stands for
         self._left_at: dict[tuple[str, Leaving], float] = {}  # for each address that others stayed at, or may have
         self._listeners: set[Speaker] = set()
 
@@ -142,12 +133,7 @@ class Speakers:
         for address in [address for address, ts in self._shared.items() if ts < now - REMEMBER_S]:
             del self._shared[address]
         self._left_at = {left: ts for left, ts in self._left_at.items() if ts > now - SPLIT_S}
-        present = {each.person for each in self._by_nick.values()}
-        self._holders = {
-            name: person
-            for name, person in self._holders.items()
-            if person.seen_at > now - REMEMBER_S or person in present
-        }
+        self._holders.forget(now - REMEMBER_S, {each.person for each in self._by_nick.values()})
 
     def _last_left(self, address: str, *ways: Leaving) -> float:
         return max(self._left_at.get((address, how), -math.inf) for how in ways)
@@ -160,15 +146,15 @@ class Speakers:
             return known
         if not has_company:
             if address not in self._shared:
-                return self._holders.setdefault(address, Keyholder(address))
-            if address in self._holders and ts - self._last_left(address, "part", "split") > SPLIT_S:
-                return self._holders[address]
+                return self._holders.get_or_add(address)
+            if (holder := self._holders.get(address)) and ts - self._last_left(address, "part", "split") > SPLIT_S:
+                return holder
         key = f"{mask}/{message_id}" if known else mask
-        return self._holders.setdefault(key, Keyholder(key))
+        return self._holders.get_or_add(key)
 
     def _wear(self, person: Keyholder, mask: str, ts: float) -> None:
         self._announce(person, mask, ts, ts - SLACK_S if mask not in person.announced else ts)
-        person.mask, person.seen_at = mask, ts
+        self._holders.wear(person, mask, ts)
 
     def _announce(self, person: Keyholder, name: str, ts: float, start: float) -> None:
         """Makes `name` stand for the person. Times are rounded, so that listeners send equal aliases, which merge."""
@@ -178,9 +164,8 @@ class Speakers:
         start = start // SLACK_S * SLACK_S
         if earlier and earlier is not person:
             start = max(start, earlier.seen_at + min(ts - earlier.seen_at, SLACK_S) / 2)
-            earlier.announced.pop(name, None)
             if earlier.key == name:
-                earlier.key = f"{name}/{start:.3f}"
+                self._holders.change_key(earlier, f"{name}/{start:.3f}")
                 self._records.append({"user": earlier.key, "ts": (earlier.seen_at + start) / 2, "same_as": name})
-        self._holders[name], person.announced[name] = person, ts
+        self._holders.give(name, person, ts)
         self._records.append({"user": name, "ts": start, "same_as": person.key})

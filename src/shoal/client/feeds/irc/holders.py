@@ -1,0 +1,65 @@
+"""Who each name stands for, by the aliases that a listener has sent.
+
+An alias outlives the connection that sent it. A listener that forgot its aliases would take a mask that it had given to
+an address for a free one, and two clones would then be that one person. So this outlasts connections and restarts.
+"""
+
+import json
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+
+NOTE_PREFIX = "person "
+
+
+@dataclass(eq=False)
+class Keyholder:
+    """`key` is what their aliases point to, and `mask` the last that they wore. They hold the `announced` names too."""
+
+    key: str
+    mask: str = ""
+    seen_at: float = 0.0
+    announced: dict[str, float] = field(default_factory=dict)
+
+
+class Holders:
+    """`notes` are the latest that `changes` gave. They use `json`, which can write a nick that is not UTF-8."""
+
+    def __init__(self, notes: Iterable[bytes] = ()) -> None:
+        people = [Keyholder(**json.loads(note)) for note in notes]
+        self._by_name = {name: person for person in people for name in (person.key, *person.announced)}
+        self._changed_keys = set[str]()
+
+    def get(self, name: str) -> Keyholder | None:
+        return self._by_name.get(name)
+
+    def get_or_add(self, name: str) -> Keyholder:
+        return self._by_name.setdefault(name, Keyholder(name))
+
+    def wear(self, person: Keyholder, mask: str, ts: float) -> None:
+        person.mask, person.seen_at = mask, ts
+        self._changed_keys.add(person.key)
+
+    def give(self, name: str, person: Keyholder, ts: float) -> None:
+        if earlier := self._by_name.get(name):
+            earlier.announced.pop(name, None)
+            self._changed_keys.add(earlier.key)
+        self._by_name[name], person.announced[name] = person, ts
+        self._changed_keys.add(person.key)
+
+    def change_key(self, person: Keyholder, key: str) -> None:
+        self._changed_keys.update((person.key, key))
+        self._by_name[key], person.key = person, key
+
+    def forget(self, before: float, present: Collection[Keyholder | None]) -> None:
+        for name, person in list(self._by_name.items()):
+            if person.seen_at <= before and person not in present:
+                self._changed_keys.add(self._by_name.pop(name).key)
+
+    def changes(self) -> dict[str, bytes | None]:
+        """A note for each key that has changed since the last call, or None if nobody has that key now."""
+        keys, self._changed_keys = self._changed_keys, set()
+        return {NOTE_PREFIX + json.dumps(key): self._note(key) for key in keys}
+
+    def _note(self, key: str) -> bytes | None:
+        person = self._by_name.get(key)
+        return json.dumps(vars(person)).encode() if person and person.key == key else None
