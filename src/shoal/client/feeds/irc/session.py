@@ -6,7 +6,7 @@ import re
 import string
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import xxhash
@@ -70,7 +70,7 @@ class Session:
         self._supported = {"CASEMAPPING": "rfc1459", "CHANTYPES": "#&"}
         self._replayed: set[str] = set()
         self._gives_ids = False
-        self._casemaps = _CASEMAPS
+        self._room_casemaps = _CASEMAPS
         self.welcomed = False
         self.records: list[Record] = []
         self.replies = [build("CAP", ["LS", "302"])]
@@ -78,7 +78,7 @@ class Session:
             self.replies.append(build("PASS", [login.password]))
         self.replies += build("NICK", [login.nick]), build("USER", [LISTENER_IDENT, "0", "*", "Shoal listener"])
         self.speakers = Speakers(shared, holders or Holders(), self.records)
-        self.rooms = JoinedRooms(rooms, remembered, self._fold, self.speakers.listeners_in)
+        self.rooms = JoinedRooms(rooms, remembered, self._room_key, self.speakers.listeners_in)
         self._handlers: dict[str, Callable[[Line, float], object]] = {
             "PRIVMSG": self._message,
             "NOTICE": self._message,
@@ -124,9 +124,14 @@ class Session:
         if handler and tags.get("batch") not in self._replayed:
             handler(line, epoch_seconds(tags["time"]) if "time" in tags else round(time.time(), 3))
 
-    def _fold(self, name: str) -> str:
-        table = self._casemaps.get(self._supported["CASEMAPPING"])
+    def _fold(self, name: str, casemaps: Mapping[str, dict[int, int]] = _CASEMAPS) -> str:
+        """As the server announces. Records are spelt so, because every listener of any release must spell them alike."""
+        table = casemaps.get(self._supported["CASEMAPPING"])
         return name.translate(table) if table else name.casefold()
+
+    def _room_key(self, room: str) -> str:
+        """As the server tells rooms apart, which decides what must be joined."""
+        return self._fold(room, self._room_casemaps)
 
     def _who(self, mask: Hostmask) -> tuple[str, str]:
         return self._fold(mask.nickname), readable(f"{mask.username}@{mask.hostname}").lower()
@@ -173,7 +178,7 @@ class Session:
             self.rooms.entered(line.params[0])
             return
         nick, address = self._who(line.hostmask)
-        self.speakers.join(nick, address, self._fold(line.params[0]), ts)
+        self.speakers.join(nick, address, self._room_key(line.params[0]), ts)
         if not is_listener(address):
             self.rooms.in_use(line.params[0])
 
@@ -181,16 +186,16 @@ class Session:
         for name in line.params[3].split():
             mask = hostmask(name.lstrip(_RANKS))
             if mask.hostname and not self._is_me(mask.nickname):
-                self.speakers.join(*self._who(mask), self._fold(line.params[2]), ts)
+                self.speakers.join(*self._who(mask), self._room_key(line.params[2]), ts)
 
     def _part(self, nick: str, room: str, ts: float) -> None:
         if self._is_me(nick):
             self.rooms.removed(room)
-            self.speakers.lose_room(self._fold(room), ts)
+            self.speakers.lose_room(self._room_key(room), ts)
         else:
-            listeners = self.speakers.listeners_in(self._fold(room))
-            self.speakers.part(self._fold(nick), self._fold(room), ts)
-            if self.speakers.listeners_in(self._fold(room)) < listeners:
+            listeners = self.speakers.listeners_in(self._room_key(room))
+            self.speakers.part(self._fold(nick), self._room_key(room), ts)
+            if self.speakers.listeners_in(self._room_key(room)) < listeners:
                 self.rooms.listener_left(room)
 
     def _quit(self, line: Line, ts: float) -> None:
@@ -253,7 +258,7 @@ class Session:
     def _note_program(self, line: Line, _: float) -> None:
         """InspIRCd announces rfc1459, and yet keeps ^ and ~ apart."""
         if line.params[2].startswith("InspIRCd"):
-            self._casemaps = _CASEMAPS | {"rfc1459": _CASEMAPS["strict-rfc1459"]}
+            self._room_casemaps = _CASEMAPS | {"rfc1459": _CASEMAPS["strict-rfc1459"]}
 
     def _note_supported(self, line: Line, _: float) -> None:
         self._supported.update(token.partition("=")[::2] for token in line.params[1:-1])
