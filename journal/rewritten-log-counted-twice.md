@@ -12,6 +12,5 @@ two must not share their first lines. The spool records when they start again.
 **Test.** `test_a_log_without_ids_counts_once_when_it_is_rewritten` in `tests/feeds/test_follow.py`, and the tests after
 it.
 
-A first try took a deleted file that was still open for a rotated one. Two cases cannot be told from their opposites
-without ids, and are known issues: a log that is cut at its start with a copy kept, and equal lines on both sides of an
-emptying that keeps no copy.
+A first try took a deleted file that was still open for a rotated one. The rule about another file was later
+[replaced](cut-log-counted-twice.md).

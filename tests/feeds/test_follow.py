@@ -342,7 +342,6 @@ def test_equal_lines_without_ids_count_apart_across_a_rotation(log, reader, rota
     assert len(set(reader.ids())) == 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a rotation, after which repeats are new")
 def test_a_log_without_ids_counts_once_when_its_start_is_cut_off_and_a_copy_is_kept(log, reader):
     log.path.write_text(without_ids(range(200)))
     reader.ids()
@@ -351,9 +350,58 @@ def test_a_log_without_ids_counts_once_when_its_start_is_cut_off_and_a_copy_is_k
     assert len(set(reader.ids())) == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a rewritten log, whose repeats are copies")
 def test_equal_lines_without_ids_count_apart_across_a_rotation_that_keeps_no_copy(log, reader):
     log.path.write_text(without_ids(range(200)))
     reader.ids()
     log.path.write_text(without_ids([199]))
     assert len(set(reader.ids())) == 201
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_log_without_ids_counts_right_through_any_cuts_rotations_and_restarts(log, reader, seed, monkeypatch):
+    """Each second has two lines, and then a flood that goes on after the change."""
+    monkeypatch.setattr(follow, "CHUNK_BYTES", 2000)
+    chance, written = random.Random(seed), 0
+
+    def write(second, *users):
+        nonlocal written
+        with log.path.open("a") as file:
+            file.writelines(json.dumps({"ts": START + second, "user": user, "text": "hi"}) + "\n" for user in users)
+        written += len(users)
+
+    def cut(keeps_copy):
+        lines = log.path.read_text().splitlines(keepends=True)
+        if keeps_copy:
+            log.rename()
+        log.path.write_text("".join(lines[-chance.randrange(6, 90) :]))
+
+    for start in range(0, 600, 50):
+        for second in range(start, start + 50):
+            write(second, "ann", "bob")
+        write(second, "bot1", "bot2", "bot1", "bot2")
+        reader.ids()
+        chance.choice(
+            [log.rename, log.copy_and_truncate, lambda: os.truncate(log.path, 0), lambda: cut(True), lambda: cut(False)]
+        )()
+        chance.choice([reader.restart, reader.ids, lambda: None])()
+        write(second, "bot1", "bot2")
+    assert len(set(reader.ids())) == written
+
+
+def test_a_lagging_relays_flood_counts_apart_across_a_rotation(log, reader):
+    flood = "".join(
+        json.dumps({"ts": START - lag, "relay": f"r{lag}", "user": "bot", "text": "x"}) + "\n" for lag in (0, 9)
+    )
+    log.path.write_text(without_ids(range(100)) + flood)
+    reader.ids()
+    log.rename()
+    log.path.write_text(flood)
+    assert len(set(reader.ids())) == 104
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log that is emptied and then repeats it is the same")
+def test_a_log_without_ids_counts_once_when_it_is_cut_down_to_its_last_line(log, reader):
+    log.path.write_text(without_ids(range(200)))
+    reader.ids()
+    log.path.write_text(without_ids([199]))
+    assert len(set(reader.ids())) == 200

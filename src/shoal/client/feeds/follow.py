@@ -75,6 +75,7 @@ class LogFollower:
         self._live: LogFile | None = None
         self._scanned_at = 0.0
         self._fragment = b""
+        self._was_emptied = False  # before this file, with no copy
         if checkpoint := spool.checkpoint:
             self._cursors = msgspec.json.decode(checkpoint, type=list[Cursor])
         else:
@@ -228,8 +229,8 @@ class LogFollower:
         """`block` starts with the cursor's tail."""
         read, tail = block[cursor.tail.length :], FileMark.of(block[-MARK_BYTES:])
         body = read.lstrip(b"\0")
-        if not cursor.offset and not self._is_sequel(file):
-            self._repeats.start_again()
+        if self._cursors and cursor is not self._cursors[-1]:
+            self._turn_to(file, cursor, self._cursors[-1])
         if not cursor.head.length:
             body = self._mended(body)
         elif not body.endswith(b"\n"):
@@ -240,18 +241,30 @@ class LogFollower:
         lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
         cursor.offset, cursor.line, cursor.tail = cursor.offset + len(read), cursor.line + body.count(b"\n"), tail
         self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
-        chunks = list(self._json_lines.converted(Chunk(str(file.path), body, lines), last=True))
+        chunks = self._converted(Chunk(str(file.path), body, lines))
         self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
         self._spool.add(chunks, msgspec.json.encode(self._cursors), self._repeats.changes())
 
-    def _is_sequel(self, file: LogFile) -> bool:
-        """Whether it follows what was last read. A log that was edited or cut in place holds the same lines again."""
-        if not self._cursors or (last := self._cursors[-1]).old:
-            return True
+    def _turn_to(self, file: LogFile, cursor: Cursor, last: Cursor) -> None:
+        """A log that was edited in place holds the same lines again, and they must get the same ids."""
+        self._repeats.next_file()
+        self._was_emptied = False
+        if cursor.offset or last.old:
+            return
         with contextlib.suppress(OSError, *UNFINISHED):
             if file.repeats_start_of(last):
-                return False
-        return self._is_held(last, (each for each in self._files.values() if each is not file and each.stat().st_nlink))
+                self._repeats.start_again()
+        others = (each for each in self._files.values() if each is not file and each.stat().st_nlink)
+        self._was_emptied = not self._is_held(last, others)
+
+    def _converted(self, chunk: Chunk) -> list[Chunk]:
+        """Lines that show the log to have been cut or edited are given their ids anew."""
+        chunks = list(self._json_lines.converted(chunk, last=True))
+        recurrence = self._repeats.recurrence
+        if recurrence.span_times or (self._was_emptied and recurrence.has_single_row):
+            self._repeats.start_again()
+            return list(self._json_lines.converted(chunk, last=True))
+        return chunks
 
     def _keep_unconverted(self, file: LogFile, body: bytes, lines: range, rejected: list[RejectedLine]) -> None:
         if rejected:

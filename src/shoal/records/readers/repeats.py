@@ -1,47 +1,89 @@
-"""How many rows were equal to each one, so that a repeat gets an id of its own."""
+"""How many rows were equal to each one, so that a repeat gets an id of its own.
+
+A followed log's counts go on into its next file, because a rotation can fall between equal rows. But that file may be
+the same log rewritten, whose rows must get the ids that they had. The rows that recur in it show which it is.
+"""
 
 from array import array
+from dataclasses import dataclass, field
+from itertools import islice
 
 import xxhash
 
 REPEATS_WITHIN = 500_000  # rows; equal rows have equal times, so in an export they lie close together
+_START_AGAIN, _NEXT_FILE = 0, 1  # among the changes, these stand in place of a key, with a count of 0
+
+
+@dataclass
+class Recurrence:
+    """What is known of this file's rows that an earlier file had too.
+
+    Equal rows have equal times, so those that a rotation parts are all of the moment of the rotation. A file whose
+    recurring rows `span_times` was therefore rewritten. One that `has_single_row`, which had been written just once and
+    was not the last, may have been.
+    """
+
+    span_times: bool = False
+    has_single_row: bool = False
+    times: dict[str, float] = field(default_factory=dict)  # by witness, since one relay may lag behind another
 
 
 class Repeats:
     def __init__(self) -> None:
         self._counts: dict[int, int] = {}
         self._earlier: dict[int, int] = {}
+        self._former: dict[int, int] = {}  # of the files before this one
+        self._last_key = self._last_former_key = 0
         self._changes: array[int] | None = None
+        self.recurrence = Recurrence()
 
     @classmethod
     def going_on_from(cls, changes: bytes) -> "Repeats":
         """For a reader that is restarted. It is given what `changes` gave, joined, and must go on calling that."""
         repeats, pairs = cls(), array("Q", changes)
-        repeats._changes = array("Q")
         for key, count in zip(pairs[::2], pairs[1::2], strict=True):
             if count:
-                repeats._earlier[key] = count
+                repeats._earlier[key], repeats._last_key = count, key
+            elif key == _NEXT_FILE:
+                repeats.next_file()
             else:
-                repeats._earlier.clear()
+                repeats.start_again()
+        repeats._changes = array("Q")
         return repeats
 
-    def count(self, digest: int, witness: str) -> int:
+    def count(self, digest: int, witness: str, ts: float) -> int:
         """The row's number among its equals, from 1. Each witness, such as a relay, has its own copy of them all."""
-        key = xxhash.xxh3_64_intdigest(witness.encode(), digest)
+        self._last_key = key = xxhash.xxh3_64_intdigest(witness.encode(), digest)
         if len(self._counts) >= REPEATS_WITHIN:
-            self._earlier, self._counts = self._counts, {}
-        self._counts[key] = count = (self._counts.get(key) or self._earlier.get(key, 0)) + 1
-        if self._changes is not None:
-            self._changes.extend((key, count))
-        return count
+            self._former, self._earlier, self._counts = {}, self._counts, {}
+        before = self._counts.get(key) or self._earlier.get(key, 0)
+        if not before and (before := self._former.get(key, 0)):
+            self.recurrence.span_times |= self.recurrence.times.setdefault(witness, ts) != ts
+            self.recurrence.has_single_row |= before == 1 and key != self._last_former_key
+        self._counts[key] = before + 1
+        self._note(key, before + 1)
+        return before + 1
+
+    def next_file(self) -> None:
+        """Before the rows of another file than the last one's."""
+        self._former.update(self._earlier)
+        self._former.update(self._counts)
+        if len(self._former) > 2 * REPEATS_WITHIN:
+            self._former = dict(islice(self._former.items(), len(self._former) - REPEATS_WITHIN, None))
+        self._counts, self._earlier, self._last_former_key, self.recurrence = {}, {}, self._last_key, Recurrence()
+        if self._former:
+            self._note(_NEXT_FILE, 0)
 
     def start_again(self) -> None:
-        """Before rows that may have been counted already. Among the changes, a count of 0 stands for this."""
-        self._counts, self._earlier = {}, {}
-        if self._changes is not None:
-            self._changes.extend((0, 0))
+        """Before rows that may have been counted already."""
+        self._counts, self._earlier, self._former, self.recurrence = {}, {}, {}, Recurrence()
+        self._note(_START_AGAIN, 0)
 
     def changes(self) -> bytes:
         """Since it was last called."""
         changes, self._changes = self._changes, array("Q")
         return changes.tobytes() if changes else b""
+
+    def _note(self, key: int, count: int) -> None:
+        if self._changes is not None:
+            self._changes.extend((key, count))

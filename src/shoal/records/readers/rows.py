@@ -137,10 +137,8 @@ class Converter:
         """It is the same in any export that holds the row, and from any relay. A repeat of the row gets its own."""
         ts = epoch_seconds(str(fields.get("ts")))
         digest = xxhash.xxh3_64_intdigest(_encode([ts, *(str(fields.get(name)) for name in ("room", "user", "text"))]))
-        fields["id"] = made_id(
-            digest,
-            self._repeats.count(digest, f"nested {fields.get('relay')}" if is_nested else str(fields.get("relay"))),
-        )
+        witness = f"nested {fields.get('relay')}" if is_nested else str(fields.get("relay"))
+        fields["id"] = made_id(digest, self._repeats.count(digest, witness, ts))
         line = _encode(fields) + b"\n"
         if self._overlaps and not fields.get("room") and not fields.get("relay"):
             self._overlaps.note(self.source, number, digest, ts, str(fields["text"]), line)

@@ -125,7 +125,7 @@ class Session:
             handler(line, epoch_seconds(tags["time"]) if "time" in tags else round(time.time(), 3))
 
     def _fold(self, name: str, casemaps: Mapping[str, dict[int, int]] = _CASEMAPS) -> str:
-        """As the server announces. Records are spelt so, because every listener of any release must spell them alike."""
+        """As the server announces. Records are spelt so, because listeners of every release must agree on them."""
         table = casemaps.get(self._supported["CASEMAPPING"])
         return name.translate(table) if table else name.casefold()
 
