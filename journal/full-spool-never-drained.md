@@ -13,5 +13,5 @@ program can take the room as soon as it is freed.
 
 **Test.** tests/feeds/test_spool.py, on a small tmpfs.
 
-**Cost and limits.** Each spool takes 4 MiB more. A listener that is killed while its disk is full loses what it held in memory. A
-followed log loses nothing, because the checkpoint on disk stays behind.
+**Cost and limits.** Each spool takes 4 MiB more. A followed log loses nothing, because the checkpoint on disk stays behind. A
+listener needed [another fix](killed-on-a-full-disk.md).

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from shoal.client.feeds.overflow import Overflow
 from shoal.client.feeds.spool import Spool, up_to
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import RejectedLine
@@ -55,18 +57,47 @@ def filled_by_others_and_restarted(disk):
     assert (disk / "spool" / "rejected.jsonl").read_bytes() == b"oops\n"
 
 
-def killed_while_full(disk):
-    """Prints how many chunks outlast the kill. A listener has no log from which to read its one again."""
+def killed_while_full(disk, count=1):
+    """Prints how many chunks outlast the kill. A listener has no log from which to read them again."""
     if not (child := os.fork()):
         with Spool.open(disk / "spool") as spool:
             fill(disk)
-            spool.add(CHUNKS[:1])
+            spool.add(CHUNKS[:count])
             assert spool.trouble
             os.kill(os.getpid(), signal.SIGKILL)
     assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == -signal.SIGKILL
     (disk / "other").unlink()
     with Spool.open(disk / "spool") as spool:
         print(len(drained(spool)))
+
+
+def killed_with_more_than_fits(disk):
+    killed_while_full(disk, len(CHUNKS))
+
+
+def restarted_often_while_full(disk):
+    """Several times the overflow's size passes through it, and what was delivered leaves no trace."""
+    chance, waiting, delivered = random.Random(1), [], []
+    with Spool.open(disk / "spool"):
+        fill(disk)
+    for _ in range(60):
+        with Spool.open(disk / "spool") as spool:
+            assert [each.body for _, each in spool.oldest_first()] == waiting
+            for _ in range(3):
+                waiting.append(chance.randbytes(8).hex().encode() * chance.randrange(500, 5000))
+                spool.add([Chunk("log", waiting[-1], [1])])
+            assert spool.trouble
+            chunks = list(spool.oldest_first())
+            for number, chunk in chunks[:-6] + chance.sample(chunks[-6:], 2):
+                spool.remove({number: chunk})
+                waiting.remove(chunk.body)
+                delivered.append(chunk.body)
+    (disk / "other").unlink()
+    with Spool.open(disk / "spool"):
+        overflow = (disk / "spool" / "overflow").read_bytes()
+    assert not any(body[:32] in overflow for body in delivered + waiting)
+    with Spool.open(disk / "spool") as spool:
+        assert drained(spool) == waiting
 
 
 def on_a_small_disk(tmp_path, scene):
@@ -76,14 +107,27 @@ def on_a_small_disk(tmp_path, scene):
     return subprocess.check_output([*apart, sys.executable, __file__, scene.__name__, tmp_path])
 
 
-@pytest.mark.parametrize("scene", [filled_by_its_own_lines, filled_by_others_and_restarted])
+@pytest.mark.parametrize("scene", [filled_by_its_own_lines, filled_by_others_and_restarted, restarted_often_while_full])
 def test_a_full_spool_drains(tmp_path, scene):
     on_a_small_disk(tmp_path, scene)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what a full disk will not take is only in memory")
 def test_a_listener_that_is_killed_while_its_disk_is_full_loses_nothing(tmp_path):
     assert int(on_a_small_disk(tmp_path, killed_while_full)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has room for them, and nor has the cluster")
+def test_a_listener_that_is_killed_with_more_than_its_disk_holds_loses_nothing(tmp_path):
+    assert int(on_a_small_disk(tmp_path, killed_with_more_than_fits)) == len(CHUNKS)
+
+
+def test_an_entry_of_the_overflow_that_a_kill_tore_costs_no_other(tmp_path):
+    chunks = [Chunk("log", b"line %d" % number, [number]) for number in range(3)]
+    (overflow := Overflow(path := tmp_path / "overflow")).make_room()
+    for number, chunk in enumerate(chunks):
+        overflow.keep(number, chunk)
+    path.write_bytes(path.read_bytes().replace(b"line 1", b"li????"))
+    assert Overflow(path).recover(7) == {7: chunks[0], 8: chunks[2]}
 
 
 if __name__ == "__main__":

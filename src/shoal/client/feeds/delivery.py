@@ -53,10 +53,11 @@ async def run_feed(source: Callable[[Spool], Coroutine[None, None, None]], folde
         await asyncio.wait([filling])
         await first_done(emptying, delivery.emptied(), timeout_s=LAST_DELIVERY_S)
         await asyncio.wait([emptying])
-        if on_disk := spool.waiting_bytes - spool.held_bytes:
+        in_memory = spool.only_in_memory_bytes
+        if on_disk := spool.waiting_bytes - in_memory:
             note(f"{size(on_disk)} wait in {folder}; the next run sends them")
-        if spool.held_bytes:
-            note(f"warning: {size(spool.held_bytes)} found no room in {folder}, and are lost unless a log has them")
+        if in_memory:
+            note(f"warning: {size(in_memory)} found no room in {folder}, and are lost unless a log has them")
     return msgspec.structs.replace(delivery.sent, rejected=spool.rejected)
 
 

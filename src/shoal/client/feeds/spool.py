@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.client.feeds.overflow import Overflow, set_aside
 from shoal.node.locks import sole_use
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import RejectedLine
@@ -50,8 +51,8 @@ def up_to(size_bytes: int, chunks: Iterable[Numbered]) -> dict[int, Chunk]:
 class Spool:
     """Lines and checkpoint are written together, so a kill at any moment neither loses a line nor skips one.
 
-    What a full disk will not take is held in memory, and is delivered from there. The checkpoint on disk then stays
-    behind, so a source that can read its lines again still loses none.
+    What a full disk will not take is held in memory, and is delivered from there. The overflow keeps it too, as far as
+    that has room. The checkpoint on disk stays behind, so a source that can read its lines again loses none even then.
     """
 
     def __init__(self, folder: Path, database: sqlite3.Connection) -> None:
@@ -68,6 +69,10 @@ class Spool:
         self._repeats, self._unkept = bytearray(), bytearray()
         self._notes: dict[str, bytes | None] = {}
         self._delivered: set[int] = set()
+        self._overflow = Overflow(folder / "overflow")
+        for number, chunk in self._overflow.recover(self.last_number + 1).items():
+            self._hold(number, chunk)
+        self.catch_up()
 
     @classmethod
     @contextlib.contextmanager
@@ -101,6 +106,10 @@ class Spool:
         return b"".join(counts for (counts,) in self._database.execute("SELECT counts FROM repeats ORDER BY until"))
 
     @property
+    def only_in_memory_bytes(self) -> int:
+        return sum(len(chunk.body) for number, chunk in self._held.items() if number not in self._overflow)
+
+    @property
     def trouble(self) -> str | None:
         lost = f", and it has dropped {counted(self.dropped, 'line')}" if self.dropped else ""
         return f"the disk of its spool is full{lost}" if self.is_full else None
@@ -129,21 +138,22 @@ class Spool:
 
         `notes` are remembered in step with the lines, and one that is None is forgotten.
         """
+        first_number = self.last_number + 1
         for chunk in (each for each in chunks if each.body):
             if self.is_full and self.held_bytes >= MOST_HELD_BYTES:
                 if not self.dropped:
                     note(f"warning: the disk of {self._folder} is still full, so new lines are lost")
                 self.dropped += len(chunk.lines)
                 continue
-            self.last_number += 1
-            self._held[self.last_number] = chunk
-            self.held_bytes += len(chunk.body)
-            self.waiting_bytes += len(chunk.body)
+            self._hold(self.last_number + 1, chunk)
         self._checkpoint = checkpoint or self._checkpoint
         self._notes.update(notes or {})
         self._repeats += repeats
         del self._repeats[:-MOST_REPEATS_BYTES]
         self.catch_up()
+        with _unless_full():
+            for number in filter(self._held.__contains__, range(first_number, self.last_number + 1)):
+                self._overflow.keep(number, self._held[number])
         self.filled.fire()
 
     def oldest_first(self, after: int = 0) -> Iterator[Numbered]:
@@ -160,6 +170,8 @@ class Spool:
                 self.held_bytes -= len(chunk.body)
             else:
                 self._delivered.add(number)
+        with _unless_full():
+            self._overflow.drop(chunks)
         self._try_at = -math.inf
         self.catch_up()
 
@@ -191,9 +203,14 @@ class Spool:
         if self.is_full:
             self._try_at = time.monotonic() + TRY_FULL_DISK_S
             if not was_full:
-                note(f"warning: the disk of {self._folder} is full; lines wait in memory, and are still sent")
+                note(f"warning: the disk of {self._folder} is full; lines are still sent, and few more can wait there")
         elif was_full:
             note(f"the disk of {self._folder} has room again")
+
+    def _hold(self, number: int, chunk: Chunk) -> None:
+        self._held[number], self.last_number = chunk, number
+        self.held_bytes += len(chunk.body)
+        self.waiting_bytes += len(chunk.body)
 
     def _select(self, query: str, *values: int) -> Iterator[Numbered]:
         with contextlib.closing(self._database.execute(query, values)) as rows:
@@ -216,9 +233,8 @@ class Spool:
 
     def _write_held(self) -> None:
         """The reserve comes first, so that lines never take the room that is needed to delete them."""
-        with self._reserve.open("ab", buffering=0) as file:
-            while (lacking := RESERVE_BYTES - file.tell()) > 0:
-                file.write(os.urandom(lacking))  # zeros may take no room
+        set_aside(self._reserve, RESERVE_BYTES)
+        self._overflow.make_room()
         rows = (
             (number, each.source.encode(errors="replace").decode(), msgspec.msgpack.encode(list(each.lines)), each.body)
             for number, each in self._held.items()
@@ -242,6 +258,7 @@ class Spool:
                 self._database.execute("DELETE FROM repeats WHERE until < ?", [until - MOST_REPEATS_BYTES])
         self._held, self.held_bytes, self._checkpoint, self._repeats = {}, 0, None, bytearray()
         self._notes = {}
+        self._overflow.clear()
 
 
 @contextlib.contextmanager
