@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import msgspec
 from irctokens.line import build
 
-from shoal.client.feeds.irc.holders import NOTE_PREFIX, Holders
+from shoal.client.feeds.irc.keyholders import NOTE_PREFIX, Keyholders
 from shoal.client.feeds.irc.session import Login, Session
 from shoal.client.feeds.irc.wire import bytes_of, line_from, readable
 from shoal.client.feeds.spool import Spool
@@ -50,7 +50,7 @@ class Listener:
         self._server, self._login, self._relay, self._rooms, self._spool = server, login, relay, rooms, spool
         self._shared = msgspec.json.decode(spool.checkpoint or b"{}", type=dict[str, float])
         self._shared_saved = len(self._shared)
-        self._holders, self._forgot_at = Holders(spool.recall_all(NOTE_PREFIX)), -math.inf
+        self._holders, self._forgot_at = Keyholders(spool.recall_all(NOTE_PREFIX)), -math.inf
         self._records = 0
         self._known_rooms = (spool.recall(ROOMS) or b"").decode(errors="surrogateescape").split(" ")
         self.trouble: str | None = None

@@ -14,7 +14,7 @@ from irctokens.hostmask import Hostmask, hostmask
 from irctokens.line import Line, build
 
 from shoal.client.feeds.irc.capabilities import Capabilities
-from shoal.client.feeds.irc.holders import Holders
+from shoal.client.feeds.irc.keyholders import Keyholders
 from shoal.client.feeds.irc.rooms import JoinedRooms
 from shoal.client.feeds.irc.speakers import LISTENER_IDENT, Record, Speakers, is_listener
 from shoal.client.feeds.irc.wire import readable
@@ -61,7 +61,7 @@ class Session:
         rooms: Sequence[str],
         shared: dict[str, float],
         remembered: Sequence[str] = (),
-        holders: Holders | None = None,
+        holders: Keyholders | None = None,
     ) -> None:
         self._server, self._login, self._nick = server, login, login.nick
         self._capabilities = Capabilities(with_sasl=bool(login.account))
@@ -77,7 +77,7 @@ class Session:
         if login.password and not login.account:
             self.replies.append(build("PASS", [login.password]))
         self.replies += build("NICK", [login.nick]), build("USER", [LISTENER_IDENT, "0", "*", "Shoal listener"])
-        self.speakers = Speakers(shared, holders or Holders(), self.records)
+        self.speakers = Speakers(shared, holders or Keyholders(), self.records)
         self.rooms = JoinedRooms(rooms, remembered, self._room_key, self.speakers.listeners_in)
         self._handlers: dict[str, Callable[[Line, float], object]] = {
             "PRIVMSG": self._message,

@@ -13,7 +13,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Literal
 
-from shoal.client.feeds.irc.holders import Holders, Keyholder
+from shoal.client.feeds.irc.keyholders import Keyholder, Keyholders
 
 SLACK_S = 0.5  # an alias starts this early, since each server stamps a line by its own clock; more would make it late
 RENEW_S = 900.0  # well within --retain, after which an alias lapses
@@ -51,7 +51,7 @@ class Speakers:
     `shared` has the last time at which a clone spoke from each address. It and `holders` outlast a connection.
     """
 
-    def __init__(self, shared: dict[str, float], holders: Holders, records: list[Record]) -> None:
+    def __init__(self, shared: dict[str, float], holders: Keyholders, records: list[Record]) -> None:
         self._shared, self._holders, self._records = shared, holders, records
         self._by_nick: dict[str, Speaker] = {}
         self._at_address = defaultdict[str, set[Speaker]](set)

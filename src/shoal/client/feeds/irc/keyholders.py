@@ -21,7 +21,7 @@ class Keyholder:
     announced: dict[str, float] = field(default_factory=dict)
 
 
-class Holders:
+class Keyholders:
     """`notes` are the latest that `changes` gave. They use `json`, which can write a nick that is not UTF-8."""
 
     def __init__(self, notes: Iterable[bytes] = ()) -> None:
