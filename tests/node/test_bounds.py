@@ -6,7 +6,9 @@ import os
 import resource
 import select
 import socket
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -81,11 +83,8 @@ def test_a_connection_that_never_asks_anything_is_closed(tmp_path, monkeypatch):
         wait_for(lambda: select.select([client], [], [], 0)[0], "the node to hang up")
 
 
-UNDATED = pytest.mark.xfail(strict=False, reason="it is taken for live, and then races the live records for room")
-
-
 @pytest.mark.parametrize(
-    "first_text", ["hi", "." * 5000, pytest.param("." * 40_000, marks=UNDATED)], ids=["short", "long", "over 32 KiB"]
+    "first_text", ["hi", "." * 5000, "." * 40_000, "." * 2 * MIB], ids=["short", "long", "over 32 KiB", "over a line"]
 )
 def test_backlog_that_comes_slowly_leaves_room_for_live_records(tmp_path, monkeypatch, first_text):
     hasty = "import shoal.node.http.records as r, shoal.node.http.web as w; r.STALLED_AFTER_S, w.STALL_S = 0.01, 600"
@@ -99,6 +98,30 @@ def test_backlog_that_comes_slowly_leaves_room_for_live_records(tmp_path, monkey
         live = json_lines(sighting(number, END + 60) for number in range(10_000)).encode()
         assert cluster.call("POST", "/v1/records", live).json().get("saved") == 10_000
         assert status_of(wait_for(lambda: select.select(senders, [], [], 0)[0], "a refusal")[0]) == 503
+
+
+def test_slow_bodies_of_backlog_that_outgrow_their_room_together_all_finish(tmp_path, monkeypatch):
+    """All are read at once, as when each has lost its turn for being slow. None is sent again."""
+    small = """
+import shoal.node.http.records as records, shoal.node.http.rooms as rooms, shoal.windows.save.backlog as backlog
+rooms.MOST_BACKLOG_BYTES, backlog.MOST_BYTES, records.STALLED_AFTER_S = 4 << 20, 1 << 30, 600
+"""
+    with node_with(small, tmp_path, monkeypatch) as (cluster, _):
+        cluster.close_through(END)
+        begun = threading.Barrier(12)
+
+        def send(sender):
+            body = json_lines(sighting(f"{sender}-{number}", START) for number in range(100)).encode().ljust(MIB)
+            with begin_post(cluster, f"Content-Length: {MIB}") as client:
+                client.sendall(body[:4096])
+                begun.wait()
+                for start in range(4096, MIB, 32 << 10):
+                    client.sendall(body[start : start + (32 << 10)])
+                    time.sleep(0.02)
+                return status_of(client)
+
+        with ThreadPoolExecutor(12) as threads:
+            assert list(threads.map(send, range(12))) == [200] * 12
 
 
 def test_rejections_are_bounded_over_all_requests_until_they_have_been_read(tmp_path, monkeypatch):

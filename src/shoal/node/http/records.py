@@ -18,7 +18,7 @@ from shoal.native.lines import count_line_feeds
 from shoal.node.http.rooms import MOST_REJECTED, ROOMS
 from shoal.node.http.web import Refusal, allow, hang_up, json, next_piece, read_body, read_json, write
 from shoal.node.parts import Parts, parts_of
-from shoal.records.parse import Parsed, parse
+from shoal.records.parse import LONGEST_LINE_BYTES, Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
 from shoal.records.readers.jsontext import NotJson, elements_of
 from shoal.records.receipt import Receipt
@@ -26,6 +26,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
 from shoal.windows.save.backlog import is_backlog
 from shoal.windows.save.intake import UNTIMELY
+from shoal.windows.save.waiting import READ_AHEAD_BYTES
 
 MOST_BODY_BYTES = 16 << 20
 SLICE_BYTES = 1 << 20
@@ -34,7 +35,9 @@ FEW_REJECTED = 100  # so many of a request's lines need no room, so a stray line
 MOST_ARRAY_COMMAS = 1 << 21  # more than a body of records has; each may part two elements, which take 60 bytes
 GIVE_UP_AFTER_S = 60.0
 SMALL_BYTES = 16 << 10  # such a body never waits
-SAMPLES_BYTES = (2 << 10, 32 << 10)  # the longer one is read if the shorter holds no whole record
+FREE_SAMPLE_BYTES = 32 << 10  # so much of a body needs no room, so others' long lines never hold up a usual one
+SAMPLES_BYTES = (2 << 10, FREE_SAMPLE_BYTES, 128 << 10, 512 << 10, LONGEST_LINE_BYTES + FREE_SAMPLE_BYTES)
+SAMPLE_LINES = 256  # the last of a sample, since lines that are not records are slow to parse
 UNZIPS_TO = 4  # times its size, about
 STALLED_AFTER_S = 5.0
 
@@ -87,29 +90,48 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
     Bytes are counted as they arrive and not as they are announced, so a client that stalls keeps nobody else out.
     """
     keeper, rooms, size = parts_of(request).keeper, request.app[ROOMS], request.content_length or SLICE_BYTES
-    hold, front = stack.enter_context(rooms.bodies.share()), b""
+    hold_body = stack.enter_context(rooms.bodies.share())
+
+    async def hold(amount: int) -> None:
+        hold_body(amount)
+
     if not SMALL_BYTES < size <= MOST_BODY_BYTES:
         return await read_body(request, MOST_BODY_BYTES, hold)
-    for sample_bytes in SAMPLES_BYTES:
-        while len(front) < sample_bytes and (piece := await next_piece(request)):
-            front += piece
-        if len((first := _first_records(front, sample_bytes)).rows):
-            break
-    if not len(first.rows) or not is_backlog(float(first.ts.max()), keeper.liveness.now(), keeper.calendar.page):
-        return await read_body(request, MOST_BODY_BYTES, hold, front)
-    sender, size = (request.remote, first.relay_names[-1]), size * (UNZIPS_TO if front.startswith(GZIP_MARK) else 1)
-    end_turn = await stack.enter_async_context(keeper.backlog_queue.turn(size, sender))
-    hold_backlog = stack.enter_context(rooms.backlog.share())
+    with contextlib.ExitStack() as unadmitted:
+        front, first = await _read_front(request, unadmitted.enter_context(rooms.long_fronts.share()))
+        if len(first.rows) and not is_backlog(float(first.ts.max()), keeper.liveness.now(), keeper.calendar.page):
+            unadmitted.close()
+            return await read_body(request, MOST_BODY_BYTES, hold, front)
+        sender, is_zipped = (request.remote, first.relay_names[-1]), front.startswith(GZIP_MARK)
+        turn = keeper.backlog_queue.turn(size * (UNZIPS_TO if is_zipped else 1), sender)
+        end_turn = await stack.enter_async_context(turn)
+        read_ahead = min(size, READ_AHEAD_BYTES)  # what it may have buffered besides, whenever it waits
+        at_most = read_ahead + (request.content_length or MOST_BODY_BYTES) + is_zipped * MOST_BODY_BYTES
+        hold_backlog = stack.enter_context(rooms.backlog.share(at_most, STALLED_AFTER_S))
+        await hold_backlog(read_ahead)
 
-    def hold_both(size: int) -> None:
-        hold_backlog(size)
-        hold(size)
+    async def hold_both(amount: int) -> None:
+        await hold_backlog(amount)
+        hold_body(amount)
 
     stalled = asyncio.get_running_loop().call_later(STALLED_AFTER_S, end_turn)  # so that it keeps nobody else out
     try:
         return await read_body(request, MOST_BODY_BYTES, hold_both, front)
     finally:
         stalled.cancel()
+
+
+async def _read_front(request: web.Request, hold: Callable[[int], None]) -> tuple[bytes, Parsed]:
+    """Reads until it has a whole record, or has passed the longest. A body with none there is not taken for live."""
+    front = bytearray()
+    for sample_bytes in SAMPLES_BYTES:
+        while len(front) < sample_bytes and (piece := await next_piece(request)):
+            if sample_bytes > FREE_SAMPLE_BYTES:
+                hold(len(piece))
+            front += piece
+        if len((first := _first_records(bytes(front), sample_bytes)).rows):
+            break
+    return bytes(front), first
 
 
 def _first_records(front: bytes, sample_bytes: int = SAMPLES_BYTES[0]) -> Parsed:
@@ -120,7 +142,7 @@ def _first_records(front: bytes, sample_bytes: int = SAMPLES_BYTES[0]) -> Parsed
     sample = front[:sample_bytes]
     if start := _ARRAY_START.match(sample):
         sample = _BETWEEN_ELEMENTS.sub(b"}\n{", sample[start.end() :].replace(b"\n", b" "))
-    return parse(sample.rpartition(b"\n")[0])
+    return parse(b"\n".join(sample.rsplit(b"\n", SAMPLE_LINES + 1)[-SAMPLE_LINES - 1 : -1]))
 
 
 async def _as_lines(body: bytes) -> bytes:

@@ -2,11 +2,13 @@
 
 from aiohttp import web
 
+from shoal.node.http.backlog_room import BacklogRoom
 from shoal.refresh.listing_memory import MOST_LISTING_BYTES
 from shoal.runtime.room import Room
 
 MOST_BYTES_IN_FLIGHT = 64 << 20
 MOST_BACKLOG_BYTES = 40 << 20  # of those, which leaves room for the largest body of live records
+MOST_FRONT_BYTES = 16 << 20  # besides those, of bodies that must be read far to find their first record
 MOST_REJECTED = 1 << 19  # in one request: as many as fit in a batch from `shoal send`
 MOST_LISTINGS = 4
 
@@ -15,7 +17,8 @@ class RequestRooms:
     def __init__(self) -> None:
         again = "send the records again shortly, or to another node"
         self.bodies = Room(MOST_BYTES_IN_FLIGHT, f"this node is full; {again}")
-        self.backlog = Room(MOST_BACKLOG_BYTES, f"this node is reading all the backlog that it can; {again}")
+        self.backlog = BacklogRoom(MOST_BACKLOG_BYTES, f"this node is reading all the backlog that it can; {again}")
+        self.long_fronts = Room(MOST_FRONT_BYTES, f"this node is busy with very long first lines; {again}")
         self.bad_lines = Room(2 * MOST_REJECTED, f"this node is busy with lines that are not records; {again}")
         self.listings = Room(MOST_LISTINGS, f"this node is giving {MOST_LISTINGS} listings already; ask again shortly")
         self.listing_memory = Room(MOST_LISTING_BYTES, "this node is busy with other listings; ask again shortly")

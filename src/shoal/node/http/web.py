@@ -33,6 +33,7 @@ from shoal.runtime.tasks import PASSING
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+Hold = Callable[[int], Awaitable[None]]
 
 MOST_JSON_BYTES = 1 << 20
 STALL_S = 20.0
@@ -177,10 +178,12 @@ async def write(request: web.Request, response: web.StreamResponse, data: bytes)
                 looking.cancel()
 
 
-async def read_body(
-    request: web.Request, most_bytes: int, hold: Callable[[int], None] = lambda _: None, front: bytes = b""
-) -> bytes:
-    """Plain or gzipped. `hold` is told of every further byte that the body takes up, and may refuse it by raising.
+async def _hold_freely(_: int) -> None:
+    pass
+
+
+async def read_body(request: web.Request, most_bytes: int, hold: Hold = _hold_freely, front: bytes = b"") -> bytes:
+    """Plain or gzipped. `hold` is told of every further byte that the body takes up, and may wait, or raise to refuse.
 
     `front` is what has been read of it already.
     """
@@ -188,13 +191,15 @@ async def read_body(
     if encoding not in ("identity", "gzip"):
         raise Refusal(415, "send the body as it is, or with Content-Encoding: gzip", {"Accept-Encoding": "gzip"})
     _limit(request.content_length or 0, most_bytes)
-    hold(len(front))
+    await hold(len(front))
     body, began = bytearray(front), time.monotonic()
     while piece := await next_piece(request):
         if time.monotonic() > began + 3 * STALL_S + len(body) / LEAST_BYTES_A_SECOND:
             raise Refusal(408, "the body came too slowly; send it again in smaller parts")
         _limit(len(body) + len(piece), most_bytes)
-        hold(len(piece))
+        asked_at = time.monotonic()
+        await hold(len(piece))
+        began += time.monotonic() - asked_at  # that wait was not the sender's slowness
         body += piece
     return await _unzipped(body, most_bytes, hold) if encoding == "gzip" else bytes(body)
 
@@ -214,12 +219,12 @@ async def next_piece(request: web.Request) -> bytes:
         raise Refusal(400, "the body is cut short; send it again") from error
 
 
-async def _unzipped(zipped: bytearray, most_bytes: int, hold: Callable[[int], None]) -> bytes:
+async def _unzipped(zipped: bytearray, most_bytes: int, hold: Hold) -> bytes:
     file, body = gzip.GzipFile(fileobj=io.BytesIO(zipped)), bytearray()
     try:
         while piece := await asyncio.to_thread(file.read, 1 << 20):
             _limit(len(body) + len(piece), most_bytes)
-            hold(len(piece))
+            await hold(len(piece))
             body += piece
     except (EOFError, zlib.error, gzip.BadGzipFile) as error:
         raise Refusal(400, f"the body is not a whole gzip file: {error}") from error
