@@ -1,4 +1,4 @@
-"""One node's analysis processes hang, without being stopped, while the other nodes are well."""
+"""Some nodes' analysis processes hang or never end, without being stopped, while the other nodes are well."""
 
 import signal
 
@@ -9,26 +9,52 @@ from tests.node.test_bounds import node_with
 from tests.promises.machines import for_each
 from tests.support.scripted import START, sighting
 
+SETTINGS = {"window_s": 10, "every_s": 20, "horizon_s": 20}
 HANGS_ON_A_SIGNAL = """
-import signal, time, shoal.refresh.lead.attempts as attempts
-attempts.LEAST_PATIENCE_S = 5
-signal.signal(signal.SIGUSR1, lambda *_: time.sleep(120))
+import signal, time, shoal.runtime.processes.pulse as pulse
+pulse.HUNG_AFTER_S = 5
+signal.signal(signal.SIGUSR1, lambda *_: time.sleep(600))
+"""
+NEVER_ENDS_ON_ONE_NODE = """
+import asyncio, sys
+if sys.orig_argv[-1].endswith("n1.json"):
+    import msgspec, shoal.refresh.work.seat as seat, shoal.refresh.work.worker as worker
+
+    def spin(*_):
+        while True:
+            pass
+
+    def hasty(self, plan, boxes, overrun=worker.Worker._overrun):
+        return overrun(self, msgspec.structs.replace(plan, patience_s=3), boxes)
+
+    worker.Worker._overrun = hasty
+    {fault}
 """
 
 
-@pytest.mark.xfail(
-    strict=False,  # on a loaded machine, the node may be set aside first
-    reason="an attempt that runs out of time blames no node, so the second one seats the same nodes",
-)
-def test_one_nodes_hung_processes_fail_no_range(tmp_path, monkeypatch):
-    with node_with(HANGS_ON_A_SIGNAL, tmp_path, monkeypatch, 3, window_s=10, every_s=20, horizon_s=20) as (cluster, _):
+@pytest.mark.parametrize("names", [["n1"], ["n0", "n1", "n2"]], ids=["one node", "every node"])
+def test_hung_processes_fail_no_range(tmp_path, monkeypatch, names):
+    with node_with(HANGS_ON_A_SIGNAL, tmp_path, monkeypatch, 3, **SETTINGS) as (cluster, _):
         cluster.save(sighting(number, START + number) for number in range(40))
         cluster.close_through(START + 20)
         cluster.latest()
-        hung = psutil.Process(cluster.local.processes["n1"].pid).children(recursive=True)
+        nodes = (psutil.Process(cluster.local.processes[name].pid) for name in names)
+        hung = [child for node in nodes for child in node.children(recursive=True)]
         try:
             for_each(hung, lambda process: process.send_signal(signal.SIGUSR1))
             cluster.close_through(START + 40)
-            assert cluster.latest(lambda result: result["to"] >= START + 40)["failure"] is None
+            result = cluster.latest(lambda result: result["to"] >= START + 40)
+            assert (result["failure"], result["messages"]) == (None, 20)
         finally:
             for_each(hung, psutil.Process.kill)
+
+
+@pytest.mark.parametrize(
+    "fault", ["seat.examine = spin", "worker.Worker._read = lambda *_: asyncio.Future()"], ids=["analysing", "reading"]
+)
+def test_the_seat_that_holds_up_the_others_is_left_out_of_the_next_attempt(tmp_path, monkeypatch, fault):
+    with node_with(NEVER_ENDS_ON_ONE_NODE.format(fault=fault), tmp_path, monkeypatch, 3, **SETTINGS) as (cluster, _):
+        cluster.save(sighting(number, START + number) for number in range(20))
+        cluster.close_through(START + 20)
+        result = cluster.latest()
+        assert (result["failure"], result["messages"]) == (None, 20)

@@ -25,15 +25,14 @@ def test_an_analysis_that_hangs_ends_as_a_failed_period_and_the_next_goes_ahead(
 
 
 HANG_ONCE = """
-import os, threading, shoal.refresh.lead.attempts as attempts, shoal.refresh.work.seat as seat
+import threading, shoal.refresh.lead.attempts as attempts, shoal.refresh.work.seat as seat
 
-def examine(*given, examine=seat.examine):
-    if given[3].is_root and not os.path.exists(mark := os.path.dirname(__file__) + "/hung"):
-        os.mkdir(mark)
+def handover(post, member, plan, settings, handover=seat.Handover):
+    if member == plan.root and plan.patience_s == 2:
         threading.Event().wait()
-    return examine(*given)
+    return handover(post, member, plan, settings)
 
-seat.examine, patience_s = examine, iter([2, 300])
+seat.Handover, patience_s = handover, iter([2, 300])
 attempts.patience_s = lambda job, settings: next(patience_s)
 """
 

@@ -1,6 +1,7 @@
 """Work for test_pool.py, in a module that a child can import."""
 
 import os
+import threading
 import time
 
 
@@ -13,6 +14,14 @@ def spin(notes):
 def reverse(notes):
     notes.send(notes.receive()[::-1])
     return os.nice(0)
+
+
+def wait_for_a_note(notes):
+    return notes.receive()
+
+
+def deadlock():
+    threading.Event().wait()
 
 
 def throw(error):

@@ -11,10 +11,11 @@ import pytest
 
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes import pool as pool_module
+from shoal.runtime.processes import pulse
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.processes.pool import Correspondent, Pool
-from tests.runtime.tasks_for_children import burn, reverse, spin, throw
+from tests.runtime.tasks_for_children import burn, deadlock, reverse, spin, throw, wait_for_a_note
 from tests.support.cluster import wait_for
 
 
@@ -50,6 +51,22 @@ async def test_a_child_or_its_forker_that_is_stopped_holds_up_no_task(pool):
         process.suspend()
         async with asyncio.timeout(60):
             assert len(set(await asyncio.gather(*(pool.run(os.getpid) for _ in range(tasks))))) == tasks
+
+
+async def test_a_task_that_neither_works_nor_waits_for_a_note_has_hung(pool, monkeypatch):
+    tells, looks, pid = [], [], await pool.run(os.getpid)
+    hanging = asyncio.create_task(pool.run(deadlock))
+    waiting = asyncio.create_task(pool.converse(wait_for_a_note, Correspondent(tells.append, print, looks.append)))
+    working, _ = await spinning(pool)
+    await asyncio.to_thread(wait_for, lambda: any(looks[1:]), "the task to be found waiting")
+    monkeypatch.setattr(pulse, "HUNG_AFTER_S", 5)
+    with pytest.raises(TaskFailed, match="hung"):
+        await hanging
+    await asyncio.to_thread(wait_for, lambda: not psutil.pid_exists(pid), "its process to end")
+    await asyncio.to_thread(wait_for, lambda: len(looks) > 20, "twice the time in which a hang is found")
+    tells[0](b"at last")
+    assert await waiting == b"at last" and not working.done()
+    working.cancel()
 
 
 async def test_only_an_error_of_the_task_itself_is_a_failure(pool):

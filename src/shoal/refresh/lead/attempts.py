@@ -21,7 +21,7 @@ from shoal.refresh.work.plan import Job, Plan
 from shoal.refresh.work.region import Planner
 from shoal.refresh.work.releases import Releases, commonest, own_release
 from shoal.refresh.work.tables import TooLarge
-from shoal.refresh.work.worker import Outcome, delegate
+from shoal.refresh.work.worker import Outcome, delegate, overran
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import first_value
 from shoal.runtime.terminal import moment
@@ -31,6 +31,7 @@ from shoal.windows.settings import Settings
 MOST_ATTEMPTS = 5
 MOST_ERRORS = 2  # the first may be the node's own fault
 LEAST_PATIENCE_S = 300  # fifty times what a refresh takes at full size
+PATIENCE_WITH_WAITS = 1.25  # times a seat's, so that a seat which holds up the others says so first
 
 log = logging.getLogger(__name__)
 
@@ -90,20 +91,19 @@ class Attempts:
         release = commonest(fit)
         seated = [name for name in fit if fit[name] == release]
         plan = self._planner.plan_for(next(self._ids), job, set(layout.names).difference(seated), seated[0])
-        return replace(plan, release=release)
+        return replace(plan, release=release, patience_s=patience_s(job, self._calendar.settings))
 
     async def _attempt(self, plan: Plan, is_first: bool) -> Outcome:
         """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""
         work = delegate(self._network, plan, Route.from_root(plan.hosts, plan.root).seats)
-        return await first_value(work, self._time_limit(plan.job), *([self._straggler(plan)] if is_first else []))
+        return await first_value(work, self._time_limit(plan), *([self._straggler(plan)] if is_first else []))
 
-    async def _time_limit(self, job: Job) -> Outcome:
+    async def _time_limit(self, plan: Plan) -> Outcome:
         """It counts from the close, in this node's own ticks, so that neither a pause nor a lost ledger uses it up."""
-        calendar = self._calendar
-        await calendar.until_closed(job.read_through)
-        for _ in range(math.ceil(limit_s := patience_s(job, calendar.settings))):
+        await self._calendar.until_closed(plan.job.read_through)
+        for _ in range(math.ceil(PATIENCE_WITH_WAITS * plan.patience_s)):
             await asyncio.sleep(1)
-        return Outcome(error=f"the analysis did not end within {limit_s:.0f} s")
+        return Outcome(error=overran(plan))
 
     async def _straggler(self, plan: Plan) -> Outcome:
         """Waits until a host other than the lead is no longer well."""

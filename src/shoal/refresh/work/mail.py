@@ -59,6 +59,10 @@ class Box:
         self._waiting: list[bytes] = []
         self._tell: Callable[[bytes], None] | None = None
         self._is_held = False
+        self.is_at_work = True  # as opposed to waiting for a letter, or done
+
+    def note_waiting(self, is_waiting: bool) -> None:
+        self.is_at_work = not is_waiting
 
     def connect(self, tell: Callable[[bytes], None]) -> None:
         self._tell = tell

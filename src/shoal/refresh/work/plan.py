@@ -1,5 +1,6 @@
 """Who does what in one attempt at a result."""
 
+import math
 from collections import Counter
 from collections.abc import Collection, Set
 from typing import Literal
@@ -53,7 +54,7 @@ class Plan(msgspec.Struct, frozen=True):
 
     A seat is `cores` processes, which share its users. Process p of seat s is member `s * cores + p` of the team.
 
-    All the hosts run the `release`.
+    All the hosts run the `release`. A seat that has been at work for `patience_s` gives up.
     """
 
     attempt: str
@@ -65,6 +66,7 @@ class Plan(msgspec.Struct, frozen=True):
     width: int = 0
     cores: int = 1
     release: str = ""
+    patience_s: float = math.inf
 
     @property
     def grid(self) -> Grid:

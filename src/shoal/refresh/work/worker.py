@@ -7,7 +7,7 @@ silent therefore fails its caller, and the end of the lead's call stops every se
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 
 import msgspec
@@ -114,10 +114,20 @@ class Worker:
             others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
             holds = [spawn(self._precedence.give_way(box.hold)) for box in boxes.values() if plan.job.kind == "query"]
             try:
-                return await first_value(self._fill(plan, seat, boxes, lost), _lose_mail(lost), *others)
+                own = self._fill(plan, seat, boxes, lost), self._overrun(plan, boxes.values()), _lose_mail(lost)
+                return await first_value(*own, *others)
             finally:
                 for hold in holds:
                     hold.cancel()
+
+    async def _overrun(self, plan: Plan, boxes: Collection[Box]) -> Outcome:
+        """Waiting for other seats does not count, so the node that holds up the rest is the one that drops out."""
+        calendar, worked_s = self._calendar, 0
+        await calendar.until(lambda page: page.closed_through >= plan.job.read_through)
+        while worked_s < plan.patience_s:
+            await asyncio.sleep(1)
+            worked_s += any(box.is_at_work for box in boxes)
+        return Outcome(dropped=self._name, error=overran(plan))
 
     async def _fill(self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str]) -> Outcome:
         name, sizes = self._name, list[int]()
@@ -154,8 +164,11 @@ class Worker:
         async def run(member: int) -> Result | None:
             erased = calendar.erased.after(job.scope.start)
             work = partial(sit, plan, member, calendar.settings, erased, readings, reading_s)
-            correspondent = Correspondent(boxes[member].connect, partial(self._mail.send, plan, lost))
-            return await self._pool.converse(work, correspondent, NICENESS[job.kind])
+            box = boxes[member]
+            correspondent = Correspondent(box.connect, partial(self._mail.send, plan, lost), box.note_waiting)
+            result = await self._pool.converse(work, correspondent, NICENESS[job.kind])
+            box.is_at_work = False
+            return result
 
         async def confirm() -> None:
             await self._reader.confirm(readings)
@@ -209,6 +222,10 @@ async def delegate(network: Messenger, plan: Plan, seats: list[int]) -> Outcome:
     """Passes the plan to the first of these seats."""
     host, call = plan.hosts[seats[0]], Work if plan.release == UNNAMED_RELEASE else TakeSeat
     return await or_none(network.call(host, call(plan, seats))) or Outcome(dropped=host)
+
+
+def overran(plan: Plan) -> str:
+    return f"the analysis did not end within {plan.patience_s:.0f} s"
 
 
 async def _lose_mail(lost: asyncio.Future[str]) -> Outcome:

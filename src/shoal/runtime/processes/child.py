@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 
 
 class TaskFailed(Exception):
-    """The work itself raised an error, or its process died. Silence and slowness never give this."""
+    """The work itself raised an error, or its process died or came to a standstill. Slowness never gives this."""
 
 
 class Notes:
@@ -45,6 +45,8 @@ class Notes:
             body = self._read(size)
             if its_kind == kind:
                 return body
+            if its_kind == FrameKind.PING:
+                self.send(b"", FrameKind.PING)
 
     def _read(self, size: int) -> bytes:
         with contextlib.suppress(ConnectionError):
@@ -71,6 +73,7 @@ def _limit_memory() -> None:
 
 
 def _run(pickled: bytes, notes: Notes) -> None:
+    notes.send(b"", FrameKind.BEGUN)
     try:
         task: Task = pickle.loads(pickled)
         os.nice(task.niceness)

@@ -53,6 +53,12 @@ class Forker:
                 socket.send_fds(self._requests, [b"+"], ends)
         return connection, tether
 
+    def kill(self) -> None:
+        """Its children live on, and the next `fork` starts another forker."""
+        if self.pid:
+            with contextlib.suppress(OSError):
+                os.kill(self.pid, signal.SIGKILL)  # it is not reaped until it is replaced, so the id is still its own
+
     def _reconnected(self) -> socket.socket:
         self._requests.close()
         self._requests, theirs = socket.socketpair()

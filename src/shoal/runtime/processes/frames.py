@@ -13,6 +13,8 @@ class FrameKind(IntEnum):
     NOTE = 1  # either way, while a task runs
     RETURNED = 2  # to the node: the pickled value
     RAISED = 3  # to the node: the pickled error
+    BEGUN = 4  # to the node: the child has read its task
+    PING = 5  # to the child, which sends it back when it next waits for a frame
 
 
 class Task(NamedTuple):

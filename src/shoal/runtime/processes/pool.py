@@ -20,6 +20,7 @@ from shoal.runtime.processes import usage
 from shoal.runtime.processes.child import Notes, TaskFailed
 from shoal.runtime.processes.forker import NUMBER, Forker
 from shoal.runtime.processes.frames import HEADER, FrameKind, Task, header
+from shoal.runtime.processes.pulse import Pulse
 from shoal.runtime.tasks import Once
 
 T = TypeVar("T")
@@ -30,10 +31,14 @@ MOST_SPARES, MOST_SPARE_BYTES = 3, 96 << 20  # over half of that is still shared
 
 
 class Correspondent(NamedTuple):
-    """`connect` is given the way to send notes to a task, once that has been sent. `hear` is given the task's notes."""
+    """`connect` is given the way to send notes to a task, once that has been sent. `hear` is given the task's notes.
+
+    `on_waiting` is told twice a second whether the task has been found waiting for a note.
+    """
 
     connect: Callable[[Callable[[bytes], None]], None]
     hear: Callable[[bytes], None]
+    on_waiting: Callable[[bool], None] = lambda _: None
 
 
 class _Child(asyncio.Protocol):
@@ -43,12 +48,16 @@ class _Child(asyncio.Protocol):
         self._correspondent: Correspondent | None = None
         self._transport: asyncio.Transport | None = None
         self.pid: int | None = None
+        self._process: psutil.Process | None = None
+        self._pulse, self._has_begun, self._is_pinged = Pulse(), False, False
         self._memory_kills, self._counted_at = 0, -math.inf
         tether.setblocking(False)
 
     async def connect(self, connection: socket.socket) -> None:
         await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=connection)
         self.pid = await self._word_from_forker()
+        with contextlib.suppress(psutil.Error):
+            self._process = psutil.Process(self.pid) if self.pid else None
 
     async def _word_from_forker(self) -> int | None:
         """None if the forker has died."""
@@ -64,6 +73,7 @@ class _Child(asyncio.Protocol):
         if loop.time() > self._counted_at + SAMPLE_EVERY_S:  # reading it costs as much as a small task
             self._memory_kills, self._counted_at = _memory_kills(), loop.time()
         self._answer, self._correspondent = loop.create_future(), correspondent
+        self._pulse, self._has_begun = Pulse(), False
         self._send(FrameKind.TASK, pickle.dumps(task, 5))
         if correspondent:
             correspondent.connect(lambda note: self._tell(note, correspondent))
@@ -76,7 +86,34 @@ class _Child(asyncio.Protocol):
             raise value
         return value
 
+    @property
+    def awaits_forker(self) -> bool:
+        """For its id, or for why it has ended."""
+        return self.pid is None or not self.is_alive
+
+    def hangs(self, forker_pid: int | None) -> bool:
+        """Whether it does, or the forker that it awaits. It must be asked at each sample while the child is busy."""
+        if self._correspondent:
+            self._correspondent.on_waiting(not self._is_pinged)
+        if self._correspondent and not self._is_pinged:
+            self._is_pinged = True
+            self._send(FrameKind.PING, b"")
+        return self._pulse.has_stopped(forker_pid if self.awaits_forker else self.pid, SAMPLE_EVERY_S)
+
+    def give_up(self) -> None:
+        """The task may be to blame only if it has begun, and neither a debugger nor the disk holds the process."""
+        blame: type[Exception] = RetryLater
+        with contextlib.suppress(psutil.Error):
+            if self._has_begun and self._process and self._process.status() == psutil.STATUS_SLEEPING:
+                blame = TaskFailed
+        if self._answer and not self._answer.done():
+            self._answer.set_exception(blame("its process hung"))
+
     def kill(self) -> None:
+        """The forker would do it too, but may hang or be gone."""
+        if self._process:
+            with contextlib.suppress(psutil.Error):
+                self._process.kill()
         self._tether.close()
         if self._transport:
             self._transport.abort()
@@ -99,13 +136,18 @@ class _Child(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         unread, start = self._unread, 0
         unread += data
+        self._pulse.note_life()
         while (first := start + HEADER.size) <= len(unread):
             size, kind = HEADER.unpack_from(unread, start)
             if first + size > len(unread):
                 break
             start = first + size
             body = bytes(memoryview(unread)[first:start])
-            if kind != FrameKind.NOTE:
+            if kind == FrameKind.BEGUN:
+                self._has_begun = True
+            elif kind == FrameKind.PING:
+                self._is_pinged = False
+            elif kind != FrameKind.NOTE:
                 self._finish((kind, body))
             elif self._correspondent:
                 self._correspondent.hear(body)
@@ -189,6 +231,17 @@ class Pool:
                 with contextlib.suppress(psutil.Error):
                     if (process := psutil.Process(pid)).status() == psutil.STATUS_STOPPED:
                         process.resume()
+            for child in [child for child in self._busy if child.hangs(self._forker.pid)]:
+                self._end_hung(child)
+
+    def _end_hung(self, child: _Child) -> None:
+        """The idle children may hang too, and each would hold up another task."""
+        while self._idle:
+            self._idle.pop().kill()
+        if child.awaits_forker:
+            self._forker.kill()
+        else:
+            child.give_up()
 
     async def _run(self, task: Task, correspondent: Correspondent | None) -> object:
         child, connection = self._take()
