@@ -3,8 +3,10 @@
 The tester of load, a model, put a 5 KB message at the front of each slowly sent backlog, and live batches got 503.
 
 A body was dated by the whole records in its first 2 KiB. With none there, it was taken for live, and so skipped the queue and the
-room for backlog. The node now reads on to 32 KiB in that case. It goes no further, because the sample is parsed in the event loop
-and held outside every room. So a backlog with no whole record in its first 32 KiB still passes for live.
+room for backlog. The first fix read on to 32 KiB, which only moved the fault there.
 
-The case `long` of `test_backlog_that_comes_slowly_leaves_room_for_live_records` failed before the change. The case `over 32 KiB`
-is an expected failure.
+The node now reads on until it has passed the longest line that a record may take, and a body with no record by then counts as backlog.
+What it reads past 32 KiB has a room of its own, so it is bounded and holds up no usual request. Only a sample's last 256 lines are parsed,
+since that happens in the event loop.
+
+The cases `long`, `over 32 KiB` and `over a line` of `test_backlog_that_comes_slowly_leaves_room_for_live_records` show it.
