@@ -144,13 +144,19 @@ def test_each_verdict_keeps_what_was_seen_and_a_look_up_finds_every_case_of_a_pe
 
 
 def test_a_query_that_is_asked_again_has_the_records_acknowledged_since():
+    def ask():
+        return read(cluster, "/v1/report", **{"from": START, "to": END})
+
+    def kept_answer():
+        """A new analysis has another cost."""
+        return (first := ask()) == ask() and first
+
     with rig(3, clock=float(START)) as cluster:
         before = publish(cluster, 0)["messages"]
         cluster.save([sighting("live", END + 3)])
-        first, again = (read(cluster, "/v1/report", **{"from": START, "to": END}) for _ in range(2))
-        assert first == again and first["messages"] == before
+        assert wait_for(kept_answer, "the lead's review, which has a query analysed anew")["messages"] == before
         cluster.save(late := acting(0, BOTS))
-        assert read(cluster, "/v1/report", **{"from": START, "to": END})["messages"] == before + len(late)
+        assert ask()["messages"] == before + len(late)
 
 
 def test_a_filter_by_user_is_refused_while_aliases_cannot_be_searched():

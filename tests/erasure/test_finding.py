@@ -246,6 +246,7 @@ def test_a_freed_name_is_given_up_only_once_no_node_would_drop_its_next_holders_
     with rig(1, clock=START, lanes=3) as cluster:
         wait_for(lambda: asyncio.run(set_level()), "the level")
         cluster.save([*rename(START + 10, "guest", "ann"), sighting("hers", START + 500, "ann") | {"nick": "QuizBot"}])
+        cluster.request("POST", "/v1/clock", json={"now": START + 500})
         cluster.request("PATCH", "/v1/allowlist", json={"add": ["quizbot"], "reason": "ours"})
         assert "allowlist has lost 1 nick" in shoal("erase", "ann", "--cluster", cluster.directory).stdout
         assert cluster.save([sighting("a", START + 99, "guest"), sighting("b", START + 99, "bob")])["saved"] == saved
@@ -260,10 +261,13 @@ def test_a_member_whose_other_name_a_stranger_also_used_is_told_by_the_label():
     assert people.behind(Mention(member, Place(100, 200, 1))) == [holders.at("eve", 110)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no retained record shows that the name is another's")
 def test_a_quiet_bot_stays_allowed_when_somebody_who_showed_its_name_as_a_nick_is_erased():
+    """Or who renamed to it, or who took it once it had been freed."""
     with rig(1, clock=START) as cluster:
-        cluster.request("PATCH", "/v1/allowlist", json={"add": ["quizbot"], "reason": "ours"})
-        publish(cluster, START, [sighting("m", START + 5, "troll") | {"nick": "QuizBot"}])
-        shoal("erase", "troll", "--cluster", cluster.directory)
-        assert [each["users"] for each in cluster.call("GET", "/v1/allowlist").json()["entries"]] == [["quizbot"]]
+        cluster.request("PATCH", "/v1/allowlist", json={"add": (ours := ["ad", "news", "quizbot"]), "reason": "ours"})
+        records = [sighting("m", START + 5, "troll") | {"nick": "QuizBot"}, *rename(START + 6, "troll", "news")]
+        records += [{"ts": START + 7, "user": "ad", "same_as": "ad"}, sighting("n", START + 8, "ad")]
+        publish(cluster, START, records)
+        assert "had 2 of their names" in shoal("erase", "troll", "--cluster", cluster.directory).stdout
+        assert shoal_json("erase", "ad", "--cluster", cluster.directory)["messages"] == 1
+        assert [each["users"] for each in cluster.call("GET", "/v1/allowlist").json()["entries"]] == [ours]

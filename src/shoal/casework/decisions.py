@@ -1,6 +1,7 @@
 """Analysts' verdicts and allowlist. They live in the ledger, and making the same change twice changes nothing."""
 
-from collections.abc import Callable, Iterable, Mapping
+import math
+from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Annotated, Literal
 
 import msgspec
@@ -9,12 +10,13 @@ from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
-from shoal.identity.names import as_shown
+from shoal.identity.names import as_shown, founding_name, held_until
 from shoal.ledger.calls import MOST_KEYS
 from shoal.ledger.interface import Entry, Ledger
 from shoal.ledger.rewriting import rewrite_entries
 from shoal.records.parse import LONGEST_NAME
 from shoal.refresh.archive.restored import RestoredIds, SameGroups
+from shoal.refresh.result import Result
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
 from shoal.windows.erasures import Erased
@@ -130,13 +132,19 @@ class AllowlistChange(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Allowance(msgspec.Struct, omit_defaults=True):
-    """Folded names that were added, or taken off, together."""
+    """Folded names that were added, or taken off, together. Each means whoever had it at the chat's time `as_of`."""
 
     users: list[str]
     reason: str
     by: str
     at: int
     signed: str = ""
+    as_of: float | None = None
+
+    @property
+    def meant_at(self) -> float:
+        """Release 0.3.0 noted only the wall clock, which is the chat's time in a live cluster."""
+        return self.at if self.as_of is None else self.as_of
 
 
 class Allowlist(msgspec.Struct):
@@ -152,6 +160,24 @@ class Allowlist(msgspec.Struct):
     @property
     def users(self) -> set[str]:
         return {user for entry in self.entries for user in entry.users}
+
+    @property
+    def times(self) -> dict[str, float]:
+        """For each name, when its holder was the one who is meant."""
+        return {user: entry.meant_at for entry in self.entries for user in entry.users}
+
+    def hiding_in(self, result: Result) -> Callable[[str], bool]:
+        """Whether it hides a member. A person stays hidden through a rename, and the name's next holder is not."""
+        times = self.times
+
+        def hides(member: str) -> bool:
+            until = held_until(member)
+            if until and member in times:
+                return True
+            meant_at = times.get(founding_name(member))
+            return meant_at is not None and result.held_since.get(member, -math.inf) <= meant_at <= (until or math.inf)
+
+        return hides
 
 
 class ChangedAllowlist(Allowlist):
@@ -300,12 +326,16 @@ class Decisions:
     async def allowlist(self) -> Allowlist:
         return (await self._allowlist())[0]
 
-    async def change_allowlist(self, asked: AllowlistChange, by: str) -> Allowlist:
+    async def change_allowlist(
+        self, asked: AllowlistChange, by: str, as_of: float | None = None, passed_on: Set[str] = frozenset()
+    ) -> Allowlist:
+        """The names that were `passed_on` since they were listed are listed anew, for their present holders."""
         adding, removing = set(map(as_shown, asked.add)), set(map(as_shown, asked.remove))
 
         def change(old: Allowlist) -> Allowlist:
-            added = Allowance(sorted(adding - old.users), asked.reason, by, int(self._wall()), asked.by)
-            entries = _without([*old.entries, added], removing)
+            new = adding - (old.users - passed_on)
+            added = Allowance(sorted(new), asked.reason, by, int(self._wall()), asked.by, as_of)
+            entries = _without([*_without(old.entries, new), added], removing)
             if len(msgspec.json.encode(entries)) > MOST_ALLOWLIST_BYTES:
                 raise BadDecision(f"the allowlist would be over {MOST_ALLOWLIST_BYTES >> 20} MiB; take some names off")
             removed = [*_without(old.removed, adding - removing), replace(added, users=sorted(removing & old.users))]

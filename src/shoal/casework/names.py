@@ -106,6 +106,11 @@ class Names:
         """For each folded name that is or was an alias, the other people who have held it."""
         return (await self._saved(names)).behind(names)
 
+    async def held_since(self, names: Set[str], now: float) -> dict[str, float]:
+        """When each folded name was last freed before its present holder. Those that are lent out are left out."""
+        saved = await self._saved(names)
+        return {name: each.since for name in names for each in saved.at([(name, now)]) if each.name == name}
+
     async def _saved(self, names: Set[str]) -> _Saved:
         scope = all_retained(page := await self._calendar.refresh())
         aliases, asked, further = list[Alias](), set[str](), set(names)

@@ -1,12 +1,12 @@
 """A result as analysts see it now: less the allowlist, and with their verdicts. The stored version never changes."""
 
-from collections.abc import Iterable, Set
+from collections.abc import Iterable
 
 import msgspec
 from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict, replace
 
-from shoal.casework.decisions import Ruling, Verdicts
+from shoal.casework.decisions import Allowlist, Ruling, Verdicts
 from shoal.casework.filters import Filtered
 from shoal.detector.findings import Group
 from shoal.refresh.result import Result
@@ -36,19 +36,20 @@ class Report(Result, kw_only=True):
     filter: Filtered | UnsetType = UNSET
 
 
-def report_of(result: Result, allowed: Set[str], verdicts: Iterable[Verdicts], only: str | None = None) -> Report:
+def report_of(result: Result, allowlist: Allowlist, verdicts: Iterable[Verdicts], only: str | None = None) -> Report:
     """Of every group, or `only` the one with that id, and then it says nothing of other users."""
     groups, hidden, tracking = list[Group](), list[Hidden](), {}
+    hides = allowlist.hiding_in(result)
     for group in (group for group in result.groups if only in (None, group.id)):
-        shown = [name for name in group.members if name not in allowed]
+        shown = [name for name in group.members if not hides(name)]
         if len(shown) < len(group.members):
-            names = [name for name in group.members if name in allowed]
+            names = [name for name in group.members if hides(name)]
             hidden.append(Hidden(group.id, names, group.keywords, whole=len(shown) < FEWEST_SHOWN))
             if hidden[-1].whole:
                 continue
         groups.append(replace(group, members=shown))
         if track := result.tracking.get(group.id):
-            joined, left = ([name for name in names if name not in allowed] for names in (track.joined, track.left))
+            joined, left = ([name for name in names if not hides(name)] for names in (track.joined, track.left))
             tracking[group.id] = replace(track, joined=joined, left=left)
     members = {name for group in groups for name in group.members}
     other_names = {name: others for name, others in result.other_names.items() if name in members}

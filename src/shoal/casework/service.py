@@ -22,7 +22,7 @@ from shoal.casework.nicks import Nicks
 from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search, Term
 from shoal.casework.sightings import Sightings
-from shoal.identity.names import as_shown
+from shoal.identity.names import as_shown, founding_name
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
@@ -55,7 +55,7 @@ class Casework:
         self.handlers: Handlers = (
             excerpts.handlers | self._search.handlers | self.sightings.handlers | self.nicks.handlers
         )
-        self._refresher, self._wall = refresher, wall
+        self._refresher, self._wall, self._now = refresher, wall, keeper.liveness.now
         self._answers = OrderedDict[Hashable, Result]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
@@ -76,9 +76,9 @@ class Casework:
         return next((id for id in ids if id in present), group)
 
     async def report(self, result: Result, only: str | None) -> Report:
-        allowed = (await self.decisions.allowlist()).users
+        allowlist = await self.decisions.allowlist()
         verdicts = [await self.decisions.verdicts_on(only)] if only else await self.decisions.verdicts()
-        return report_of(result, allowed, verdicts, only)
+        return report_of(result, allowlist, verdicts, only)
 
     async def filtered(self, report: Report, by: Filter) -> Report:
         if by == Filter():
@@ -122,7 +122,8 @@ class Casework:
         except NotRetained:
             evidence, messages = None, None
         hidden = {name for each in report.hidden or () for name in each.members}
-        entries = (await self.decisions.allowlist()).entries
+        allowlist = await self.decisions.allowlist()
+        listed = hidden.union(map(founding_name, hidden - allowlist.users))
         track, user = report.tracking.get(group.id), as_shown(origin.filter.user or "")
         if not any(user in (name, *report.other_names.get(name, ())) for name in group.members):
             origin = replace(origin, filter=replace(origin.filter, user=None))
@@ -131,7 +132,7 @@ class Casework:
             made_at=int(self._wall()),
             origin=origin,
             verdicts=await self.decisions.verdicts_on(group.id),
-            allowlisted=[replace(e, users=users) for e in entries if (users := sorted(hidden.intersection(e.users)))],
+            allowlisted=[replace(e, users=users) for e in allowlist.entries if (users := sorted(listed & {*e.users}))],
             report=replace(report, tracking={group.id: replace(track, left=[])} if track else {}),
             members_left=len(track.left) if track else 0,
             evidence=evidence,
@@ -140,10 +141,12 @@ class Casework:
 
     async def change_allowlist(self, asked: AllowlistChange, by: str) -> ChangedAllowlist:
         """A name may be listed before it is ever in a group, so one that hides nobody is noted, and not refused."""
-        unlisted = set(map(as_shown, asked.remove)) - (await self.decisions.allowlist()).users
-        allowlist = await self.decisions.change_allowlist(asked, by)
-        notes = dict.fromkeys(unlisted, "was not on the allowlist")
-        notes |= await self._hiding_nobody(set(map(as_shown, asked.add))) if asked.add else {}
+        times, adding, now = (await self.decisions.allowlist()).times, set(map(as_shown, asked.add)), self._now()
+        held_since = await self._names.held_since(again, now) if (again := adding & times.keys()) else {}
+        passed_on = {name for name, since in held_since.items() if since > times[name]}
+        allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on)
+        notes = dict.fromkeys(set(map(as_shown, asked.remove)) - times.keys(), "was not on the allowlist")
+        notes |= await self._hiding_nobody(adding) if adding else {}
         return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))
 
     async def _hiding_nobody(self, names: set[str]) -> dict[str, str]:

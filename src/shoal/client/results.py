@@ -36,7 +36,7 @@ async def reported(cluster: Cluster, encoded: bytes) -> bytes:
         await cluster.get("/v1/allowlist", Allowlist),
         await cluster.get("/v1/verdicts", list[Verdicts]),
     )
-    return msgspec.json.encode(report_of(msgspec.json.decode(encoded, type=Result), allowlist.users, verdicts))
+    return msgspec.json.encode(report_of(msgspec.json.decode(encoded, type=Result), allowlist, verdicts))
 
 
 async def _when_ready(ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float) -> bytes:

@@ -49,6 +49,7 @@ class Subject(NamedTuple):
     names: set[str]
     spared: int = 0
     nicks_unlisted: int = 0
+    still_listed: int = 0
 
 
 class _Search:
@@ -90,15 +91,17 @@ class Finder:
         if asked.at is not None and asked.at < aliases_since < who.until and people.holders.said_by(who):
             search.survey.learn([Alias(who.name, aliases_since, who.name)])  # it may have changed hands since
             people = await search.all_of(who := who._replace(until=aliases_since))
-        erasure = await asyncio.to_thread(people.erasure_of, who, asked.name, number, now)
+        listed = (await self._casework.decisions.allowlist()).times
+        erasure = await asyncio.to_thread(people.erasure_of, who, asked.name, number, now, listed)
         newest = sorted(await asyncio.to_thread(people.holders.said_by, who), key=lambda each: each.ts)[-MOST_SIGHTED:]
         times = np.array([each.ts for each in newest], np.float64)
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
         left = erasure.left if self._calendar.page.level >= LEFT_LEVEL else {}
         erasure = replace(erasure, sightings=sightings, asked=asked.hashed, left=left)
-        allowed = set(map(stable_hash, (await self._casework.decisions.allowlist()).users))
-        nicks_unlisted = len(allowed.intersection(erasure.unlisted).difference(erasure.names))
-        return Subject(erasure, people.holders.names_of(who), spared, nicks_unlisted)
+        unlisted = erasure.unlisted.intersection(map(stable_hash, listed)).difference(
+            erasure.names, erasure.still_listed
+        )
+        return Subject(erasure, people.holders.names_of(who), spared, len(unlisted), len(erasure.still_listed))
 
     async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:
         """A name with no record may be a nick. If an erasure has taken its records, this is a repeat of that."""

@@ -114,6 +114,12 @@ class NameHolders:
         held = {name: self._held(name, who) for name in self.names_of(who)}
         return [each for each in self._said if any(start <= each.ts < end for start, end in held.get(each.name, ()))]
 
+    def first_uses(self, who: Identity) -> dict[str, float]:
+        """When they first took each name by an alias, or showed each nick."""
+        uses = [(each.ts, each.user) for each in self._aliases_of(who)]
+        uses += [(each.ts, each.nick) for each in self.said_by(who) if each.nick]
+        return {word: ts for ts, word in sorted(uses, reverse=True)}
+
     def _held(self, name: str, who: Identity) -> list[Stretch]:
         return [_finite(stretch) for stretch, holder in self.stretches(name) if holder == who]
 

@@ -5,7 +5,7 @@ what it calls a former holder. Where a freeing that nothing shows would change w
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import groupby
 
 from msgspec.structs import replace
@@ -158,7 +158,8 @@ class People:
                 )
         return None
 
-    def erasure_of(self, who: Identity, typed: str, number: int, now: float) -> Erasure:
+    def erasure_of(self, who: Identity, typed: str, number: int, now: float, listed: Mapping[str, float]) -> Erasure:
+        """`listed` has the allowlist's names, each with the time at which it was listed."""
         theirs = self.mentions_of(who)
         older = {name for each in theirs for name in (each.member.founder, *each.member.names)}
         names = self.holders.names_of(who) | older
@@ -167,12 +168,24 @@ class People:
         also = {typed, *(word for each in theirs for word in each.member.words)}
         erasure = self.holders.erasure_of(who, also, number, now, older, disputed)
         words = also | names | {each.nick for each in self.holders.said_by(who) if each.nick}
+        theirs_from = self._theirs_from(who, theirs)
+        earlier = {word for word in words - {typed} if listed.get(word, FAR) < theirs_from.get(word, -FAR)}
+        if listed.get(who.name, FAR) < who.since:
+            earlier.add(who.name)
         return replace(
             erasure,
             since=self._since,
             members=dict(_exceptions(erasure, theirs, others)),
             unlisted=frozenset(stable_hash(word) for word in words if not self._is_anothers(word, who)),
+            still_listed=frozenset(map(stable_hash, earlier)),
         )
+
+    def _theirs_from(self, who: Identity, theirs: set[Mention]) -> dict[str, float]:
+        """By when each word was known to be theirs. What the allowlist had before that was not listed for them."""
+        times = self.holders.first_uses(who)
+        for member, place in theirs:
+            times |= {word: min(times.get(word, FAR), place.end) for word in member.names | member.nicks}
+        return times | dict.fromkeys((who.name, *(each.member.founder for each in theirs)), -FAR)
 
     def _is_anothers(self, word: str, who: Identity) -> bool:
         """Whether results call somebody else by it, or may."""

@@ -38,6 +38,7 @@ class ErasedPerson(msgspec.Struct):
     refused from now on. The nodes that are `away` erase their disks when they return, before they answer any call.
     If the name had been erased already, `spared` counts the people who show it as a nick, and were left alone.
     `nicks_unlisted` counts the nicks of theirs that have left the allowlist, where one may have meant a silent account.
+    `still_listed` counts their names and nicks that stay there, because they were listed before they were theirs.
     If it `awaits_upgrade`, etcd's write-ahead log may keep a name until the upgrade is finished.
     """
 
@@ -49,6 +50,7 @@ class ErasedPerson(msgspec.Struct):
     away: list[str]
     spared: int = 0
     nicks_unlisted: int = 0
+    still_listed: int = 0
     awaits_upgrade: bool = True  # a node of release 0.3.0 does not say
 
 
@@ -92,9 +94,8 @@ class Eraser:
             raise CannotErase(f"erasure {erasure.number} has left {left}; see `shoal upgrade`, then erase them again")
         counts = erasure.messages, len(erasure.names), len(erasure.shared)
         awaits_upgrade = self._calendar.page.level < PURGE_LEVEL and bool(await self._keeper.ledger.members())
-        return ErasedPerson(
-            erasure.number, erasure.until, *counts, away, found.spared, found.nicks_unlisted, awaits_upgrade
-        )
+        others = found.spared, found.nicks_unlisted, found.still_listed
+        return ErasedPerson(erasure.number, erasure.until, *counts, away, *others, awaits_upgrade)
 
     async def until_purged(self) -> None:
         """Raises RetryLater if it takes long. It goes on all the same."""

@@ -44,8 +44,9 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     `words` are their names and nicks, whose `lengths` let them be found in a text.
 
     An own name that they freed is anybody's from the time in `left`. `members` overrules the rule for results, where
-    one had other aliases than are known now. The `unlisted` words are nobody else's name. Every message from `since` on
-    was still retained, and `asked` is a hash of the request. Release 0.3.0 neither writes nor reads these five.
+    one had other aliases than are known now. The `unlisted` words are nobody else's name, and those that are
+    `still_listed` may mean somebody else on the allowlist. Every message from `since` on was still retained, and
+    `asked` is a hash of the request. Release 0.3.0 neither writes nor reads these six.
     """
 
     format: int = 1
@@ -64,6 +65,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     left: dict[int, float] = {}
     members: dict[int, list[Run]] = {}
     unlisted: frozenset[int] = frozenset()
+    still_listed: frozenset[int] = frozenset()
     since: float = 0.0
     asked: int = 0
 
@@ -175,7 +177,9 @@ class Erased:
 
     def unlists(self, name: str) -> bool:
         """Whether it is to leave the allowlist."""
-        return self.is_member(name, FAR) or any(stable_hash(name) in erasure.unlisted for erasure in self.each)
+        hashed = stable_hash(name)
+        concerned = (each for each in self.each if hashed not in each.still_listed)
+        return any(hashed in each.unlisted or each.is_member(name, FAR) for each in concerned)
 
     def said(self, name: str, ts: float) -> bool:
         """Whether a message that a case has kept is known to be theirs, whichever member the case gives it to."""
