@@ -16,3 +16,7 @@ and `test_a_room_whose_name_starts_with_a_dot_is_read` in tests/records/test_fol
 **Cost and limits.** One case is left, as an expected failure. A name with spaces around it is trimmed in a file and not in a
 request, so a line that comes both ways counts twice. Trimming on the nodes would give such names to other people and other lanes
 than those of the saved data.
+
+Trimming only from format level 4 on was looked at again, and not built. Release 0.3.0 promises both that files are trimmed and that
+rooms are compared exactly, so one promise would go. Worse, a program that posts `ann ` and later erases `ann ` would erase nothing, and if
+erasures trimmed too they could not reach the names that are already saved.

@@ -12,3 +12,10 @@ one name for each id among the files was ruled out, because a file's records wou
 
 **Cost and limits.** Results show such rooms by id. Their messages count again if an export that 0.3.0 sent is sent again within
 `--retain`.
+
+That cannot be mended in the reader. Take two exports of room 8, made before and after it was renamed from `general` to `lobby`. They
+must give one record, and 0.3.0 gave two, so at least one differs from what 0.3.0 sent. Two other ways were worked out and not built:
+
+- The nodes could take equal messages in two rooms for copies. That undercounts a flood wherever each room numbers its own messages.
+- `send` could ask when the upgrade was finished, and keep names for earlier rows. A followed log is read while the cluster is down and
+  cannot ask, so it would count twice beside the same rows sent as a file, with no old release involved.

@@ -1,3 +1,4 @@
+import base64
 import dataclasses
 import subprocess
 import sys
@@ -77,3 +78,13 @@ def test_an_odd_value_costs_at_most_its_own_record():
 def test_a_text_given_as_bytes_is_read_as_it_is():
     as_bytes = [each | {"text": each["text"].encode()} for each in RECORDS]
     assert shoal.analyze(as_bytes) == shoal.analyze(RECORDS)
+
+
+def test_an_id_given_as_bytes_need_not_be_text():
+    def with_ids(written):
+        ids = (written(b"\xff" + str(each["id"]).encode()) for each in RECORDS)
+        return [each | {"id": id_} for each, id_ in zip(RECORDS, ids, strict=True)]
+
+    as_sent_by_0_3_0 = with_ids(lambda id_: base64.b64encode(id_).decode())
+    assert shoal.analyze(with_ids(bytes)) == shoal.analyze(as_sent_by_0_3_0)
+    assert shoal.analyze(with_ids(bytes) + as_sent_by_0_3_0).messages == shoal.analyze(RECORDS).messages

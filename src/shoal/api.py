@@ -1,6 +1,7 @@
 """What `import shoal` gives. Calls block, and also work inside a running event loop, as in a notebook."""
 
 import asyncio
+import base64
 import contextlib
 import itertools
 import os
@@ -157,9 +158,25 @@ def _as_files(source: Source) -> Iterator[list[str]]:
 def _line(record: object) -> bytes:
     """One that cannot be written is left for the reader to reject, by its number."""
     try:
-        return f"{_encode(record)}\n".encode(errors="backslashreplace")  # which escapes a surrogate as JSON does
+        with contextlib.suppress(UnicodeEncodeError):
+            return f"{_encode(record)}\n".encode()
+        return f"{_encode(_with_ids_as_text(record))}\n".encode(errors="backslashreplace")  # as JSON escapes surrogates
     except (TypeError, ValueError, RecursionError):
         return b"null\n"
+
+
+def _with_ids_as_text(value: object, key: str = "") -> object:
+    """An id is only compared, so one that is not text, such as a UUID's bytes, is written in base64."""
+    if isinstance(value, Mapping):
+        return {name: _with_ids_as_text(inner, str(name)) for name, inner in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_with_ids_as_text, value))
+    if isinstance(value, bytes | bytearray | memoryview) and key.lower().endswith("id"):
+        try:
+            return bytes(value).decode()
+        except UnicodeDecodeError:
+            return base64.b64encode(value).decode()
+    return value
 
 
 def _plain(value: Any) -> object:

@@ -12,6 +12,7 @@ from unittest import mock
 
 import pytest
 
+import shoal
 from shoal.records.parse import parse
 from shoal.records.pool import pooled
 from shoal.records.readers import files
@@ -512,3 +513,32 @@ def test_a_document_that_an_earlier_release_sent_counts_once_when_it_is_sent_aga
 def test_a_whole_time_is_not_joined_to_the_column_beside_it(read, date, column, time):
     assert read(f"date,{column},user,text\n{date},{time},u,x\n")[0].ts == TS
     assert read(json_lines([{"date": date, column: time, "user": "u", "text": "x"}]))[0].ts == TS
+
+
+@pytest.mark.parametrize("room", ["#a", " #a"])
+def test_replies_in_a_line_of_shoals_own_are_read_whether_or_not_it_needs_converting(read, notes, room):
+    thread = OWN | {"room": room, "replies": [row(1, id="2"), row(2, id="3")], "quoted": [row(7)]}
+    messages = read(json_lines([OWN | {"id": "0", "text": "[{}]"}, thread]))
+    assert [(each.id, each.room) for each in messages] == [(id_, "#a") for id_ in "0123"]
+    assert 'left out 1 item of "quoted"' in notes[-1]
+
+
+def test_replies_are_found_in_a_line_that_no_sample_holds(tmp_path):
+    lines = [OWN | {"id": f"m{number}", "ts": TS + number / 10, "user": f"u{number}"} for number in range(2000)]
+    lines[900] |= {"replies": [row(1, id="reply")]}
+    (tmp_path / "chat.jsonl").write_text(json_lines(lines))
+    assert shoal.analyze(tmp_path / "chat.jsonl").messages == 2001
+
+
+def test_a_chat_id_that_may_be_the_messages_own_does_not_displace_the_rooms_name(read):
+    assert read(json_lines([row(0, chat_id="x1", channel="general")]))[0].room == "general"
+    assert read("chat_id,ts,user,text,channel_name\nx1,5,u,x,general\n")[0].room == "general"
+    assert read(json_lines([row(0, chat_id="8", message_id="1", channel="general")]))[0].room == "8"
+    assert read(json_lines([row(0, chat_id="8")]))[0].room == "8"
+    assert read(json_lines([row(0, chat_id="8", channel="")]))[0].room == "8"
+
+
+@pytest.mark.parametrize("beside", [{"channel": {"name": "general"}}, {"channel": "general"}, {"room_name": "general"}])
+def test_the_id_of_an_export_that_names_its_room_apart_is_no_room(read, beside):
+    exports = [json.dumps({"id": job, "name": "Weekly export", **beside, "messages": [row(0)]}) for job in "12"]
+    assert read(exports[0]) == read(exports[1])

@@ -1,5 +1,6 @@
-"""JSON Lines from other programs. Lines that are Shoal's own are passed on untouched."""
+"""JSON Lines from other programs. Lines that are Shoal's own are passed on untouched, with any replies inside them."""
 
+import re
 from collections.abc import Iterator
 from dataclasses import replace
 from itertools import repeat
@@ -13,6 +14,7 @@ from shoal.records.readers.traversal import Traversal, holds_chat
 
 SAMPLED_LINES = 4  # an exporter writes a whole column in one way
 SMALL_BYTES = 1 << 14  # a chunk up to this size is looked at whole
+_MAY_NEST = re.compile(rb"\[[ \t]*\{")
 
 
 class JsonLines:
@@ -25,10 +27,11 @@ class JsonLines:
         """`last` is as in `Converter.chunks`."""
         converter, sound = self._converter, set[int]()
         if not converter.layout.names and not converter.layout.names_room:
-            parsed = parse(sample(chunk.body), refuses_padding=True) if self._samples else None
+            may_nest = _MAY_NEST.search(chunk.body)
+            parsed = parse(sample(chunk.body), refuses_padding=True) if self._samples and not may_nest else None
             if parsed is None or parsed.rejected or not len(parsed.rows):
                 parsed = parse(chunk.body, refuses_padding=True)
-            if not parsed.rejected:
+            if not parsed.rejected and not may_nest:
                 yield replace(chunk, is_sampled=self._samples)
                 return
             sound = set(parsed.lines)
@@ -42,7 +45,10 @@ class JsonLines:
 
     def _rows(self, number: int, line: bytes, is_sound: bool) -> list[Row]:
         """A line may be a page of messages. One that is no object is left for the parser to name its fault."""
-        value = UNDECODED if is_sound or len(line) > LONGEST_LINE_BYTES else decoded(line)
+        if is_sound:
+            replies = self._objects.replies_in(decoded(line)) if _MAY_NEST.search(line) else []
+            return [(number, line + b"\n"), *self._objects.numbered(number, replies)]
+        value = UNDECODED if len(line) > LONGEST_LINE_BYTES else decoded(line)
         if holds_chat(value, self._objects):
             traversal = Traversal(self._objects, JsonText(line), repeat(number))
             return [*traversal.next_value(), *traversal.leftovers()]

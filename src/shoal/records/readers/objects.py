@@ -64,6 +64,10 @@ class ObjectReader:
         room = own[0].get("room") if own and isinstance(own[0], dict) else None
         return [*own, *self._replies(value, room, _DEEPEST_REPLY)]
 
+    def replies_in(self, record: object) -> list[Outcome]:
+        """Of one that is in Shoal's own form."""
+        return list(self._replies(record, record.get("room"), _DEEPEST_REPLY)) if isinstance(record, dict) else []
+
     def numbered(self, number: int, outcomes: Iterable[Outcome]) -> list[Row]:
         return [(number, RejectedLine(number, each) if isinstance(each, str) else each) for each in outcomes]
 

@@ -29,8 +29,9 @@ class _Holder:
     roomless: HeldBack[Row] = field(default_factory=HeldBack)
 
     def room(self) -> tuple[str | None, str | None]:
-        """Its id and its name. A bare `id` is a room's only beside a bare `name`."""
-        return self._first(*_ROOM_IDS, *["id"] * ("name" in self.members)), self._first(*_ROOM_NAMES)
+        """Its id and its name. A bare `id` is a room's only if nothing but a bare `name` names the room."""
+        is_the_room = "name" in self.members and not self._first(*(each for each in _ROOM_NAMES if each != "name"))
+        return self._first(*_ROOM_IDS, *["id"] * is_the_room), self._first(*_ROOM_NAMES)
 
     def _first(self, *places: str) -> str | None:
         values = (at(self.members, place) for place in places)
