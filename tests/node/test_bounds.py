@@ -238,7 +238,7 @@ def test_a_listing_that_is_broken_off_is_an_error_over_http_1_0_too(tmp_path, mo
 
 
 HUNG_DISK = """
-import os, sys, time, shoal.node.hung_disk as hung_disk
+import os, sys, time, shoal.node.disk_watch as disk_watch
 
 def fsync(descriptor, fsync=os.fsync):
     while os.path.exists(os.path.dirname(__file__) + "/hung"):
@@ -246,7 +246,7 @@ def fsync(descriptor, fsync=os.fsync):
     fsync(descriptor)
 
 if sys.orig_argv[-1].endswith("n1.json"):
-    os.fsync, hung_disk.PROBE_EVERY_S, hung_disk.HUNG_AFTER_S = fsync, 0.1, 2
+    os.fsync, disk_watch.PROBE_EVERY_S, disk_watch.HUNG_AFTER_S = fsync, 0.1, 2
 """
 
 

@@ -50,7 +50,7 @@ class Cluster:
         self.regions = {member.name: region_of(seat) for seat, member in enumerate(members)}
         self.delays_s, self.losses, self.shares, self.lists = {}, {}, {}, []
         self.chance, self.nodes = random.Random(0), {}
-        self.has_backlog = False
+        self.has_backlog, self.syncs_s = False, {}
 
     def placement(self):
         return self.layout
@@ -72,7 +72,8 @@ class Cluster:
         async def run():
             clock = SimpleNamespace(now=asyncio.get_running_loop().time)
             for name in self.urls:
-                self.nodes[name] = SelfCheck(name, self, self._network_of(name), clock, lambda: self.has_backlog)
+                network, sync_s = self._network_of(name), lambda name=name: self.syncs_s.get(name, 0.005)
+                self.nodes[name] = SelfCheck(name, self, network, clock, lambda: self.has_backlog, sync_s)
                 self.nodes[name]._core_share = self._core_of(name)
             duties = [asyncio.create_task(duty) for node in self.nodes.values() for duty in node.duties()]
             await story()
@@ -117,6 +118,7 @@ def test_distance_is_no_illness_and_nor_is_what_all_suffer(site):
         await asyncio.sleep(200)
         cluster.shares = dict.fromkeys(cluster.urls, 0.2)
         cluster.losses = dict.fromkeys(cluster.urls, 0.01)
+        cluster.syncs_s = dict.fromkeys(cluster.urls, 2.0)
         await asyncio.sleep(200)
 
     cluster.play(story)
@@ -126,7 +128,12 @@ def test_distance_is_no_illness_and_nor_is_what_all_suffer(site):
 @pytest.mark.parametrize("site", [site for site in SITES if site != "a node in each region"])
 @pytest.mark.parametrize(
     ("fault", "size", "reason", "within_s"),
-    [("delays_s", 0.2, "slow link", 20), ("losses", 0.04, "lost packets", 70), ("shares", 0.25, "CPU", 80)],
+    [
+        ("delays_s", 0.2, "slow link", 20),
+        ("losses", 0.04, "lost packets", 70),
+        ("shares", 0.25, "CPU", 80),
+        ("syncs_s", 1.0, "disk", 10),
+    ],
 )
 def test_a_slow_node_and_no_other_is_set_aside_until_it_recovers(site, fault, size, reason, within_s):
     cluster = SITES[site]()

@@ -197,6 +197,20 @@ async def test_an_object_that_cannot_be_synced_is_not_held(tmp_path, restart, mo
     assert not [*(tmp_path / "objects").iterdir(), *(tmp_path / "unfinished").iterdir()]
 
 
+async def test_syncs_that_wait_hold_up_no_read(restart, monkeypatch):
+    store, may_end = restart(), threading.Event()
+    await store.put(COPY, b"sealed")
+    monkeypatch.setattr(os, "fsync", lambda _: may_end.wait())
+    putting = asyncio.gather(*(store.put(COPY._replace(digest=f"{number:x}"), b"more") for number in range(64)))
+    try:
+        async with asyncio.timeout(30):
+            for _ in range(10):
+                assert await store.get(COPY.digest) == b"sealed"
+    finally:
+        may_end.set()
+        await putting
+
+
 async def test_a_put_whose_caller_gives_up_is_still_listed(restart, monkeypatch):
     store, begun, may_end, sync = restart(), threading.Event(), threading.Event(), os.fsync
     monkeypatch.setattr(os, "fsync", lambda descriptor: (begun.set(), may_end.wait(), sync(descriptor)))

@@ -15,7 +15,7 @@ from msgspec.structs import astuple
 
 from shoal.node.rpc.segments import Segments
 
-Slowness = Literal["link", "loss", "cpu"]
+Slowness = Literal["link", "loss", "cpu", "disk"]
 
 RECENT_TRIPS = 10
 KEPT_TRIPS = 60
@@ -30,6 +30,7 @@ MOST_RESENT = 0.01  # a seat sends about a hundred packets in a few steps, so th
 TIMES_USUAL = 3
 LEAST_CORE = 0.6  # Linux leaves a node half beside any number of busy programs from one other session
 PEERS_TIMES_MORE = 1.5
+SLOW_SYNC_S = 0.5  # a sound disk takes a hundredth of it, and storing one object takes two syncs
 SPIN_S = 0.08  # long enough to use up a container's quota of a quarter of each 100 ms, twice
 _SPUN = bytes(1 << 17)
 
@@ -130,6 +131,12 @@ def core_share() -> float:
     while (used_s := time.process_time() - cpu_s) < SPIN_S:
         hashlib.sha256(_SPUN)  # lets go of the GIL
     return min(used_s / (time.perf_counter() - started), 1.0)
+
+
+def has_slow_disk(sync_s: float, peers_syncs_s: Sequence[float], strictness: float) -> bool:
+    if len(peers_syncs_s) < FEWEST_PEERS:
+        return False
+    return sync_s > TIMES_USUAL * statistics.median_high(peers_syncs_s) + SLOW_SYNC_S / strictness
 
 
 def is_starved(share: float, peers_shares: Sequence[float], strictness: float) -> bool:

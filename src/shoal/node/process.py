@@ -23,8 +23,9 @@ from shoal.erasure.service import Eraser
 from shoal.ledger.interface import Ledger
 from shoal.ledger.mark import OwnMark
 from shoal.ledger.opening import open_ledger
-from shoal.node import hung_disk, metrics, seed, survey, upgrade
+from shoal.node import metrics, seed, survey, upgrade
 from shoal.node.config import NodeConfig
+from shoal.node.disk_watch import DiskWatch
 from shoal.node.gauges import Gauges
 from shoal.node.http import access as api_access
 from shoal.node.http import backup as api_backup
@@ -149,8 +150,14 @@ async def _live(
     refresher = Refresher(keeper, forker)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
     webhooks = Webhooks(ledger, refresher.archive, casework.report)
+    disk_watch = DiskWatch(store.scratch)
     self_check = SelfCheck(
-        me.name, calendar, links, keeper.liveness, lambda: keeper.is_shedding or keeper.backlog_queue.is_in_use
+        me.name,
+        calendar,
+        links,
+        keeper.liveness,
+        lambda: keeper.is_shedding or keeper.backlog_queue.is_in_use,
+        disk_watch.sync_s,
     )
     access, relays = Access(keeper, gate, audit), RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.now)
     eraser = Eraser(keeper, store, refresher, casework, audit, Path(config.dir))
@@ -169,7 +176,7 @@ async def _live(
     own_duties = (
         links.watch(),
         mark.keep_renewing(),
-        hung_disk.watch(store.scratch),
+        disk_watch.run(),
         relays.keep_saving(),
         metrics.time_refreshes(parts),
         webhooks.keep_sending(me.name, calendar),

@@ -16,7 +16,18 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
 
-from shoal.node.measures import FEWEST_PEERS, LEAST_CORE, Measures, Readings, Slowness, Trip, core_share, is_starved
+from shoal.node.measures import (
+    FEWEST_PEERS,
+    LEAST_CORE,
+    SLOW_SYNC_S,
+    Measures,
+    Readings,
+    Slowness,
+    Trip,
+    core_share,
+    has_slow_disk,
+    is_starved,
+)
 from shoal.node.rpc.links import Links
 from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.tasks import PASSING, Once, or_none, together
@@ -28,6 +39,7 @@ TRIP_EVERY_S = 1.0
 BUSY_SHARE = 0.5  # of a core, for saving and sealing alone
 COUNT_EVERY_TRIPS = 5
 MOST_PEERS = 8
+DISK_EVERY_S = 2.0
 CORE_EVERY_S = 60.0
 CORE_AGAIN_S = 10.0  # for a node that is set aside, or whose timers run late
 CORE_BEFORE_END_S = 10.0, 15.0  # of a period: in time for the plan, and not all nodes at once
@@ -42,6 +54,7 @@ REASONS: dict[Slowness, str] = {
     "link": "a slow link",
     "loss": "lost packets or stalls",
     "cpu": "want of CPU",
+    "disk": "a slow disk",
 }
 
 log = logging.getLogger(__name__)
@@ -55,6 +68,10 @@ class AskCoreShare(Call[float]):
     pass
 
 
+class AskSyncTime(Call[float]):
+    pass
+
+
 class SelfCheck:
     """`reason` says why this node was last found slow.
 
@@ -62,16 +79,26 @@ class SelfCheck:
     """
 
     def __init__(
-        self, name: str, calendar: Calendar, network: Links, liveness: Liveness, is_loaded: Callable[[], bool]
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Links,
+        liveness: Liveness,
+        is_loaded: Callable[[], bool],
+        sync_s: Callable[[], float],
     ) -> None:
-        self._is_loaded = is_loaded
+        self._is_loaded, self._sync_s = is_loaded, sync_s
         self.reason = "slowness before a restart"
-        self.handlers: Handlers = {AskMeasures: self._tell_measures, AskCoreShare: lambda _: self._core_share()}
+        self.handlers: Handlers = {
+            AskMeasures: self._tell_measures,
+            AskCoreShare: lambda _: self._core_share(),
+            AskSyncTime: self._tell_sync_s,
+        }
         self._name, self._calendar, self._network, self._liveness = name, calendar, network, liveness
         self._loop = asyncio.get_running_loop()
         self._readings, self._core_test = Readings(), Once[None, float]()
         self._overslept_s = deque([0.0], maxlen=5)
-        self._is_starved = False
+        self._is_starved = self._has_slow_disk = False
         self._slow_at = self._loop.time() if self.is_set_aside else -math.inf
         self._well_for_s, self._back_at = WELL_FOR_S, -math.inf
 
@@ -84,10 +111,17 @@ class SelfCheck:
         return STRICTNESS_WHEN_SLOW if self.is_set_aside else 1.0
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self._watch_link(), self._watch_core()]
+        return [self._watch_link(), self._watch_core(), self._watch_disk()]
 
     async def _tell_measures(self, _: AskMeasures) -> Measures | None:
         return self._readings.measures
+
+    async def _tell_sync_s(self, _: AskSyncTime) -> float:
+        return self._sync_s()
+
+    @property
+    def _own_slowness(self) -> Slowness | None:
+        return "cpu" if self._is_starved else "disk" if self._has_slow_disk else None
 
     async def _core_share(self) -> float:
         return await self._core_test.run(None, partial(asyncio.to_thread, core_share))
@@ -115,7 +149,7 @@ class SelfCheck:
             await asyncio.sleep(TRIP_EVERY_S)
             if time.process_time() - cpu_s > BUSY_SHARE * TRIP_EVERY_S or self._is_loaded():
                 self._network.new_segments()  # its own work makes a busy node late, so nothing is read into that
-                await self._report("cpu" if self._is_starved else None)
+                await self._report(self._own_slowness)
                 continue
             self._overslept_s.append(self._loop.time() - due)
             if peers := self._peers():
@@ -123,7 +157,7 @@ class SelfCheck:
             if not turn % COUNT_EVERY_TRIPS:
                 self._readings.count(self._network.new_segments())
             slowness = self._readings.slowness(self._has_neighbours(peers), self._strictness)
-            await self._report("cpu" if self._is_starved else slowness)
+            await self._report(self._own_slowness or slowness)
 
     async def _time_trip(self, peer: str) -> None:
         sent_at = self._loop.time()
@@ -132,6 +166,17 @@ class SelfCheck:
         except RetryLater:
             return
         self._readings.add(Trip(peer, self._loop.time() - sent_at, measures, self._overslept_s[-1]))
+
+    async def _watch_disk(self) -> None:
+        """A backlog keeps a disk busy, so none is found slow during one."""
+        while True:
+            await asyncio.sleep(DISK_EVERY_S)
+            if self._sync_s() * self._strictness <= SLOW_SYNC_S:
+                self._has_slow_disk = False
+            elif not self._is_loaded():
+                answers = await together(or_none(self._network.call(name, AskSyncTime())) for name in self._peers())
+                theirs = [sync_s for sync_s in answers if sync_s is not None]
+                self._has_slow_disk = has_slow_disk(self._sync_s(), theirs, self._strictness)
 
     async def _watch_core(self) -> None:
         before_end_s = random.uniform(*CORE_BEFORE_END_S)

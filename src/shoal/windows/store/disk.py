@@ -6,6 +6,7 @@ import re
 import shutil
 import tempfile
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO, TypeVar
 from weakref import WeakValueDictionary
@@ -41,6 +42,7 @@ class Store:
         sync_folder(folder.parent)
         self._listed_at, self._copies, self._unreadable = self._changed_at(), self._list(), set[str]()
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
+        self._writers = ThreadPoolExecutor()  # of their own, or on a slow disk all other work would wait behind syncs
 
     def append(self, window: Window, batch: bytes) -> Awaitable[None]:
         return self._appends.append(window, batch)
@@ -89,7 +91,7 @@ class Store:
 
     async def put(self, copy: Copy, blob: bytes) -> None:
         async def write() -> None:
-            await self._in_thread(lambda: self._write(self._path(copy), blob))
+            await self._in_thread(lambda: self._write(self._path(copy), blob), self._writers)
             self._copies[copy.digest] = copy
             self._unreadable.discard(copy.digest)
 
@@ -129,6 +131,7 @@ class Store:
         self._appends.sharers = max(nodes, 1)
 
     def close(self) -> None:
+        self._writers.shutdown(wait=False, cancel_futures=True)
         self._appends.close()
 
     async def _change(self, copy: Copy, change: Callable[[], Awaitable[None]]) -> None:
@@ -173,8 +176,8 @@ class Store:
         sync_folder(self._objects)
 
     @staticmethod
-    async def _in_thread(work: Callable[[], T]) -> T:
+    async def _in_thread(work: Callable[[], T], threads: ThreadPoolExecutor | None = None) -> T:
         try:
-            return await asyncio.to_thread(work)
+            return await asyncio.get_running_loop().run_in_executor(threads, work)
         except OSError as error:
             raise RetryLater(f"the disk failed: {error}") from error
