@@ -36,7 +36,7 @@ def perform(script, nodes=4, **fields):
 class Stage:
     def __init__(self, world):
         self.world, self.history, self.clients = world, world.promises.history, Clients(world)
-        self.a, self.b, self.c, self.outsider, *_ = world.machines.values()
+        self.a, self.b, self.c, self.outsider, *_ = *world.machines.values(), None
 
     async def on(self, machine, work):
         return await self.world.ask(machine.node, lambda: work(machine.node))

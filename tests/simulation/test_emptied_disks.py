@@ -1,11 +1,12 @@
 """What a crew says when its members come back with their disks, or without them."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from shoal.windows.save.crew import Recall
-from shoal.windows.settings import Settings
+from shoal.windows.settings import Settings, Window
 from tests.simulation.disk import Platter
 from tests.simulation.stage import WINDOW, WINDOW_S, Stage, perform
 from tests.simulation.world import EPOCH, World
@@ -74,8 +75,74 @@ def test_disks_that_were_emptied_in_turn_are_witnesses_again_after_a_power_cut()
     perform(script)
 
 
+async def stop_for_long(stage, machine):
+    stage.blame(machine)
+    stage.world.stop(machine)
+    await asyncio.sleep(12)
+
+
+@pytest.mark.parametrize("wiped", [False, True])
+@pytest.mark.parametrize("is_back_first", [False, True])
+def test_a_window_seals_whole_when_a_member_restarts_while_a_mate_is_down(wiped, is_back_first):
+    async def script(stage):
+        await stage.save_without(stage.b, stage.record())
+        await stop_for_long(stage, stage.c)
+        assert await stage.save(stage.record())
+        stage.blame(stage.a)
+        stage.world.stop(stage.a)
+        if is_back_first:
+            await stage.restart(stage.a, wiped)
+            await asyncio.sleep(10)
+            await stage.restart(stage.b)
+            await asyncio.sleep(5)
+        await stage.close(through=stage.b)
+        if not is_back_first:
+            await stage.restart(stage.a, wiped)
+        await asyncio.sleep(30)
+        assert stage.history.seals[WINDOW].records == 2
+
+    perform(script)
+
+
+def test_a_window_that_opens_while_two_of_three_nodes_are_down_seals_when_one_is_back():
+    async def script(stage):
+        await stop_for_long(stage, stage.c)
+        await stop_for_long(stage, stage.a)
+        await stage.on(stage.b, lambda node: node.calendar.open([WINDOW.slot + 1]))
+        await stage.restart(stage.a)
+        assert await stage.clients.send(stage.b.node, [stage.clients.line(EPOCH + WINDOW_S + 1.0)])
+        await stage.close(2)
+        await asyncio.sleep(30)
+        assert stage.history.seals[Window(0, WINDOW.slot + 1)].records == 1
+
+    perform(script, nodes=3)
+
+
+@pytest.mark.parametrize("hears_the_ledger", [False, True])
+def test_an_absent_mate_that_confirms_again_is_needed_again(hears_the_ledger):
+    """Only a and c are sent the record. If it is acknowledged, b alone is no longer enough."""
+
+    async def script(stage):
+        stage.blame(stage.c)
+        stage.c.node.paused = True
+        await asyncio.sleep(15)
+        assert stage.c.name in stage.history.page.absences
+        with contextlib.nullcontext() if hears_the_ledger else stage.without_ledger(stage.c):
+            stage.c.node.resume()
+            await asyncio.sleep(3)
+            with stage.lost(stage.b, "Append"):
+                assert await stage.save(stage.record()) == hears_the_ledger
+            stage.world.stop(stage.c)
+        await stage.restart(stage.a, wiped=True)
+        await stage.close()
+        await asyncio.sleep(30)
+        assert (WINDOW in stage.history.seals) != hears_the_ledger
+
+    perform(script)
+
+
 @pytest.mark.xfail(strict=True, reason="a restarted disk cannot be told from an older image of the same life")
-def test_a_window_seals_when_a_member_restarts_while_a_mate_is_down():
+def test_a_window_seals_when_a_member_restarts_just_as_a_mate_goes_down():
     async def script(stage):
         assert await stage.save(stage.record())
         stage.blame(stage.c)

@@ -56,6 +56,13 @@ class Outage(msgspec.Struct, frozen=True):
     end: int = msgspec.field(name="to")
 
 
+class Absence(msgspec.Struct, array_like=True, frozen=True):
+    """The node has confirmed no batch in this epoch or a later one, and none for a slot after `last_slot`."""
+
+    epoch: int
+    last_slot: int
+
+
 class Page(msgspec.Struct, frozen=True, kw_only=True):
     """The calendar at one moment. Slots up to `closed` take no writes; slots below `floor` are forgotten.
 
@@ -76,6 +83,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     level: int = NEWEST_LEVEL
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
     erasure_step: int = 0  # see erasures.py
+    absences: dict[str, Absence] = {}  # see save/absences.py
 
     @property
     def is_erasing(self) -> bool:
@@ -115,6 +123,21 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         room = max(nodes // NODES_FOR_ONE_SLOW, 1) if nodes >= CREW_SIZE else 0
         is_listed = is_slow and (name in self.slow or len(others) < room)
         return replace(self, slow=tuple(sorted(others | {name} if is_listed else others)))
+
+    def with_absences(self, names: Iterable[str]) -> "Page":
+        """For those that are still away. Any other that is no longer away goes, since it may have left."""
+        new = sorted(set(names).intersection(self.away).difference(self.absences))
+        kept = {name: absence for name, absence in self.absences.items() if name in self.away}
+        begun = Absence(self.epoch + 1, self.last_used)
+        return replace(self, epoch=begun.epoch, absences=kept | dict.fromkeys(new, begun)) if new else self
+
+    def with_return(self, name: str) -> "Page":
+        return replace(self, absences={other: each for other, each in self.absences.items() if other != name})
+
+    @property
+    def last_used(self) -> int:
+        """The last slot that has been opened or closed."""
+        return max(self.closed, self.opened[-1].last) if self.opened else self.closed
 
     @property
     def timing(self) -> Timing:
@@ -214,8 +237,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
 
     def with_lanes(self, lanes: int) -> "Page":
         """More lanes begin after every slot that has been opened or closed, so no window's users ever change."""
-        last = max(self.closed, self.opened[-1].last) if self.opened else self.closed
-        return replace(self, settings=self.settings.grown(lanes, last + 1))
+        return replace(self, settings=self.settings.grown(lanes, self.last_used + 1))
 
     def forgetting_below(self, floor: int) -> "Page":
         page = replace(self, floor=max(self.floor, floor))

@@ -133,6 +133,7 @@ class Keeper:
         return [
             self._catch_up(),
             self.member.make_up_for_absences(),
+            self.member.absences.run(),
             self.calendar.follow(),
             liveness.watch_mates(),
             liveness.mark_absences(),

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
-from shoal.runtime.tasks import first_done, keep_trying, together
+from shoal.runtime.tasks import first_done, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
+from shoal.windows.save.absences import Absences
 from shoal.windows.save.lineage import Lineage
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Seals
@@ -38,7 +39,7 @@ class Testimony(msgspec.Struct, array_like=True):
     """A page of what a member has. `more` says where to ask on from, and is None on the last page.
 
     A member that vouches there has given every record whose acknowledgement counted on it. One that `is_blank`
-    there knows that it has lost batches.
+    there knows that it has lost batches. One that `has_all` there has given every acknowledged record.
     """
 
     batches: list[bytes]
@@ -46,6 +47,7 @@ class Testimony(msgspec.Struct, array_like=True):
     more: Bookmark | None = None
     at: Bookmark = START  # where the page ends
     is_blank: bool = False
+    has_all: bool = False
 
 
 class Fence(Call[Testimony]):
@@ -89,6 +91,7 @@ class CrewMember:
         self._knows_its_past, self._may_confirm, self._has_begun = asyncio.Event(), asyncio.Event(), False
         self._caught_up, self._lost = set[Window](), set[Window]()
         self._doubted, self._missed = set[Window](), set[Window]()  # from before its start, and while it was away
+        self.absences = Absences(name, calendar, self._copy_from)
         self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall}
 
     async def append(self, call: Append) -> int | None:
@@ -97,6 +100,7 @@ class CrewMember:
         await self._calendar.require(
             lambda page: slot <= page.closed or (page.span(slot) and page.epoch >= call.epoch), "the slot is not open"
         )
+        await self.absences.end_own()
         page = self._calendar.page
         if slot <= page.closed or call.window in self._lost:
             return None
@@ -115,7 +119,7 @@ class CrewMember:
 
     async def fence(self, call: Fence) -> Testimony:
         await self._calendar.require(lambda page: call.window.slot <= page.closed, "the slot is not closed")
-        testimony = await self.testify(call.window, call.after, partial(_unknown, call.known) if call.known else None)
+        testimony = await self._testify_to(call)
         if call.window.slot < self._calendar.page.alias_floor:
             raise RetryLater("the window is not retained")  # its batches may have been dropped unsealed
         return testimony
@@ -139,7 +143,13 @@ class CrewMember:
 
     async def recall(self, call: Recall) -> Testimony:
         await self._calendar.require(lambda page: page.epoch >= call.epoch, "the epoch has not begun")
-        return await self.testify(call.window, call.after, partial(_unknown, call.known) if call.known else None)
+        return await self._testify_to(call)
+
+    async def _testify_to(self, call: Fence | Recall) -> Testimony:
+        """Only these calls have this node see the closing or the epoch, and so know that an absence lasted until it."""
+        is_enough = self.absences.is_enough(call.window)
+        testimony = await self.testify(call.window, call.after, partial(_unknown, call.known) if call.known else None)
+        return replace(testimony, has_all=is_enough and testimony.vouches)
 
     def was_present_for(self, slot: int) -> bool:
         return self._page_at_start.span(slot) is None
@@ -228,21 +238,30 @@ class CrewMember:
         A mate may drop its batches once the window is sealed, but then no testimony matters any more.
         """
         crew = self._calendar.placement(window.slot).crews[window.lane]
-        known = set[str]()
+        is_blank = (await self._take_from(self._name, window, epoch, known := set[str]())).is_blank
+        mates = (name for name in crew if name != self._name)
+        heard = await together(or_none(self._take_from(name, window, epoch, known)) for name in mates)
+        if any(testimony and testimony.has_all for testimony in heard):
+            return True
+        if None in heard:
+            raise RetryLater("a mate has not answered")
+        return is_blank + sum(testimony.is_blank for testimony in heard if testimony) < quorum(crew)
 
-        async def copy_from(name: str) -> bool:
-            """Whether that member is blank."""
-            after = START
-            while True:
-                call = Recall(window, epoch, frozenset(() if name == self._name else known), after)
-                testimony = await self._network.call(name, call)
-                lacking = {key: batch for batch in testimony.batches if (key := digest_of(batch)) not in known}
-                known.update(lacking)
-                if name != self._name:
-                    await together(self._append(window, batch) for batch in lacking.values())
-                if testimony.more is None:
-                    return testimony.is_blank
-                after = testimony.more
+    async def _copy_from(self, name: str, window: Window, epoch: int) -> bool:
+        """Whether that mate vouched."""
+        await self._take_from(self._name, window, epoch, known := set[str]())
+        return (await self._take_from(name, window, epoch, known)).vouches
 
-        is_blank = await copy_from(self._name)
-        return is_blank + sum(await together(copy_from(name) for name in crew if name != self._name)) < quorum(crew)
+    async def _take_from(self, name: str, window: Window, epoch: int, known: set[str]) -> Testimony:
+        """Appends a mate's batches that are not `known`, or only notes this member's own. Gives the last page."""
+        after = START
+        while True:
+            call = Recall(window, epoch, frozenset(() if name == self._name else known), after)
+            testimony = await self._network.call(name, call)
+            lacking = {key: batch for batch in testimony.batches if (key := digest_of(batch)) not in known}
+            known.update(lacking)
+            if name != self._name:
+                await together(self._append(window, batch) for batch in lacking.values())
+            if testimony.more is None:
+                return testimony
+            after = testimony.more

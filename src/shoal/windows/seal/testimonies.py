@@ -20,11 +20,14 @@ async def hear_crew(
 ) -> None:
     """Ends once two members that vouch have given their last page, or else all three. `take` gets one page at a time.
 
+    Any two will do if one of them `has_all`.
+
     It fails if two of the three are blank, since a record that only those two confirmed is gone. The others are
     asked only when `first` has finished, or is slow.
     """
     asking: dict[asyncio.Task[Testimony | None], str] = {}
     waiting, vouching, blank = [name for name in crew if name != first], list[bool](), 0
+    has_all = False
 
     def start(name: str, after: Bookmark = START) -> None:
         asking[spawn(or_none(ask(name, after)))] = name
@@ -42,12 +45,13 @@ async def hear_crew(
         if testimony := task.result():
             if testimony.more is None:
                 vouching.append(testimony.vouches)
-                blank += testimony.is_blank
+                blank, has_all = blank + testimony.is_blank, has_all or testimony.has_all
             else:
                 start(name, testimony.more)
             if testimony.batches:
                 await take(testimony.batches)
-        if (len(vouching) == len(crew) and blank < quorum(crew)) or sum(vouching) >= quorum(crew):
+        witnesses = len(vouching) if has_all else sum(vouching)
+        if (len(vouching) == len(crew) and blank < quorum(crew)) or witnesses >= quorum(crew):
             return
     if blank >= quorum(crew):
         raise RetryLater(f"{blank} of {', '.join(crew)} have lost their batches, so records may be gone")

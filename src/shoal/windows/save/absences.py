@@ -1,0 +1,75 @@
+"""Makes one member enough for a window while a mate is away, so that the third may restart meanwhile.
+
+Without the absent mate, a restarted disk cannot be told from an old one that has lost what only those two confirmed.
+So the calendar notes the absence and begins an epoch, and the absent node confirms nothing until it has struck the
+note out. Each of the other two then copies the window from the other. While the note stands, it has every
+acknowledged record: an earlier one was on it or was copied, and a later one needs its confirmation.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from shoal.runtime.tasks import Once, first_done, keep_trying, or_none
+from shoal.windows.calendar import Absence, Calendar, Page
+from shoal.windows.settings import Window
+
+ABSENCES_LEVEL = 4  # an earlier release would confirm batches regardless
+SETTLE_S = 2.0  # a node that was wrongly marked away has removed the mark by then
+
+
+class Absences:
+    def __init__(self, name: str, calendar: Calendar, copy: Callable[[str, Window, int], Awaitable[bool]]) -> None:
+        """`copy` takes a window's batches from a mate that has seen an epoch, and says whether that mate vouched."""
+        self._name, self._calendar, self._copy = name, calendar, copy
+        self._copied: dict[tuple[Window, Absence], bool | None] = {}
+        self._returning = Once[None, Page]()
+
+    def is_enough(self, window: Window) -> bool:
+        """Whether this member, if it vouches, has every record that was acknowledged up to the page that it knows."""
+        return any(window.slot > each.last_slot or self._copied.get((window, each)) for each in self._of(window))
+
+    async def end_own(self) -> None:
+        """Afterwards this node may confirm in its page's epoch, until it next waits for anything."""
+        while self._name in self._calendar.page.absences:
+            await self._returning.run(None, lambda: self._calendar.update(lambda page: page.with_return(self._name)))
+
+    async def run(self) -> None:
+        await self._calendar.until(lambda page: page.level >= ABSENCES_LEVEL)
+        while True:
+            await self._calendar.until(lambda page: page.away or self._name in page.absences)
+            await keep_trying(self.end_own, "note this node's return")
+            await keep_trying(self._cover, "copy windows for an absent mate")
+
+    async def _cover(self) -> None:
+        calendar, away = self._calendar, await self._staying_away()
+        windows = calendar.crewed_by(self._name, calendar.page.closed + 1)
+        if any(name in away and name not in calendar.page.absences for each in windows for name in self._mates(each)):
+            await calendar.update(lambda page: page.with_absences(away))
+        current = {(window, absence) for window in windows for absence in self._of(window)}
+        self._copied = {key: vouched for key, vouched in self._copied.items() if key in current}
+        for window in windows:
+            for absence, third in self._of(window).items():
+                is_wanted = window.slot > calendar.page.closed and not self.is_enough(window)
+                if is_wanted and third not in calendar.page.away and self._copied.get((window, absence)) is None:
+                    self._copied[window, absence] = await or_none(self._copy(third, window, absence.epoch))
+
+    async def _staying_away(self) -> set[str]:
+        away = set(self._calendar.page.away) - {self._name}
+
+        async def follow() -> None:
+            while True:
+                await self._calendar.changed.after(self._calendar.changed.count)
+                away.intersection_update(self._calendar.page.away)
+
+        await first_done(follow(), asyncio.sleep(SETTLE_S))
+        return away
+
+    def _mates(self, window: Window) -> list[str]:
+        return [name for name in self._calendar.placement(window.slot).crews[window.lane] if name != self._name]
+
+    def _of(self, window: Window) -> dict[Absence, str]:
+        """The absences in a window's crew, each with the third member."""
+        page = self._calendar.page
+        if not page.absences or not page.span(window.slot) or len(mates := self._mates(window)) != 2:
+            return {}
+        return {page.absences[name]: third for name, third in (mates, mates[::-1]) if name in page.absences}
