@@ -35,5 +35,4 @@ the change. `/healthz` waits for the catch-up, so "start it, wait until it is re
 
 ## What is left
 
-Catching up needs both mates. A node that restarts while a mate is already down cannot vouch, and that window is missing
-until the mate returns. Those faults do overlap.
+Catching up needs both mates, unless [one has been away for a few seconds](restart-beside-a-dead-mate.md).
