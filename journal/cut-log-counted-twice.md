@@ -6,8 +6,12 @@ copy kept beside it, and 250 were counted. A flood that went on after a log was 
 **Cause.** Whether the counts of equal rows went on was decided by whether a copy was there. That says nothing of what the new file holds.
 
 **Fix.** The rows decide. Equal rows have equal times, so those that a rotation parts all have the time of the rotation. If one relay's
-recurring rows have two times, the log was rewritten, and the counts start again. With no copy, a recurring row that had been
-written just once shows that too, unless it was the last. Otherwise the counts go on.
+recurring rows have two times, the log was rewritten, and the counts start again. If no copy is kept, or the two files start
+alike, a recurring row that had been written just once shows that too, unless it was the last. Otherwise the counts go on. Starting again
+holds for that file alone.
+
+The tester of clients, a model, found more of the kind. An edited rotated file counted twice, because only the last file was compared. So did a log
+whose every line was edited. Two shared lines at the start, such as a banner, lost a flood after a plain rotation. The same rule mends these.
 
 **Test.** `test_a_log_without_ids_counts_right_through_any_cuts_rotations_and_restarts` in tests/feeds/test_follow.py, and those around it.
 

@@ -405,3 +405,77 @@ def test_a_log_without_ids_counts_once_when_it_is_cut_down_to_its_last_line(log,
     reader.ids()
     log.path.write_text(without_ids([199]))
     assert len(set(reader.ids())) == 200
+
+
+def lines_of(*rows):
+    return "".join(json.dumps(row) + "\n" for row in rows)
+
+
+@pytest.mark.parametrize("banner", [lines_of({"event": "opened"}, {"format": 2}), ""])
+def test_a_flood_by_several_bots_counts_apart_across_a_rotation_of_a_short_log(log, reader, banner):
+    flood = lines_of(*({"ts": START, "user": f"bot{n % 5}", "text": "buy"} for n in range(20)))
+    log.path.write_text(banner + without_ids([-1]) + flood)
+    reader.ids()
+    log.rename()
+    log.path.write_text(banner + flood)
+    assert len(set(reader.ids())) == 41
+
+
+def test_an_edited_rotated_file_counts_once_and_costs_the_live_flood_nothing(log, reader):
+    log.path.write_text(without_ids(range(200)))
+    reader.ids()
+    rotated = log.rename()
+    log.path.write_text(without_ids([300] * 5))
+    reader.ids()
+    (edited := log.path.with_name("edited")).write_text(without_ids(range(1, 200)))
+    edited.rename(rotated)
+    reader.ids()
+    reader.restart()
+    with log.path.open("a") as file:
+        file.write(without_ids([300] * 5))
+    assert len(set(reader.ids())) == 210
+
+
+def test_a_log_of_one_time_counts_once_when_it_is_edited_with_a_backup(log, reader):
+    rows = [{"ts": START, "user": "ann", "text": f"line {n}"} for n in range(200)]
+    log.path.write_text(lines_of(*rows))
+    reader.ids()
+    log.rename()
+    log.path.write_text(lines_of(*rows[1:]))
+    assert len(set(reader.ids())) == 200
+
+
+@pytest.mark.parametrize("is_header_read_alone", [False, True])
+def test_a_shorter_log_with_the_same_long_header_is_read_whenever_it_was_written(
+    log, reader, monkeypatch, is_header_read_alone
+):
+    monkeypatch.setattr(follow, "SETTLED_S", -1)
+    header = lines_of({"id": "header", "ts": START, "room": "", "user": "log", "text": "x" * 5000})
+    for count in (300, 100, 10):
+        log.path.write_text(header)
+        if is_header_read_alone and count == 300:
+            reader.ids()
+            reader.stop()
+        log.write(count)
+        log.rename()
+    reader.restart()
+    assert set(reader.ids()) == {"header", *log.written}
+
+
+@pytest.mark.parametrize("suffix", [None, ".gz"])
+@pytest.mark.parametrize("gap", [1, 7, 150])
+def test_little_of_a_short_copy_is_sent_again_and_none_counts_twice(log, reader, monkeypatch, gap, suffix):
+    monkeypatch.setattr(follow, "SETTLED_S", -1)
+    for start in range(0, 3000, 10):
+        with log.path.open("a") as file:
+            file.write(without_ids(range(start, start + 10)))
+        while reader.follower.step():
+            pass
+    reader.ids()
+    (copy := log.path.with_name("chat.jsonl.1")).write_text(without_ids(range(3000 - gap)))
+    if suffix:
+        pack(copy, suffix)
+    log.path.write_text(without_ids([2999]))
+    assert len(set(ids := reader.ids())) == 3001 and len(ids) < 3001 + 10 + 5 * gap
+    reader.restart()
+    assert reader.ids() == ids

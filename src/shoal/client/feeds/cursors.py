@@ -9,12 +9,14 @@ import time
 import zlib
 from array import array
 from collections.abc import Callable, Iterable
+from itertools import pairwise, takewhile
 from pathlib import Path
 from typing import IO, Any
 
 import msgspec
 import xxhash
 import zstandard
+from msgspec.structs import replace
 
 MARK_BYTES = 4096  # holds many ids and times, so no two logs share it
 OLD_BYTES = 1 << 20  # of a log that is not to be sent, this much is marked
@@ -59,10 +61,19 @@ class FileMark(msgspec.Struct, frozen=True, array_like=True):
         return FileMark.of(data[: self.length]) == self
 
 
+class Waypoint(msgspec.Struct, frozen=True, array_like=True):
+    """Where a cursor once stood."""
+
+    offset: int
+    line: int
+    tail: FileMark
+
+
 class Cursor(msgspec.Struct, eq=False):
     """`head` marks the log's first bytes, and `tail` those before `offset`. An `old` log is not to be sent.
 
-    `first_lines` marks each whole line in the head, so that a copy which is shorter than the head can be known.
+    `first_lines` marks each whole line in the head, so that a copy which is shorter than the head can be known. A
+    longer one is known as far as it matches the `passed` waypoints.
     """
 
     offset: int = 0
@@ -72,9 +83,20 @@ class Cursor(msgspec.Struct, eq=False):
     old: bool = False
     first_lines: bytes = b""
     moved_at: float | None = None
+    passed: list[Waypoint] = []
 
     def mark_head(self, head: bytes) -> None:
         self.head, self.first_lines = FileMark.of(head), _line_marks(head)
+
+    def move(self, size_bytes: int, lines: int, tail: FileMark) -> None:
+        """No gap between waypoints grows past its distance from the cursor, so some dozens serve a log of any size."""
+        here = Waypoint(self.offset + size_bytes, self.line + lines, tail)
+        points, self.passed = [*self.passed, Waypoint(self.offset, self.line, self.tail), here], []
+        for point, after in pairwise(points):
+            before = self.passed[-1].offset if self.passed else 0
+            if point.offset and after.offset - before > here.offset - after.offset:
+                self.passed.append(point)
+        self.offset, self.line, self.tail, self.moved_at = here.offset, here.line, tail, time.time()
 
 
 def _line_marks(head: bytes) -> bytes:
@@ -89,6 +111,7 @@ class LogFile:
         self.cursor: Cursor | None = None
         self.read_at: tuple[int, int] | None = None  # its size and time when it last had nothing more
         self.live_at = -math.inf  # when it was last the log itself
+        self.may_repeat = False  # whether its unread lines may be another file's, which were read
         self._file = path.open("rb", buffering=0)
         self._unpacked: IO[bytes] | None = None
         self._held, self._held_from = b"", 0
@@ -138,7 +161,7 @@ class LogFile:
         own, other = (set(array("I", marks)) for marks in (_line_marks(self.head()), cursor.first_lines))
         return len(own & other) > 1
 
-    def continues(self, cursor: Cursor) -> bool:
+    def continues(self, cursor: Cursor | Waypoint) -> bool:
         return cursor.tail.starts(self.read(cursor.offset - cursor.tail.length, cursor.tail.length))
 
     def old_cursor(self) -> Cursor:
@@ -154,10 +177,26 @@ class LogFile:
         return self.continues(cursor) and (cursor.offset == OLD_BYTES or not self.read(cursor.offset, 1))
 
     def is_part_of(self, cursor: Cursor) -> bool:
-        """Whether it is a copy of less than was read. A file that was written after the reading is none."""
-        if cursor.old or not cursor.offset or self.read(cursor.offset - 1, 1):
+        """Whether it is known to be a copy of less than was read. Release 0.3.0 kept nothing but the head to go by."""
+        if not self._is_shorter(cursor):
             return False
         if len(head := self.head()) < MARK_BYTES:
             return b"\n" in head and cursor.first_lines.startswith(_line_marks(head))
-        is_later = cursor.moved_at is not None and self.stat().st_mtime > cursor.moved_at + COPY_SLACK_S
-        return cursor.head.length == MARK_BYTES and cursor.head.starts(head) and not is_later
+        return cursor.moved_at is None and self.may_be_part_of(cursor)
+
+    def may_be_part_of(self, cursor: Cursor) -> bool:
+        """Or else it is another log with the same long header."""
+        return cursor.head.length == MARK_BYTES and bool(self.begins_as([cursor])) and self._is_shorter(cursor)
+
+    def is_later_than(self, cursor: Cursor) -> bool:
+        return self.stat().st_mtime > (cursor.moved_at or math.inf) + COPY_SLACK_S
+
+    def cursor_after_match(self, cursor: Cursor) -> Cursor:
+        """One at the furthest waypoint up to which this file is the same as the one that was read."""
+        if not (matched := list(takewhile(self.continues, cursor.passed))):
+            return Cursor()
+        *passed, last = matched
+        return replace(cursor, offset=last.offset, line=last.line, tail=last.tail, passed=passed)
+
+    def _is_shorter(self, cursor: Cursor) -> bool:
+        return not cursor.old and cursor.offset > 0 and not self.read(cursor.offset - 1, 1)

@@ -75,7 +75,7 @@ class LogFollower:
         self._live: LogFile | None = None
         self._scanned_at = 0.0
         self._fragment = b""
-        self._was_emptied = False  # before this file, with no copy
+        self._seems_edited = False  # the file that is being read
         if checkpoint := spool.checkpoint:
             self._cursors = msgspec.json.decode(checkpoint, type=list[Cursor])
         else:
@@ -184,8 +184,8 @@ class LogFollower:
         matching = [each for each in file.begins_as(self._cursors) if not each.old and file.continues(each)]
         return max(matching, key=attrgetter("offset"), default=None)
 
-    def _find_cursor(self, file: LogFile) -> Cursor | None:
-        """None for a file with nothing new: an old one, or a copy of less than was read."""
+    def _find_cursor(self, file: LogFile, ended: bool) -> Cursor | None:
+        """None for a file with nothing new: a copy of less than was read, or one that may still be being copied."""
         if cursor := self._cursor_in(file):
             return cursor
         if file is self._live:
@@ -195,13 +195,18 @@ class LogFollower:
             return cursor
         if any(map(file.is_part_of, self._cursors)):
             return None
+        if longer := list(filter(file.may_be_part_of, self._cursors)):
+            if not ended and not all(map(file.is_later_than, longer)):
+                return None
+            file.may_repeat = True
+            return max(map(file.cursor_after_match, longer), key=attrgetter("offset"))
         begun = [replace(cursor, old=False) for cursor in old if cursor.offset and file.continues(cursor)]
         return max(begun, key=attrgetter("offset"), default=Cursor())
 
     def _read(self, file: LogFile, ended: bool) -> bool:
         try:
             if not (file.cursor and file.cursor.offset) or file.cursor.old:
-                file.cursor = self._find_cursor(file)
+                file.cursor = self._find_cursor(file, ended)
             if (cursor := file.cursor) is None or cursor.old:
                 return False
             # One read gives the marked bytes and the new ones, so no truncation can fall between check and use.
@@ -237,31 +242,29 @@ class LogFollower:
             self._fragment = body
         if cursor.head.length < MARK_BYTES and body:
             cursor.mark_head(block.lstrip(b"\0")[:MARK_BYTES])
-        cursor.moved_at = time.time()
         lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
-        cursor.offset, cursor.line, cursor.tail = cursor.offset + len(read), cursor.line + body.count(b"\n"), tail
+        cursor.move(len(read), body.count(b"\n"), tail)
         self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
         chunks = self._converted(Chunk(str(file.path), body, lines))
         self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
         self._spool.add(chunks, msgspec.json.encode(self._cursors), self._repeats.changes())
 
     def _turn_to(self, file: LogFile, cursor: Cursor, last: Cursor) -> None:
-        """A log that was edited in place holds the same lines again, and they must get the same ids."""
+        """A new file seems to be the last one edited if it starts alike, or if no copy of that one is kept."""
         self._repeats.next_file()
-        self._was_emptied = False
-        if cursor.offset or last.old:
-            return
-        with contextlib.suppress(OSError, *UNFINISHED):
-            if file.repeats_start_of(last):
-                self._repeats.start_again()
-        others = (each for each in self._files.values() if each is not file and each.stat().st_nlink)
-        self._was_emptied = not self._is_held(last, others)
+        self._seems_edited = False
+        if file.may_repeat:
+            self._repeats.start_again()
+        elif not cursor.offset and not last.old:
+            others = (each for each in self._files.values() if each is not file and each.stat().st_nlink)
+            with contextlib.suppress(OSError, *UNFINISHED):
+                self._seems_edited = not self._is_held(last, others) or file.repeats_start_of(last)
 
     def _converted(self, chunk: Chunk) -> list[Chunk]:
         """Lines that show the log to have been cut or edited are given their ids anew."""
         chunks = list(self._json_lines.converted(chunk, last=True))
         recurrence = self._repeats.recurrence
-        if recurrence.span_times or (self._was_emptied and recurrence.has_single_row):
+        if recurrence.span_times or (self._seems_edited and recurrence.has_single_row):
             self._repeats.start_again()
             return list(self._json_lines.converted(chunk, last=True))
         return chunks

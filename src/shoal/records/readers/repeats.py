@@ -6,7 +6,7 @@ the same log rewritten, whose rows must get the ids that they had. The rows that
 
 from array import array
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import chain, islice
 
 import xxhash
 
@@ -33,6 +33,7 @@ class Repeats:
         self._counts: dict[int, int] = {}
         self._earlier: dict[int, int] = {}
         self._former: dict[int, int] = {}  # of the files before this one
+        self._goes_on = True  # from those
         self._last_key = self._last_former_key = 0
         self._changes: array[int] | None = None
         self.recurrence = Recurrence()
@@ -57,7 +58,7 @@ class Repeats:
         if len(self._counts) >= REPEATS_WITHIN:
             self._former, self._earlier, self._counts = {}, self._counts, {}
         before = self._counts.get(key) or self._earlier.get(key, 0)
-        if not before and (before := self._former.get(key, 0)):
+        if not before and self._goes_on and (before := self._former.get(key, 0)):
             self.recurrence.span_times |= self.recurrence.times.setdefault(witness, ts) != ts
             self.recurrence.has_single_row |= before == 1 and key != self._last_former_key
         self._counts[key] = before + 1
@@ -66,23 +67,26 @@ class Repeats:
 
     def next_file(self) -> None:
         """Before the rows of another file than the last one's."""
-        self._former.update(self._earlier)
-        self._former.update(self._counts)
+        for key, count in chain(self._earlier.items(), self._counts.items()):
+            self._former[key] = max(count, self._former.pop(key, 0))
         if len(self._former) > 2 * REPEATS_WITHIN:
             self._former = dict(islice(self._former.items(), len(self._former) - REPEATS_WITHIN, None))
-        self._counts, self._earlier, self._last_former_key, self.recurrence = {}, {}, self._last_key, Recurrence()
-        if self._former:
-            self._note(_NEXT_FILE, 0)
+        self._last_former_key = self._last_key
+        self._begin(_NEXT_FILE)
 
     def start_again(self) -> None:
-        """Before rows that may have been counted already."""
-        self._counts, self._earlier, self._former, self.recurrence = {}, {}, {}, Recurrence()
-        self._note(_START_AGAIN, 0)
+        """The rest of this file may have been counted already, and is numbered as if there were no other file."""
+        self._begin(_START_AGAIN)
 
     def changes(self) -> bytes:
         """Since it was last called."""
         changes, self._changes = self._changes, array("Q")
         return changes.tobytes() if changes else b""
+
+    def _begin(self, how: int) -> None:
+        self._counts, self._earlier, self._goes_on, self.recurrence = {}, {}, how == _NEXT_FILE, Recurrence()
+        if self._last_key:  # a log with ids needs no changes kept
+            self._note(how, 0)
 
     def _note(self, key: int, count: int) -> None:
         if self._changes is not None:
