@@ -5,6 +5,6 @@ rejected.
 
 **Cause.** A `date` column was always joined to a column that is named like a time of day.
 
-**Fix.** A part that is a whole time by itself stands alone.
+**Fix.** A part that is a whole time by itself stands alone, within [limits that came later](time-of-day-dropped.md).
 
 **Test.** `test_a_whole_time_is_not_joined_to_the_column_beside_it` in `tests/records/test_exports.py`.

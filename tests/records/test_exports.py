@@ -542,3 +542,77 @@ def test_a_chat_id_that_may_be_the_messages_own_does_not_displace_the_rooms_name
 def test_the_id_of_an_export_that_names_its_room_apart_is_no_room(read, beside):
     exports = [json.dumps({"id": job, "name": "Weekly export", **beside, "messages": [row(0)]}) for job in "12"]
     assert read(exports[0]) == read(exports[1])
+
+
+@pytest.mark.parametrize(
+    ("date", "time"),
+    [
+        (int(TS - 36_000) * 1000, "10:00:00"),
+        (int(TS - 36_000), "10:00 AM"),
+        ("2026-01-15", "2000-01-01T10:00:00.000Z"),
+        ("2026-01-15T00:00:00Z", "2000-01-01T10:00:00Z"),
+        ("2026-01-15", "1970-01-01 10:00:00"),
+        ("2026-01-15 00:00:00", "1899-12-30 10:00:00"),
+        ("1/15/2026 12:00:00 AM", "12/30/1899 10:00:00 AM"),
+        ("2026-01-15 00:00:00", "0 days 10:00:00"),
+        ("2026-01-15 00:00:00", ISO),
+        ("2026-01-15 00:00:00", int(TS)),
+        ("2026-01-15T00:00:00+01:00", "11:00"),
+        ("20260115", "100000000"),
+        (ISO, "15:45"),
+    ],
+)
+def test_a_date_and_the_time_of_day_beside_it_are_read_however_they_were_saved(read, date, time):
+    assert read(f"date,time,user,text\n{date},{time},u,x\n")[0].ts == TS
+    assert read(json_lines([{"date": date, "time": time, "user": "u", "text": "x"}]))[0].ts == TS
+
+
+@pytest.mark.parametrize(
+    ("date", "time"),
+    [
+        ("2026-01-15 00:00:00", "morning"),
+        ("2026-01-15", "1 days 10:00:00"),
+        (int(TS - 36_000) * 1000, 36_000_000),
+        (int(TS - 39_600), "10:07"),
+        ("2026-01-14T23:00:00Z", "10:07"),
+    ],
+)
+def test_a_time_of_day_that_cannot_be_placed_is_never_dropped(read, date, time):
+    assert len(read(f"date,time,user,text\n{ISO},,u,x\n{date},{time},u,x\n", rejected=['"ts"'])) == 1
+
+
+@pytest.mark.parametrize(
+    "replies", [{"edges": [{"node": row(1)}]}, {"data": {"children": [{"data": row(1)}]}}, [{"at": TS, "says": "hi"}]]
+)
+def test_replies_that_cannot_be_read_are_named(read, notes, replies):
+    assert len(read(json.dumps([row(0, replies=replies)]))) == 1
+    assert "left out 1 item" in notes[-1]
+    notes.clear()
+    names = {name: f"post.{name}" for name in row(0)}
+    assert len(read(json_lines([{"post": row(0, replies=replies)}]), names=names)) == 1
+    assert "left out 1 item" in notes[-1]
+
+
+def test_slacks_pointers_to_replies_are_not_said_to_be_left_out(read, notes):
+    assert len(read(json.dumps([row(0, replies=[{"user": "u1", "ts": TS + 1}]), row(1)]))) == 2
+    assert not notes
+
+
+def test_two_stray_quotes_cost_one_row_among_rows_that_leave_out_their_last_cell(read):
+    texts = ['"one', "two", "three", 'four"', "five"]
+    table = "ts,user,text,likes\n" + "".join(f"{TS + n},u,{text}\n" for n, text in enumerate(texts))
+    assert [each.text for each in read(table, rejected=["quote"])] == texts[1:]
+
+
+def test_a_rows_own_room_is_settled_before_any_other_is_given(read):
+    thread = row(0, id=1, chat_id=None, channel="a", replies=[row(1), row(2, chat_id=None)])
+    assert [each.room for each in read(json.dumps({"name": "all", "messages": [thread]}))] == ["a"] * 3
+    assert read("ts,user,text,room,chat_id\n5,u,x,a,1.00123E+12\n")[0].room == "a"
+
+
+@pytest.mark.parametrize(
+    "cells",
+    ["10:00,2026-01-15", "2026-01-15 11:00:00,+01:00", f"{ISO},+01:00", "2026-01-15 22:00,+1200", f"{TS},+0100"],
+)
+def test_a_time_is_joined_to_its_date_or_its_zone_in_either_order(read, cells):
+    assert read(f"a,b,user,text\n{cells},u,x\n", names={"ts": "a+b"})[0].ts == TS

@@ -216,3 +216,9 @@ def test_a_copy_in_a_hidden_folder_is_named_and_not_counted(tmp_path):
     messages, notes = read([tmp_path])
     assert [each.room for each in messages] == ["general"] * 3
     assert notes == [f"passed over {copy}, hidden and with only another file's messages"]
+
+
+def test_an_older_hidden_copy_of_an_export_that_starts_with_its_newest_is_not_counted(tmp_path):
+    rows = [{"user": "U1", "ts": TS - n, "text": f"line {n}"} for n in range(5)]
+    write(tmp_path, {"#a.json": rows, ".saved/#a-checkpoint.json": rows[2:]})
+    assert len(read([tmp_path])[0]) == 5

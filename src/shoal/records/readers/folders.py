@@ -59,13 +59,12 @@ def _hidden_copies(paths: list[str], folder: str, layout: Layout) -> list[str]:
     """Editors and backup tools hide copies, whose paths would put the same messages in another room."""
     if not (hidden := [path for path in paths if _is_hidden(path, folder)]):
         return []
-    first = {path: next(_said(path, layout), None) for path in paths}
-    shown = [path for path in paths if first[path] and not _is_hidden(path, folder)]
-    return [
-        path
-        for path in hidden
-        if any(first[each] == first[path] and set(_said(path, layout)) <= set(_said(each, layout)) for each in shown)
-    ]
+    said = {path: set(_said(path, layout)) for path in hidden}
+    wanted, copies = set().union(*said.values()), set[str]()
+    for shown in (path for path in paths if path not in said):
+        shared = wanted.intersection(_said(shown, layout))
+        copies.update(path for path in hidden if shared and said[path] and said[path] <= shared)
+    return [path for path in hidden if path in copies]
 
 
 def _said(path: str, layout: Layout) -> Iterator[object]:

@@ -27,11 +27,6 @@ _USUAL_NAMES = {
 FIELDS = tuple(_USUAL_NAMES)
 SPARE_ROOM = "spare_room"  # the next best place, for a row that leaves the best one empty
 _TIMES_OF_DAY = ("time", "timeutc", "timegmt", "utctime", "timeofday")  # beside a date
-_MIDNIGHT = re.compile(
-    r"[T ](?:0?0:00(?::00(?:[.,]0+)?)?|12:00(?::00)?\s?AM)(?=\s*(?:Z|UTC|GMT|[+-]|$))", re.IGNORECASE
-)
-_WHOLE_TIME = re.compile(r"[0-9]{9}|[0-9]{4}-[0-9]{2}-[0-9]{2}[T ][0-9]")
-_TIME_OF_DAY = re.compile(r"[0-9]{1,2}:[0-9]{2}")
 
 
 @dataclass(frozen=True)
@@ -101,16 +96,3 @@ OWN_LAYOUT = Layout()
 def plain(name: str) -> str:
     """The form in which names compare, so that AuthorID, author_id and author.id are one."""
     return re.sub(r"[\W_]+", "", name).lower()
-
-
-def joined(field_name: str, parts: list[str]) -> str:
-    """A date keeps a time of day that it has itself, but for the midnight that a spreadsheet adds to a bare date."""
-    parts = [part for part in parts if part.strip()]
-    if field_name == "ts" and len(parts) > 1 and ":" not in parts[0]:
-        return next(filter(_WHOLE_TIME.match, parts), " ".join(parts))
-    if field_name != "ts" or len(parts) < 2:
-        return " ".join(parts)
-    date, time = parts[0], " ".join(parts[1:]).strip()
-    if not _TIME_OF_DAY.match(time) or not (midnight := _MIDNIGHT.search(date)):
-        return date
-    return f"{date[: midnight.start()]} {time}{date[midnight.end() :]}"

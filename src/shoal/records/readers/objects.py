@@ -5,8 +5,9 @@ from collections.abc import Iterable, Iterator
 from decimal import Decimal
 from typing import Any
 
-from shoal.records.readers.layout import Places, joined, plain
-from shoal.records.readers.rows import NESTED, Converter, Fields, Row
+from shoal.records.readers.joining import joined
+from shoal.records.readers.layout import Places, plain
+from shoal.records.readers.rows import NESTED, Converter, Fields, Row, with_one_room
 from shoal.records.receipt import RejectedLine
 
 Outcome = Fields | str  # or why there are none
@@ -14,6 +15,7 @@ Outcome = Fields | str  # or why there are none
 MOST_SHAPES = 1000
 _USUAL_DEPTH = 2  # as in author.id; deeper fields are found only by --map
 _DEEPEST_REPLY = 100
+_DEEPEST_NAMED = 6  # objects around replies that are not read, and yet are named
 _NOT_AN_OBJECT = 'the item is not a JSON object; in pandas, save with orient="records"'
 _NEEDED = ("ts", "user", "text")
 _SCALARS = (str, int, Decimal, type(None))
@@ -91,12 +93,15 @@ class ObjectReader:
         if not is_message:
             return [self.rejection(value)]
         self._converter.tell(places)
-        return [{each: _field(each, [at(value, name) for name in names]) for each, names in places.items()}]
+        fields = {each: _field(each, [at(value, name) for name in names]) for each, names in places.items()}
+        return [with_one_room(fields)]
 
     def _replies(self, value: dict[str, Any], room: object, depth: int) -> Iterator[Outcome]:
         """Those that are called replies and have their fields where it has. Others are only named."""
-        for key, is_named, items in _arrays_of_objects(value, _USUAL_DEPTH):
-            if not (inner := [item for item in items if self.is_chat(item)]):
+        for key, is_named, level, items in _arrays_in(value):
+            if level > _USUAL_DEPTH or not (inner := [item for item in items if self.is_chat(item)]):
+                if is_named and (unread := sum(map(_may_hold_text, items))):
+                    self.leave_out(f'of "{key:.40}" inside other messages, in another form than theirs', unread)
                 continue
             places = self._shape(value)[0]
             are_replies = is_named and any(_alike(places, self._shape(item)[0]) for item in inner)
@@ -105,7 +110,9 @@ class ObjectReader:
                 continue
             for item in filter(lambda item: isinstance(item, dict), items):
                 for outcome in self._own(item):
-                    yield outcome if isinstance(outcome, str) else {"room": room, **outcome, NESTED: True}
+                    if isinstance(outcome, dict):
+                        outcome |= {"room": room if outcome.get("room") is None else outcome["room"], NESTED: True}
+                    yield outcome
                 yield from self._replies(item, room, depth - 1)
 
     def _shape(self, value: dict[str, Any]) -> tuple[Places, bool]:
@@ -153,14 +160,19 @@ def _leaves(value: dict[str, Any]) -> list[str]:
     return names
 
 
-def _arrays_of_objects(value: dict[str, Any], depth: int) -> Iterator[tuple[str, bool, list[Any]]]:
-    """Each with its name, and whether that, or the name of the object around it, is one for replies."""
+def _arrays_in(value: dict[str, Any], level: int = 1) -> Iterator[tuple[str, bool, int, list[Any]]]:
+    """Each with its name, whether that or the name of an object around it is one for replies, and how deep it lies."""
     for key, inner in value.items():
         if type(inner) is list and inner:
-            yield key, bool(_REPLIES.search(plain(key))), inner
-        elif type(inner) is dict and depth > 1:
-            for name, is_named, items in _arrays_of_objects(inner, depth - 1):
-                yield name, is_named or bool(_REPLIES.search(plain(key))), items
+            yield key, bool(_REPLIES.search(plain(key))), level, inner
+        elif type(inner) is dict and level < _DEEPEST_NAMED:
+            for name, is_named, inner_level, items in _arrays_in(inner, level + 1):
+                yield name, is_named or bool(_REPLIES.search(plain(key))), inner_level, items
+
+
+def _may_hold_text(item: object) -> bool:
+    """Slack's `replies` only point to messages that are beside their thread."""
+    return isinstance(item, dict) and not item.keys() <= {"id", "user", "ts"}
 
 
 def _field(name: str, values: list[Any]) -> object:

@@ -28,6 +28,13 @@ _MOST_TIME_DIGITS = 20
 _NAMES = ("id", "user", "same_as", "room", "relay", "nick")
 
 
+def with_one_room(fields: Fields) -> Fields:
+    """The spare one, if the row leaves the best place empty."""
+    if (spare := fields.pop(SPARE_ROOM, None)) not in (None, "") and fields.get("room") in (None, ""):
+        fields["room"] = spare
+    return fields
+
+
 class Converter:
     """Holds what the rows so far have shown: their day order, and which of them were equal.
 
@@ -101,8 +108,6 @@ class Converter:
             fields["ts"] = time
             if len(time) == len("2026-01-31") and time[4] == "-":
                 self.remarks.at_midnight[self.source] += 1
-        if (spare := fields.pop(SPARE_ROOM, None)) not in (None, "") and fields.get("room") in (None, ""):
-            fields["room"] = spare
         for name in _NAMES:
             if type(value := fields.get(name)) is str:
                 fields[name] = value.strip(PADDING)

@@ -10,8 +10,9 @@ from functools import cached_property
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
 from shoal.records.readers.cells import name_cell, time_cell
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
-from shoal.records.readers.layout import SPARE_ROOM, Layout, Places, joined
-from shoal.records.readers.rows import PADDING, Converter, Fields, Row
+from shoal.records.readers.joining import joined
+from shoal.records.readers.layout import Layout, Places
+from shoal.records.readers.rows import PADDING, Converter, Fields, Row, with_one_room
 from shoal.records.receipt import RejectedLine
 from shoal.records.times import epoch_seconds
 
@@ -50,6 +51,11 @@ class _Header:
     @cached_property
     def columns(self) -> dict[str, list[int]]:
         return {field: list(map(self.names.index, names)) for field, names in self.places.items()}
+
+    @cached_property
+    def least_cells(self) -> int:
+        """Of a whole row. Some writers leave out empty cells at its end."""
+        return 1 + max(self.columns[field][0] for field in ("ts", "user", "text") if field in self.columns)
 
     def reader(self, lines: Iterable[str], strict: bool = True) -> Iterator[list[str]]:
         return csv.reader(lines, delimiter=self.delimiter, strict=strict, skipinitialspace=self.is_spaced)
@@ -210,7 +216,7 @@ def _swallows_rows(taken: list[bytes], cells: list[str], header: _Header) -> boo
     inner = [line for number, line in enumerate(lines) if number != own_line and line.strip()]
     for line in inner:
         alone = next(header.reader([line[: csv.field_size_limit()].rstrip("\r\n")], strict=False))
-        if len(alone) >= len(header.names) and (time := header.time_in(alone)) is not None:
+        if len(alone) >= header.least_cells and (time := header.time_in(alone)) is not None:
             rows += own_time is None or abs(time - own_time) < _NEAR_S
     return 2 * rows > len(inner)
 
@@ -234,7 +240,8 @@ def _fields(cells: list[str], header: _Header) -> Fields | None:
             fields[field] = cell if field == "text" else cell.strip(PADDING)
     if not any(map(str.strip, fields.values())):
         return None
-    for field in ("id", "user", "same_as", "room", SPARE_ROOM, "relay"):
+    fields = with_one_room(fields)
+    for field in ("id", "user", "same_as", "room", "relay"):
         if fields.get(field, "")[:1].isdigit():
             fields[field] = name_cell(field, fields[field])
     return fields
