@@ -58,6 +58,7 @@ def test_a_machine_that_boots_first_with_a_fast_clock_closes_nothing(hosts, fast
             machine.skew_s = 0.0
         await asyncio.sleep(35)
         await is_back_to_normal(world, machines[0])
+        assert all(outage.end < world.wall() for outage in world.promises.history.page.outages)
 
     world, machines = world_of(hosts)
     if fast == len(hosts):  # the only machine closes one period ahead, and lists that time as an outage
@@ -181,19 +182,65 @@ def test_a_stray_line_does_not_carry_a_machine_that_started_fast_into_the_future
     world.run(script)
 
 
-@pytest.mark.xfail(strict=True, reason="with no other clock, a fast one at the start looks just like a long outage")
-def test_the_only_machine_keeps_its_messages_when_it_starts_fast_and_so_does_its_feed():
+async def start_fast_with_its_feed(world, machines):
+    """Gives the time of a message from before."""
+    assert await send(world, machines[0], sent_at := world.wall())
+    await asyncio.sleep(15)
+    for machine in machines:
+        world.stop(machine)
+        machine.skew_s = 3 * DAY
+        world.start(machine)
+    await asyncio.sleep(2)
+    await send(world, machines[0], world.wall() + 3 * DAY)
+    return sent_at
+
+
+def test_the_only_machine_keeps_its_messages_for_their_life_when_it_starts_fast_and_so_does_its_feed():
     async def script(world):
-        assert await send(world, machines[0], sent_at := world.wall())
-        await asyncio.sleep(15)
+        history, sent_at = world.promises.history, await start_fast_with_its_feed(world, machines)
+        await asyncio.sleep(200)
+        assert history.head.done > world.wall() + 2 * DAY
+        assert history.page.readable_from <= world.settings.slot(sent_at)
+        assert history.newest[world.settings.end_after(sent_at)].messages == history.head.oldest == 1
+        await asyncio.sleep(200)
+        assert await send(world, machines[0], world.wall() + 3 * DAY)
+        await asyncio.sleep(60)
+        assert history.page.floor > world.settings.slot(sent_at)
+
+    world, machines = world_of("aaa", retain_s=300)
+    world.promises.history.was_up_between = lambda *_: 0
+    world.run(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="published ranges cannot be taken back")
+def test_the_only_machine_takes_live_records_once_a_fast_clock_that_it_believed_is_corrected():
+    async def script(world):
+        await start_fast_with_its_feed(world, machines)
+        await asyncio.sleep(60)
+        for machine in machines:
+            machine.skew_s = 0.0
+        await asyncio.sleep(700)
+        assert await send(world, machines[0], world.wall())
+
+    world, machines = world_of("aaa")
+    world.promises.history.was_up_between = lambda *_: 0
+    world.run(script)
+
+
+def test_the_only_machine_lists_its_long_stop_and_no_more_while_it_is_sent_only_backlog():
+    async def script(world):
+        assert await send(world, machines[0], stopped_at := world.wall())
         for machine in machines:
             world.stop(machine)
-            machine.skew_s = 3 * DAY
+        await asyncio.sleep(2000)
+        for machine in machines:
             world.start(machine)
-        await asyncio.sleep(2)
-        await send(world, machines[0], world.wall() + 3 * DAY)
-        await asyncio.sleep(5)
-        assert world.promises.history.page.readable_from <= world.settings.slot(sent_at)
+        for _ in range(30):
+            await asyncio.sleep(3)
+            await send(world, machines[0], world.wall() - 2000)
+        await is_back_to_normal(world, machines[0])
+        (outage,) = world.promises.history.page.outages
+        assert (outage.start, outage.end) == pytest.approx((stopped_at, stopped_at + 2000), abs=5)
 
     world, machines = world_of("aaa")
     world.run(script)

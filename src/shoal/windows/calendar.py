@@ -36,6 +36,8 @@ MOST_OUTAGES = 256
 MOST_ROSTER_BYTES = 400_000
 NODES_FOR_ONE_SLOW = 10
 
+LEAST_LEAP_S, MOST_LEAP_S = 60.0, 600.0  # a quarter of the retention between these; a smaller step only delays results
+
 WATCH_LAG_S = 0.3  # across regions, or to 1,000 nodes; any less, and they would all read the ledger at each close
 CLOSE_POLL_S = 3.0
 
@@ -83,6 +85,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     level: int = NEWEST_LEVEL
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
     erasure_step: int = 0  # see erasures.py
+    had_one_clock: bool = False  # at the last outage
     absences: dict[str, Absence] = {}  # see save/absences.py
 
     @property
@@ -152,8 +155,21 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def readable_from(self) -> int:
         """The first slot in which a query may start."""
-        oldest = self.settings.message_life.oldest_at((self.closed + 1) * self.settings.window_s)
+        oldest = self.settings.message_life.oldest_at(self.aged_to(self.closed_through))
         return max(self.floor, self.lost_before, self.settings.slot(oldest))
+
+    @property
+    def least_leap_s(self) -> float:
+        return min(max(self.timing.retain_s / 4, LEAST_LEAP_S), MOST_LEAP_S)
+
+    def aged_to(self, now: int) -> int:
+        """The time by which messages expire. A long outage that only one clock has seen may be that clock's error.
+
+        So it counts only once the messages from before it have had their whole life without it.
+        """
+        since, least_s = now - self.timing.retain_s, self.least_leap_s
+        leaps = (each for each in self.outages if each.end > since and each.end - each.start > least_s)
+        return min([now, *(each.start + max(now - each.end, 0) for each in leaps)]) if self.had_one_clock else now
 
     @property
     def oldest_roster(self) -> int:
@@ -234,6 +250,11 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         if len(outages) == MOST_OUTAGES:
             outages[:2] = [Outage(outages[0].start, outages[1].end)]
         return replace(self, outages=(*outages, outage))
+
+    def with_no_outage_after(self, now: int) -> "Page":
+        """Closed slots stay as they were shown."""
+        end = max(now, self.closed_through)
+        return replace(self, outages=tuple(self.outages_in(-sys.maxsize, end)))
 
     def with_lanes(self, lanes: int) -> "Page":
         """More lanes begin after every slot that has been opened or closed, so no window's users ever change."""

@@ -12,7 +12,8 @@ Closing a slot, and with it expiry, and refusing a line for good must never rest
 | Nobody                     | Its own clock                                 | No          | No                |
 
 A leap is a distance both from the last sure time and from the calendar. At a start, a long outage looks just the same.
-A leap is believed once a relay's record bears it out, or once the cluster has been idle for long enough.
+A leap is believed once a relay's record bears it out, or once the cluster has been idle for long enough. Both can
+be wrong, so for one retention the only machine's messages do not age by a leap: see `Page.aged_to`.
 """
 
 import asyncio
@@ -28,9 +29,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.runtime.network import RetryLater
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import LEAST_LEAP_S, Calendar
 
-LEAST_LEAP_S, MOST_LEAP_S = 60.0, 600.0  # a quarter of the retention between these; a smaller step only delays results
 PROBATION_S = 600.0  # before records count for a step that no outage explains, since their feed may share the clock
 OTHER_MACHINES_S = 30.0  # how long a starting node waits to hear a second machine
 FOUNDING_PATIENCE_S = 2.0
@@ -108,6 +108,16 @@ class MachineClock:
             return Time(low, low, high, True, True)
         now = steady + self._sure_offset
         return Time(now, page.closed_through, max(high, now), True, steady - self._sure_at >= PROBATION_S)
+
+    def alive_at(self) -> float | None:
+        """The time at which the cluster is running, if known. The only machine goes by its clock if it began leapt.
+
+        The time that it holds lies within the stop, if that was real. If it was not, the outage is taken back later.
+        """
+        found = self.read()
+        if found.leap_s > 0 and self._sure_offset is None and self._is_only_machine:
+            return found.latest
+        return found.now if found.may_close else None
 
     @property
     def _is_only_machine(self) -> bool:
@@ -192,7 +202,7 @@ class MachineClock:
 
     def _leap_s(self, now: float, steady: float) -> float:
         page = self._calendar.page
-        least_s = min(max(page.timing.retain_s / 4, LEAST_LEAP_S), MOST_LEAP_S)
+        least_s = page.least_leap_s
         open_until = page.closed_through + page.settings.window_s + page.settings.grace_s
         past_calendar_s = now - min(max(now, page.closed_through), open_until)
         if self._sure_offset is None:

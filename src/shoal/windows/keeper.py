@@ -60,7 +60,7 @@ class Keeper:
         self.is_shedding = False  # while that result is late, and this node is short of CPU
         self.objects = Objects(me.name, calendar, network, disk)
         self.liveness = Liveness(me.name, calendar, network, wall)
-        self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.checked_now)
+        self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.clock.alive_at)
         self.live_relays = LiveRelays(self.liveness.now)
         self.sealer = Sealer(me.name, calendar, network, disk, self.seals, self.objects)
         tallies = SlotTallies(

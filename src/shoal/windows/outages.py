@@ -7,6 +7,7 @@ from collections.abc import Callable
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.tasks import PASSING, Once
@@ -19,15 +20,19 @@ STAND_INS, STAND_IN_DELAY_S = 8, 0.5  # each of the first nodes looks well withi
 _RETRY_S = 0.5
 
 
-def _noting_outage(last_beat: float | None, now: float, page: Page) -> Page:
+def _noting_outage(last_beat: float | None, now: float, page: Page, has_one_clock: bool = False) -> Page:
     """A slot's closing is a sign of life too, so no closed slot is ever found to have been down afterwards."""
+    if has_one_clock and last_beat is not None and last_beat > now + DOWN_AFTER_S:  # its clock was fast
+        return page.with_no_outage_after(int(now))
     settings = page.settings
     closed_through = page.closed_through
     if last_beat is None:  # the cluster is new, or of a release with no heartbeat, so only an overdue slot tells
         start, least_s = closed_through + settings.window_s, DOWN_AFTER_S + settings.grace_s
     else:
         start, least_s = int(max(last_beat, closed_through)), DOWN_AFTER_S
-    return page.with_outage(Outage(start, int(now))) if now - start > least_s else page
+    if now - start <= least_s:
+        return page
+    return replace(page.with_outage(Outage(start, int(now))), had_one_clock=has_one_clock)
 
 
 class OutageWatch:
@@ -60,7 +65,7 @@ class OutageWatch:
         if (now := self._now()) is None:
             return
         last = entry and msgspec.json.decode(entry.value, type=float)
-        noting = partial(_noting_outage, last, now)
+        noting = partial(_noting_outage, last, now, has_one_clock=self._calendar.placement().machine_count == 1)
         if noting(self._calendar.page) != self._calendar.page:
             await self._calendar.update(noting)
         if last is None or abs(now - last) >= BEAT_EVERY_S - STAND_IN_DELAY_S / 2:

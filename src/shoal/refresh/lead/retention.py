@@ -33,7 +33,8 @@ def floor(head: Head, page: Page, now: float) -> int:
     has_given_up = not page.away and head.held_since is not None and now >= head.held_since + LONGEST_WAIT_S
     # The wait may have begun for an earlier gap, so a later one still gets its own.
     waited_for = page.settings.floor_at(head.done - LONGEST_WAIT_S) if has_given_up else 0
-    return min(needed_floor(head, page), max(wanted_floor(head, page), waited_for))
+    aged = page.settings.floor_at(page.aged_to(head.done))
+    return min(needed_floor(head, page), max(wanted_floor(head, page), waited_for), aged)
 
 
 def is_starved(head: Head, page: Page) -> bool:
