@@ -1,5 +1,6 @@
 """When status says healthy, the disks must show it, and any one of them may go."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -8,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from shoal.deploy.local.layout import LocalFolder
+from shoal.deploy.local.ports import Ports
 from tests.support.cluster import SHOAL, rig, wait_for
 from tests.support.etcd import require_etcd
 
@@ -71,3 +74,19 @@ def test_damage_done_while_a_node_was_stopped_or_running_is_mended_before_status
             path.unlink()
         wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
         assert objects(cluster, "n1") == objects(cluster, "n2") == whole
+
+
+def test_a_machine_that_boots_after_its_rebuild_stops_and_leaves_its_successor_alone(tmp_path):
+    """The old disk starts on another port, so that the node's address leads to its successor."""
+    with rig(3, clock=float(START)) as cluster, Ports() as ports:
+        cluster.save(chat(100, 900))
+        cluster.kill("n0")
+        old = shutil.move(folder(cluster, "n0"), tmp_path / "old")
+        cluster.local.start("n0")
+        wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
+        file = LocalFolder(Path(cluster.directory)).config_file("n0")
+        config = json.loads(file.read_text()) | {"dir": str(old), "port": ports.take_free(1)[0]}
+        (moved := file.with_name("old")).write_text(json.dumps(config))
+        booted = subprocess.run([*SHOAL, "node", "--config", moved], capture_output=True, text=True, timeout=120)
+        assert "Another machine answers as n0" in booted.stderr
+        wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")

@@ -11,6 +11,7 @@ from shoal.refresh.service import Results
 from shoal.runtime.tasks import first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
+from shoal.windows.save import lineage
 from shoal.windows.seal.contents import unpack
 from shoal.windows.settings import Member
 from tests.simulation.disk import Disk, Platter
@@ -53,7 +54,10 @@ class Node(Process):
         while calendar.urls.get(me.name) != me.url:
             await asyncio.sleep(0.5)
             await keep_trying(calendar.refresh, "read the ledger")
-        keeper = self.keeper = Keeper(me, calendar, ledger, Links(world, self), Disk(world, self), self.wall)
+        disk = Disk(world, self)
+        if await keep_trying(lambda: lineage.is_another_disk(me.name, ledger, disk), "read the ledger"):
+            await lineage.supersede(me.name, calendar)
+        keeper = self.keeper = Keeper(me, calendar, ledger, Links(world, self), disk, self.wall)
         results = self.results = Results(keeper, self._count)
         self.archive, self._reader, self.queries, self.lead = (
             results.archive,

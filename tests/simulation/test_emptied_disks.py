@@ -6,8 +6,10 @@ import contextlib
 import pytest
 
 from shoal.windows.save.crew import Recall
+from shoal.windows.save.owner import Save
 from shoal.windows.settings import Settings, Window
 from tests.simulation.disk import Platter
+from tests.simulation.node import Machine
 from tests.simulation.stage import WINDOW, WINDOW_S, Stage, perform
 from tests.simulation.world import EPOCH, World
 
@@ -153,6 +155,26 @@ def test_a_window_seals_when_a_member_restarts_just_as_a_mate_goes_down():
         assert WINDOW in stage.history.seals
 
     perform_with_loss(script)
+
+
+def test_a_machine_that_runs_on_after_a_rebuild_at_its_address_counts_as_no_copy():
+    """As owner it confirms its own batch, which only one mate is sent."""
+
+    async def script(stage):
+        old, new = stage.a, Machine(stage.a.name, stage.a.member.url)
+        stage.blame(old, spoiled=True)
+        stage.world.machines[old.member.url] = stage.a = new
+        stage.world.start(new)
+        await asyncio.sleep(5)
+        with stage.lost(stage.b, "Append"):
+            if old.node:
+                await stage.on(old, lambda node: node.answer(Save({WINDOW: stage.record()})))
+        with stage.lost(stage.c, "Fence"):
+            await stage.close()
+            await asyncio.sleep(10)
+        assert WINDOW in stage.history.seals and old.node is None
+
+    perform(script)
 
 
 def test_one_damaged_object_has_all_the_others_read_at_once():

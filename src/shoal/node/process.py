@@ -56,6 +56,7 @@ from shoal.runtime.processes.forker import Forker
 from shoal.runtime.tasks import first_done, keep_trying, together
 from shoal.windows.calendar import KEY, Calendar
 from shoal.windows.keeper import Keeper
+from shoal.windows.save import lineage
 from shoal.windows.settings import Member
 from shoal.windows.store.disk import Store
 
@@ -138,6 +139,10 @@ async def _live(
         await asyncio.sleep(0.5)
         await keep_trying(calendar.refresh, "read the ledger")
     await keep_trying(lambda: _open_gate(gate, config, me, ledger, calendar), "read the tokens")
+    if await keep_trying(partial(lineage.is_another_disk, me.name, ledger, store), "compare the disk with the ledger"):
+        if not await _has_the_address(me, tls, store, readiness):
+            return
+        await lineage.supersede(me.name, calendar)
 
     dispatcher = Dispatcher()
     links = Links(
@@ -195,6 +200,19 @@ async def _outwait_older_nodes(calendar: Calendar, tls: ssl.SSLContext | None, r
             readiness.waiting_for = reason
             log.warning("This node is waiting for %s.", reason)
         await asyncio.sleep(OLDER_NODES_POLL_S)
+
+
+async def _has_the_address(me: Member, tls: ssl.SSLContext | None, store: Store, readiness: Readiness) -> bool:
+    """A machine that boots after it was given up must not stop its successor. A new one waits for the address."""
+    while await upgrade.probe(me.url, tls) in ("at work", "not ready"):
+        if await keep_trying(store.life, "read the disk"):
+            log.warning("Another machine answers as %s at %s, so this one stops.", me.name, me.url)
+            return False
+        if readiness.waiting_for != (reason := f"{me.url} to lead to this machine, since another node answers there"):
+            readiness.waiting_for = reason
+            log.warning("This node is waiting for %s.", reason)
+        await asyncio.sleep(OLDER_NODES_POLL_S)
+    return True
 
 
 async def _open_gate(gate: Gate, config: NodeConfig, me: Member, ledger: Ledger, calendar: Calendar) -> None:

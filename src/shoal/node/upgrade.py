@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import ssl
 from collections.abc import Sequence
 from typing import Literal
@@ -17,6 +18,7 @@ from shoal.windows.levels import NEWEST_LEVEL
 LEVEL_HEADER = "Shoal-Level"
 FIRST_ROLLING_LEVEL = 3  # nodes from before it cannot link with later ones
 PROBES_AT_ONCE = 16
+RUN_HEADER, _RUN = "Shoal-Run", secrets.token_hex(8)  # by which a node knows its own answer
 PROBE_S = 3.0
 MOST_NAMED = 5
 
@@ -66,7 +68,7 @@ def described(level: int, nodes: Sequence[NodeStatus]) -> Upgrade:
 
 async def tell_level(request: web.Request, response: web.StreamResponse) -> None:
     if request.path == "/healthz":
-        response.headers[LEVEL_HEADER] = str(NEWEST_LEVEL)
+        response.headers.update({LEVEL_HEADER: str(NEWEST_LEVEL), RUN_HEADER: _RUN})
 
 
 async def older_node(urls: dict[str, str], tls: ssl.SSLContext | None) -> str | None:
@@ -74,20 +76,24 @@ async def older_node(urls: dict[str, str], tls: ssl.SSLContext | None) -> str | 
 
     Each side would take the other for dead. So the newer nodes wait, and write nothing, until the older have stopped.
     """
+    names = list(urls)
+    for first in range(0, len(names), PROBES_AT_ONCE):
+        asked = names[first : first + PROBES_AT_ONCE]
+        found = dict(zip(await asyncio.gather(*(probe(urls[name], tls) for name in asked)), asked, strict=True))
+        if "at work" in found:
+            return None
+        if "older" in found:
+            return found["older"]
+    return None
 
-    async def probe(name: str) -> Literal["older", "at work"] | None:
-        with contextlib.suppress(aiohttp.ClientError, OSError):
-            async with session.get(urls[name] + "/healthz") as answer:
-                return "older" if LEVEL_HEADER not in answer.headers else "at work" if answer.ok else None
-        return None
 
-    names, connector = list(urls), aiohttp.TCPConnector(ssl=tls or True, force_close=True)
-    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=PROBE_S)) as session:
-        for first in range(0, len(names), PROBES_AT_ONCE):
-            asked = names[first : first + PROBES_AT_ONCE]
-            found = dict(zip(await asyncio.gather(*map(probe, asked)), asked, strict=True))
-            if "at work" in found:
-                return None
-            if "older" in found:
-                return found["older"]
+async def probe(url: str, tls: ssl.SSLContext | None) -> Literal["older", "at work", "not ready"] | None:
+    """None if no other process answers there."""
+    with contextlib.suppress(aiohttp.ClientError, OSError):
+        async with (
+            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=PROBE_S)) as session,
+            session.get(url + "/healthz", ssl=tls or True) as answer,
+        ):
+            if answer.headers.get(RUN_HEADER) != _RUN:
+                return "older" if LEVEL_HEADER not in answer.headers else "at work" if answer.ok else "not ready"
     return None

@@ -85,6 +85,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     level: int = NEWEST_LEVEL
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
     erasure_step: int = 0  # see erasures.py
+    rebuilds: dict[str, int] = {}  # see save/lineage.py
     had_one_clock: bool = False  # at the last outage
     absences: dict[str, Absence] = {}  # see save/absences.py
 

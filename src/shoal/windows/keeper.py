@@ -52,7 +52,7 @@ class Keeper:
     ) -> None:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
-        self._arrivals = calendar.roster.arrivals.count(me.name)
+        self._arrivals, self._rebuilds = calendar.roster.arrivals.count(me.name), calendar.page.rebuilds.get(me.name, 0)
         self.seals = Seals(ledger, calendar)
         self.member = CrewMember(me.name, calendar, ledger, network, disk, self.seals, life=wall())
         self.caught_up = asyncio.Event()
@@ -114,7 +114,11 @@ class Keeper:
     @property
     def is_listed(self) -> bool:
         moved = self.calendar.roster.arrivals.count(self.name) != self._arrivals
-        return not moved and self.calendar.urls.get(self.name) == self.me.url
+        return not moved and not self._is_superseded and self.calendar.urls.get(self.name) == self.me.url
+
+    @property
+    def _is_superseded(self) -> bool:
+        return self.calendar.page.rebuilds.get(self.name, 0) > self._rebuilds
 
     @property
     def backlog(self) -> int:
@@ -176,4 +180,7 @@ class Keeper:
         while self.is_listed:
             await self._leaving.go_if_drained()
             await asyncio.sleep(1)
-        log.info("The roster no longer lists %s at %s, so it stops.", self.name, self.me.url)
+        if self._is_superseded:
+            log.warning("Another machine has started as %s at %s, so this one stops.", self.name, self.me.url)
+        else:
+            log.info("The roster no longer lists %s at %s, so it stops.", self.name, self.me.url)

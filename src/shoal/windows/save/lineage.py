@@ -2,14 +2,20 @@
 
 The ledger and the disk both count a node's lives. A disk that is behind the ledger is not the one that the last life
 wrote to, so it says nothing about what that life confirmed. A node with no entry has never confirmed anything.
+
+The machine with the last life's disk may still be running, with links that its peers opened before the address moved.
+So the new one first counts its rebuild in the calendar, and the old one sees that before any later epoch or slot.
 """
 
 from collections.abc import Iterable
+from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
-from shoal.windows.calendar import Page
+from shoal.runtime.tasks import keep_trying
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.seals import as_runs
 from shoal.windows.store.interface import Disk
 
@@ -26,6 +32,22 @@ class Life(msgspec.Struct, frozen=True):
 async def forget_lives(ledger: Ledger, name: str) -> None:
     """For a node that has left, so that a newcomer of its name is not taken to have lost a disk."""
     await ledger.delete(LIVES + name, LIVES + name + "\0")
+
+
+async def is_another_disk(name: str, ledger: Ledger, disk: Disk) -> bool:
+    entry = await ledger.get(LIVES + name)
+    return entry is not None and await disk.life() < msgspec.json.decode(entry.value, type=Life).number
+
+
+async def supersede(name: str, calendar: Calendar) -> None:
+    """Stops every earlier process of this name."""
+    count = calendar.page.rebuilds.get(name, 0) + 1
+
+    def counted(page: Page) -> Page:
+        listed = {other: each for other, each in page.rebuilds.items() if other in calendar.urls}
+        return replace(page, rebuilds=listed | {name: max(listed.get(name, 0), count)})
+
+    await keep_trying(partial(calendar.update, counted), "note this rebuild")
 
 
 class Lineage:
