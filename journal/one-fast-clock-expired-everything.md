@@ -23,8 +23,8 @@ one stray line carry the calendar two days ahead. So in a leap past `--retain`, 
 It costs time. A cluster on one machine that was stopped for over ten minutes has results for what it holds after
 20 s, but reaches the present only at its first live record, or after ten idle minutes. If it was stopped for longer than
 `--retain`, it idles for that long instead. A true step of its clock is followed after ten minutes. If
-that one machine starts with a fast clock and its feeds stamp records by the same clock, nothing contradicts it, and the
-messages still expire.
+that one machine starts with a fast clock and its feeds stamp records by the same clock, nothing contradicts it, and
+[only expiry is held back](fast-start-expired-the-only-machine.md).
 
 One machine of several that starts alone has no agreed time to go on from. The tester showed that it closed the future if
 it was under ten minutes fast. It now waits for another machine, or for ten minutes at least, whatever the distance.
