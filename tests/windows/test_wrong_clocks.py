@@ -184,7 +184,8 @@ def test_a_stray_line_does_not_carry_a_machine_that_started_fast_into_the_future
 
 async def start_fast_with_its_feed(world, machines):
     """Gives the time of a message from before."""
-    assert await send(world, machines[0], sent_at := world.wall())
+    sent_at = world.wall()
+    assert await send(world, machines[0], sent_at)
     await asyncio.sleep(15)
     for machine in machines:
         world.stop(machine)
