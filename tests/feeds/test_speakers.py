@@ -18,6 +18,7 @@ from shoal.client.feeds.irc.session import Login, Session
 from shoal.client.feeds.spool import Spool
 
 START = 1_767_225_600
+NICKS = "ann", "bob", "cat"
 
 
 class Room:
@@ -26,12 +27,12 @@ class Room:
     def __init__(self):
         self.listeners, self.present, self.said, self._seconds = [], [], 0, itertools.count(START, 5)
 
-    def listen(self):
+    def listen(self, names_hosts=True):
         session = Session("irc.test:6667", Login("me"), [], {})
         tags = ":message-tags account-tag"
         for line in (f":s CAP * LS {tags}", f":s CAP * ACK {tags}", ":s 001 me :hi", "@msgid=x :me!i@h PRIVMSG me :?"):
             session.hear(tokenise(line))
-        session.hear(tokenise(f":s 353 me = #a :{' '.join(f'{nick}!home@h' for nick in self.present)}"))
+        session.hear(tokenise(f":s 353 me = #a :{' '.join(nick + '!home@h' * names_hosts for nick in self.present)}"))
         self.listeners.append(session)
         return session
 
@@ -41,6 +42,9 @@ class Room:
             stamp = datetime.fromtimestamp(ts - 0.04 * number, UTC).isoformat()
             told = tags if "account-tag" in session._capabilities.enabled else ""
             session.hear(tokenise(f"@msgid=m{ts};time={stamp}{told} :{nick}!home@h {command}"))
+
+    def wait(self, seconds):
+        self._seconds = itertools.count(next(self._seconds) + seconds, 5)
 
     def join(self, *nicks):
         for nick in nicks:
@@ -113,6 +117,35 @@ def test_one_overlapping_reconnect_makes_no_new_people(room, speaks_meanwhile):
     assert room.users() == 1
 
 
+def test_clones_whose_host_changed_unannounced_are_different_people(room):
+    for nick in NICKS:
+        room.listeners[0].hear(tokenise(f":{nick}!home@uncloaked JOIN #a"))
+    for nick in NICKS:
+        room.wait(350 * bool(room.said))
+        room.say(nick)
+    assert room.users() == len(NICKS)
+
+
+def test_clones_that_the_server_named_without_hosts_are_different_people():
+    room = Room()
+    room.join(*NICKS)
+    room.listen(names_hosts=False)
+    for nick in NICKS:
+        room.wait(350 * bool(room.said))
+        room.say(nick)
+    room.rename("ann", "anna")
+    room.say("anna")
+    assert room.users() == len(NICKS)
+
+
+def test_clones_whose_joins_are_hidden_are_different_people_and_a_later_nick_is_not(room):
+    room.say(*NICKS, *NICKS)
+    assert room.users() == len(NICKS)
+    room.wait(350)
+    room.say("dan")
+    assert room.users() == len(NICKS)
+
+
 def test_a_speaker_keeps_their_account_while_the_server_tells_none(room):
     room.listen()
     room.join("ann")
@@ -175,7 +208,6 @@ def heard_by_listeners(*runs):
 
 
 EACH_ALONE = ["ann JOIN #a", "ann PRIVMSG #a :one", "ann QUIT :bye", "bob JOIN #a", "bob PRIVMSG #a :two"]
-NICKS = "ann", "bob", "cat"
 TOGETHER = ["ann JOIN #a", "bob JOIN #a", "ann PRIVMSG #a :three", "bob PRIVMSG #a :four"]
 
 

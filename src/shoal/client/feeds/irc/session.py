@@ -157,9 +157,10 @@ class Session:
         # A linked server or a service may give no id, though this server does.
         said = f"{int(ts)} {line.source} {room} {text}".encode(errors="surrogateescape")
         id_ = tags.get("msgid") or xxhash.xxh3_64_hexdigest(said)
-        is_untold = "account-tag" not in self._capabilities.enabled
-        account = self.speakers.account(self._fold(line.hostmask.nickname), tags.get("account"), is_untold)
-        user = f"account:{account}" if account else self.speakers.key(*self._who(line.hostmask), ts, id_)
+        is_untold = "account-tag" not in self._capabilities.enabled  # then it keeps the account that it last had
+        speaker = self.speakers.spoke(*self._who(line.hostmask), ts)
+        speaker.account = tags.get("account") or (speaker.account if is_untold else None)
+        user = f"account:{speaker.account}" if speaker.account else self.speakers.key(speaker, ts, id_)
         self.rooms.in_use(room)
         self.records.append(
             {"id": id_, "ts": ts, "room": self._fold(room), "user": user, "nick": line.hostmask.nickname, "text": text}
@@ -185,8 +186,9 @@ class Session:
     def _names(self, line: Line, ts: float) -> None:
         for name in line.params[3].split():
             mask = hostmask(name.lstrip(_RANKS))
-            if mask.hostname and not self._is_me(mask.nickname):
-                self.speakers.join(*self._who(mask), self._room_key(line.params[2]), ts)
+            if not self._is_me(mask.nickname):
+                nick, address = self._who(mask)
+                self.speakers.join(nick, address if mask.hostname else "", self._room_key(line.params[2]), ts)
 
     def _part(self, nick: str, room: str, ts: float) -> None:
         if self._is_me(nick):

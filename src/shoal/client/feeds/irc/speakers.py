@@ -18,6 +18,7 @@ from shoal.client.feeds.irc.keyholders import Keyholder, Keyholders
 SLACK_S = 0.5  # an alias starts this early, since each server stamps a line by its own clock; more would make it late
 RENEW_S = 900.0  # well within --retain, after which an alias lapses
 SPLIT_S = 3600.0  # a clone that went out of sight may speak elsewhere for this long
+HIDDEN_S = 300.0  # one whose coming was not shown, as in an auditorium, is taken to stay this long after each message
 REMEMBER_S = 86_400.0
 LISTENER_IDENT = "shoal"
 
@@ -57,19 +58,16 @@ class Speakers:
         self._at_address = defaultdict[str, set[Speaker]](set)
         self._left_at: dict[tuple[str, Leaving], float] = {}  # for each address that others stayed at, or may have
         self._listeners: set[Speaker] = set()
+        self._hidden: dict[Speaker, float] = {}  # those in no room that is heard, by when they last spoke
 
     def listeners_in(self, room: str) -> int:
         return sum(room in each.rooms for each in self._listeners)
 
     def join(self, nick: str, address: str, room: str, ts: float) -> None:
-        speaker = self._by_nick.get(nick)
-        if speaker is None or speaker.address != address:
-            self.quit(nick, ts, "part")
-            speaker = self._by_nick[nick] = Speaker(nick, address)
-            if is_listener(address):
-                self._listeners.add(speaker)
-            self._at_address[address].add(speaker)
+        """The address is empty if the server has given only the nick."""
+        speaker = self._shown(nick, address, ts)
         speaker.rooms.add(room)
+        self._hidden.pop(speaker, None)
 
     def part(self, nick: str, room: str, ts: float) -> None:
         if speaker := self._by_nick.get(nick):
@@ -86,6 +84,7 @@ class Speakers:
         if (speaker := self._by_nick.pop(nick, None)) is None:
             return
         self._listeners.discard(speaker)
+        self._hidden.pop(speaker, None)
         (others := self._at_address[speaker.address]).discard(speaker)
         if others or speaker.address in self._shared:
             self._left_at[speaker.address, how] = ts
@@ -102,23 +101,22 @@ class Speakers:
             self._wear(speaker.person, speaker.mask, ts)
 
     def readdress(self, nick: str, address: str, ts: float) -> None:
-        for room in list(self._by_nick[nick].rooms) if nick in self._by_nick else []:
-            self.join(nick, address, room, ts)
+        if nick in self._by_nick:
+            self._shown(nick, address, ts)
 
-    def account(self, nick: str, tagged: str | None, is_untold: bool) -> str | None:
-        """While the server tells no accounts, a connection keeps the one that it last spoke under."""
-        if (speaker := self._by_nick.get(nick)) is None:
-            return tagged
-        speaker.account = tagged or (speaker.account if is_untold else None)
-        return speaker.account
+    def spoke(self, nick: str, address: str, ts: float) -> Speaker:
+        """A message shows that its speaker is there, and at which address, though the server may have told neither."""
+        while self._hidden and (first := next(iter(self._hidden.items())))[1] < ts - HIDDEN_S:
+            self.quit(first[0].nick, first[1], "quit")
+        if not (speaker := self._shown(nick, address, ts)).rooms:
+            self._hidden.pop(speaker, None)
+            self._hidden[speaker] = ts
+        return speaker
 
-    def key(self, nick: str, address: str, ts: float, message_id: str) -> str:
+    def key(self, speaker: Speaker, ts: float, message_id: str) -> str:
         """The message's `user`."""
-        speaker = self._by_nick.get(nick)
-        if speaker is None or speaker.address != address:  # it speaks from outside the room
-            speaker = Speaker(nick, address)
-        present = self._at_address.get(address, set())
-        has_company = len(present) > (speaker in present)
+        address = speaker.address
+        has_company = len(self._at_address[address]) > 1
         person = speaker.person = speaker.person or self._person_of(speaker, has_company, ts, message_id)
         self._wear(person, speaker.mask, ts)
         if person.key != address:
@@ -134,6 +132,22 @@ class Speakers:
             del self._shared[address]
         self._left_at = {left: ts for left, ts in self._left_at.items() if ts > now - SPLIT_S}
         self._holders.forget(now - REMEMBER_S, {each.person for each in self._by_nick.values()})
+
+    def _shown(self, nick: str, address: str, ts: float) -> Speaker:
+        """A connection at a new address stays in its rooms, and has yet to be given a person."""
+        before = self._by_nick.get(nick)
+        if before and address in (before.address, ""):
+            return before
+        self.quit(nick, ts, "part")
+        speaker = self._by_nick[nick] = Speaker(nick, address)
+        if before and before.rooms:
+            speaker.rooms, speaker.account = before.rooms, before.account
+        else:
+            self._hidden[speaker] = ts
+        if is_listener(address):
+            self._listeners.add(speaker)
+        self._at_address[address].add(speaker)
+        return speaker
 
     def _last_left(self, address: str, *ways: Leaving) -> float:
         return max(self._left_at.get((address, how), -math.inf) for how in ways)
