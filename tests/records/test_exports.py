@@ -616,3 +616,43 @@ def test_a_rows_own_room_is_settled_before_any_other_is_given(read):
 )
 def test_a_time_is_joined_to_its_date_or_its_zone_in_either_order(read, cells):
     assert read(f"a,b,user,text\n{cells},u,x\n", names={"ts": "a+b"})[0].ts == TS
+
+
+def test_a_time_is_joined_to_its_half_of_the_day(read):
+    assert read("a,b,user,text\n2026-01-15 10:00,PM,u,x\n", names={"ts": "a+b"})[0].ts == TS + 43_200
+
+
+def test_a_later_header_is_found_under_a_name_with_a_digit(read):
+    table = f"ts,user,text\n{TS},ann,one\nUnnamed: 0,ts,user,text\n0,{TS},bob,two\n"
+    assert [(each.ts, each.user) for each in read(table)] == [(TS, "ann"), (TS, "bob")]
+
+
+@pytest.mark.parametrize("time", ["20260115100000", "202601151000"])
+def test_a_date_and_time_without_marks_is_no_epoch(read, time):
+    assert read(f"ts,user,text\n{time},u,x\n")[0].ts == TS
+
+
+@pytest.mark.parametrize("missing", ["NULL", "\\N", "NA", "nan"])
+def test_a_tables_word_for_no_id_is_no_id(read, missing):
+    assert len({each.id for each in read("id,ts,user,text\n" + f"{missing},{TS},bot,buy\n" * 3)}) == 3
+
+
+@pytest.mark.parametrize("sort_keys", [False, True])
+def test_messages_are_in_the_room_of_the_object_around_their_own(read, sort_keys):
+    rooms = [{"name": name, "history": {"messages": [row(0)]}} for name in "ab"] + [{"messages": [row(0)]}]
+    document = json.dumps({"name": "server", "channels": rooms}, sort_keys=sort_keys)
+    assert [each.room for each in read(document)] == ["a", "b", ""]
+
+
+@pytest.mark.parametrize(
+    ("inside", "count"),
+    [
+        ({"quoted_posts": [row(1)]}, 1),
+        ({"thread": {"reactions": [row(1)]}}, 1),
+        ({"thread_replies": [row(1)]}, 2),
+        ({"childComments": [row(1)]}, 2),
+        ({"replies": {"data": [row(1)]}}, 2),
+    ],
+)
+def test_a_name_that_only_resembles_one_for_replies_is_none(read, notes, inside, count):
+    assert len(read(json.dumps([row(0, **inside)]))) == count == 2 - len(notes)

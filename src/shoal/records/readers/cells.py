@@ -13,6 +13,9 @@ _GROUPED = re.compile(r"([0-9]{1,3}([,.' \u00a0\u202f\u2019])[0-9]{3}(?:\2[0-9]{
 _DECIMAL = re.compile(r"([0-9]+)(?:[.,][0-9]+)?")
 _SERIAL_DAYS = range(36_526, 73_051)  # the years 2000 to 2099, as a spreadsheet counts days
 _FINE_EPOCH = re.compile(r"([1-3][0-9]{9})([0-9]{6}|[0-9]{9})(?:\.0)?")  # microseconds or nanoseconds, 2001 to 2096
+_UNMARKED = re.compile(  # as an epoch it would be in the 1970s or the 2600s
+    r"(20[0-9]{2})(0[1-9]|1[0-2])([0-3][0-9])([0-2][0-9])([0-5][0-9])([0-5][0-9])?"
+)
 _ISO = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}[T ][0-9]{2}:[0-9:.]+(Z|[+-][0-9]{2}:[0-9]{2})?")
 _CLOCK = re.compile(
     r"T?(?<![0-9])(?P<hour>[0-9]{1,2})(?P<rest>:[0-9]{2}(?::[0-9]{2}(?:[.,][0-9]+)?)?)\s*(?:(?P<half>[AP])\.?\s?M\b\.?)?"
@@ -41,6 +44,8 @@ def time_cell(cell: str, day_order: DayOrder | None = None) -> str | dict[DayOrd
     """
     if fine := _FINE_EPOCH.fullmatch(cell):
         return f"{fine[1]}.{fine[2]}"
+    if unmarked := _UNMARKED.fullmatch(cell):
+        return "{}-{}-{} {}:{}:{}".format(*unmarked.groups("00"))
     if number := _DECIMAL.fullmatch(cell):
         if len(number[1]) == 5 and int(number[1]) in _SERIAL_DAYS:
             raise ValueError(f'"ts" {cell:.40} may be seconds or a spreadsheet\'s count of days; write it as ISO 8601')

@@ -26,8 +26,10 @@ _NOTICES = {
 }
 # Reactions, earlier versions and forwards have a message's fields too, so only its name shows an array to hold replies.
 _REPLIES = re.compile(
-    r"(replies|comments|children|answers|responses|posts)(list)?$|^(thread|reply|child|sub)(s|messages)?$"
+    r"(.*replies|(thread|reply|child|sub|nested|all|top)?(comments|children|answers|responses|posts))(list)?"
+    r"|(thread|reply|child|sub)(s|messages)?"
 )
+_WRAPPERS = ("data", "items", "list", "nodes", "edges", "records", "results", "messages")  # as in replies.data
 _MATRIX_MESSAGES = ("m.room.message", "m.sticker")
 
 
@@ -160,14 +162,17 @@ def _leaves(value: dict[str, Any]) -> list[str]:
     return names
 
 
-def _arrays_in(value: dict[str, Any], level: int = 1) -> Iterator[tuple[str, bool, int, list[Any]]]:
-    """Each with its name, whether that or the name of an object around it is one for replies, and how deep it lies."""
+def _arrays_in(
+    value: dict[str, Any], level: int = 1, is_replies: bool = False
+) -> Iterator[tuple[str, bool, int, list[Any]]]:
+    """Each with its name, whether it is named as replies are, and how deep it lies."""
     for key, inner in value.items():
-        if type(inner) is list and inner:
-            yield key, bool(_REPLIES.search(plain(key))), level, inner
-        elif type(inner) is dict and level < _DEEPEST_NAMED:
-            for name, is_named, inner_level, items in _arrays_in(inner, level + 1):
-                yield name, is_named or bool(_REPLIES.search(plain(key))), inner_level, items
+        if type(inner) in (list, dict) and inner:
+            is_named = bool(_REPLIES.fullmatch(plain(key))) or (is_replies and key.lower() in _WRAPPERS)
+            if type(inner) is list:
+                yield key, is_named, level, inner
+            elif level < _DEEPEST_NAMED:
+                yield from _arrays_in(inner, level + 1, is_named)
 
 
 def _may_hold_text(item: object) -> bool:

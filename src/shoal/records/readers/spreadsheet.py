@@ -21,8 +21,9 @@ _LEAST_COLUMNS = 3  # a time, a user and a text
 _HEADER_WITHIN = 30  # lines; a title and notes may stand above it
 _MOST_REREAD = 200_000  # lines, beyond four for each line of the file
 _NEAR_S = 10 * 366 * 86_400  # a number further than this from a row's time is no time of the same chat
-_MAY_BE_TIME = re.compile(r"(?:^|\W)[0-9]")
+_MAY_BE_TIME = re.compile(r"^\W*[0-9]|[0-9]:[0-9]")
 _LINE_END = re.compile(r"\r\n?|\n")
+_NO_ID = frozenset(("null", "\\n", "na", "n/a", "#n/a", "nan", "none", "<na>"))  # as databases, R and pandas write it
 _STRAY_QUOTE = "a quote is misplaced or never closed"
 
 
@@ -240,6 +241,8 @@ def _fields(cells: list[str], header: _Header) -> Fields | None:
             fields[field] = cell if field == "text" else cell.strip(PADDING)
     if not any(map(str.strip, fields.values())):
         return None
+    if fields.get("id", "").lower() in _NO_ID:
+        del fields["id"]
     fields = with_one_room(fields)
     for field in ("id", "user", "same_as", "room", "relay"):
         if fields.get(field, "")[:1].isdigit():

@@ -23,8 +23,12 @@ _MOST_MEMBERS = 1000  # of an object, that are kept to be read as its own fields
 
 @dataclass
 class _Holder:
-    """An object that is being read. Its room may come after its messages, as it does when keys are sorted."""
+    """An object that is being read. Its room may come after its messages, as it does when keys are sorted.
 
+    If it names none, its messages go to the object whose member it is. An array's items pass nothing on.
+    """
+
+    around: "_Holder | None" = None
     members: dict[str, Any] = field(default_factory=dict)
     roomless: HeldBack[Row] = field(default_factory=HeldBack)
 
@@ -103,7 +107,7 @@ class Traversal:
         value, found = self._text.peek_value(), self.found
         is_document = not depth and isinstance(value, dict) and self._is_document(value)
         if value is UNDECODED or is_document or holds_chat(value, self._objects):
-            value = yield from self._container(array.name, array.holder, depth + 1)
+            value = yield from self._container(array.name, array.holder, depth + 1, None)
         else:
             self._text.pass_value()
         if self._objects.is_chat(value):
@@ -132,18 +136,20 @@ class Traversal:
         for outcome in array.others.taken():
             yield from self._objects.numbered(next(self._numbers), [outcome])
 
-    def _container(self, name: str, holder: _Holder | None, depth: int) -> Generator[Row, None, object]:
+    def _container(
+        self, name: str, holder: _Holder | None, depth: int, around: _Holder | None
+    ) -> Generator[Row, None, object]:
         """Returns an object's members, but for any that are too large."""
         if depth > _DEEPEST:
             self._text.skip_container()
         elif self._text.peek() == "[":
             yield from self._array(_Array(name, holder, holds_messages=False), depth)
         else:
-            return (yield from self._object(depth))
+            return (yield from self._object(depth, around))
         return None
 
-    def _object(self, depth: int) -> Generator[Row, None, object]:
-        holder, is_first = _Holder(), True
+    def _object(self, depth: int, around: _Holder | None) -> Generator[Row, None, object]:
+        holder, is_first = _Holder(around), True
         self._text.take("{")
         try:
             while self._text.goes_on("}", is_first):
@@ -152,7 +158,7 @@ class Traversal:
                     yield from self._array(_Array(key, holder, holds_messages=True), depth + 1)
                     continue
                 if value is UNDECODED or isinstance(value, list | dict):
-                    members = yield from self._container(key, holder, depth + 1)
+                    members = yield from self._container(key, holder, depth + 1, holder)
                     value = members if value is UNDECODED else value
                 else:
                     self._text.pass_value()
@@ -181,5 +187,8 @@ class Traversal:
     def _released(self, holder: _Holder) -> Iterator[Row]:
         room = holder.room()
         for row in holder.roomless.taken():
+            if holder.around and not any(room):
+                holder.around.roomless.add(row)
+                continue
             self._objects.put_in_room(row, *room)
             yield row
