@@ -100,6 +100,37 @@ def test_a_ruled_group_keeps_its_id_in_old_ranges_and_is_known_by_its_last_membe
         assert verdict_on(cluster, "crew62") == "watch"
 
 
+def test_a_kept_case_stands_in_for_the_expired_messages_of_a_reissue():
+    def newest():
+        return max(each["version"] for each in read(cluster, "/v1/results")["versions"] if each["from"] == START)
+
+    with rig(3, clock=float(START), retain_s=3600) as cluster:
+        id = group_of(publish(cluster, 0, acting(0, BOTS)), BOTS[0])["id"]
+        rule(cluster, id, "watch")
+        wait_for(lambda: read(cluster, "/v1/cases"), "the case")
+        publish(cluster, 1, [late_line(0)])
+        wait_for(lambda: newest() > 1, "the reissue")
+        publish(cluster, 8)
+        wait_for(lambda: cluster.call("GET", f"/v1/messages?from={START}&to={END}").status == 410, "expiry")
+        for _ in ("before", "after a verdict on the reissue"):
+            for source in ({"version": newest()}, {"version": newest(), "kept": "true"}, {}):
+                assert len(read(cluster, "/v1/case", group=id, **source)["messages"]) == len(acting(0, BOTS))
+            assert len(read(cluster, "/v1/evidence", group=id, version=newest())["members"]) == len(BOTS)
+            rule(cluster, id, "coordinated", "--version", newest())
+
+
+def test_a_benign_group_is_announced_once_for_each_change_of_its_words():
+    own, second, third = ("pitch0a pitch0b pitch0c pitch0d", "wallet seed phrase verify", "casino jackpot spins bonus")
+    with rig(3, clock=float(START)) as cluster, receiver() as server:
+        rule(cluster, group_of(publish(cluster, 0, acting(0, BOTS, text=own)), BOTS[0])["id"], "benign")
+        shoal("webhook", "add", server.url, "--cluster", cluster.directory)
+        for period, text in enumerate((second, f"{second} quickly", own, third, second), 1):
+            version = publish(cluster, period, acting(period, BOTS, text=text))["version"]
+        wait_for(lambda: cluster.call("GET", "/v1/webhooks").json()[0]["through"] == version, "the calls")
+        calls = [(call["event"], set(call["group"]["keywords"]) - {"quickly"}) for call in server.calls]
+        assert calls == [("group.changed", set(text.split())) for text in (second, third)]
+
+
 def test_verdicts_that_are_given_at_once_keep_one_case():
     def rule_at(node, verdict):
         return cluster.call("PUT", f"/v1/verdicts/{id}", {"verdict": verdict, "reason": node}, node=node).status

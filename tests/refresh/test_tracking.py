@@ -50,6 +50,12 @@ class Shift:
         return msgspec.json.decode(self.stored, type=Memory)
 
 
+def test_a_group_that_grows_keeps_its_id_in_look_alike_words():
+    shift = Shift()
+    [(id, _)] = shift.publish(1, people(0, 6), words="bonus coins promo")
+    assert shift.publish(2, people(0, 20), words="b0nus c0ins pr0mo")[0][0] == id
+
+
 def test_a_group_is_new_then_continues_then_returns():
     shift = Shift()
     [(id, track)] = shift.publish(1, people(0, 10))

@@ -43,6 +43,10 @@ class Basis(msgspec.Struct, frozen=True):
     def new_hosts(self, group: Group) -> list[str]:
         return sorted(_hosts(group.keywords) - _hosts(self.keywords))
 
+    def new_words(self, group: Group) -> list[str]:
+        known = set(map(keyword_hash, self.keywords))
+        return [word for word in group.keywords if keyword_hash(word) not in known and not _HOST.match(word)]
+
     def is_departed_from(self, group: Group, end: int) -> bool:
         """Whether, in a later range, the group links to another site, or half of its keywords are new.
 
@@ -50,9 +54,7 @@ class Basis(msgspec.Struct, frozen=True):
         """
         if end <= self.end or not group.keywords:
             return False
-        known = set(map(keyword_hash, self.keywords))
-        new = [word for word in group.keywords if keyword_hash(word) not in known and not _HOST.match(word)]
-        return bool(self.new_hosts(group)) or 2 * len(new) >= len(group.keywords)
+        return bool(self.new_hosts(group)) or 2 * len(self.new_words(group)) >= len(group.keywords)
 
 
 def _hosts(keywords: Iterable[str]) -> set[str]:

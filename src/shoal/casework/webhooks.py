@@ -154,7 +154,7 @@ class Webhooks:
         known, waiting = dict.fromkeys(progress.known), {alert.key: alert for alert in progress.waiting}
         for group in report.groups:
             track = report.tracking[group.id]
-            key = alert_key(report, group, self._archive.head.oldest)
+            key = alert_key(report, group, self._archive.head.oldest, known)
             if key in known or (key == group.id and track.status != "new" and track.first_seen <= progress.since):
                 known.pop(key, None)
                 known[key] = None

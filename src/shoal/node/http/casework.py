@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 
 from shoal.casework import exports
+from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase, Origin
 from shoal.casework.decisions import AllowlistChange, BadDecision, Conflict, NewVerdict
 from shoal.casework.evidence import Evidence
@@ -160,7 +161,18 @@ def _shown(report: Report, id: str) -> Report:
 
 
 async def _kept(request: web.Request, source: ResultAsked, id: str) -> CaseFile | None:
-    return await parts_of(request).casework.keeping.read(id, source.holds)
+    """Any case with the messages of the same range stands in for one that lacks them, as that of a reissue may."""
+    keeping = parts_of(request).casework.keeping
+    if (case := await keeping.read(id, source.holds)) and case.messages is not None:
+        return case
+    found: Found | None = (case.report, case.report.groups[0]) if case else None
+    if found is None and source.version:
+        with contextlib.suppress(Refusal):
+            found = await _found(request, source, id)
+    if found is None:
+        return None
+    basis = Basis.of(*found)
+    return await keeping.read(id, lambda each: each.is_of_range(basis) and each.messages is not None) or case
 
 
 async def _or_kept(

@@ -11,6 +11,7 @@ import xxhash
 from msgspec.structs import replace
 
 from shoal.detector.findings import Group
+from shoal.records.keywords import keyword_hash
 from shoal.refresh.archive.continuity import Continuity, NameNote
 from shoal.refresh.result import Track
 
@@ -163,11 +164,11 @@ def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Itera
         shared = Counter(chain.from_iterable(filter(None, map(places.get, old.members))))
         if not shared:
             continue
-        roster = old.roster(nearest := old.nearest(end))
+        roster, said = old.roster(nearest := old.nearest(end)), set(map(keyword_hash, old.keywords))
         for place, ever in shared.items():
             group = groups[place]
             likeness = 2 * len(roster.intersection(group.members)) / (len(roster) + len(group.members))
-            words = len(set(old.keywords).intersection(group.keywords))
+            words = len(said.intersection(map(keyword_hash, group.keywords)))
             same_words = 2 * words >= max(min(len(old.keywords), len(group.keywords)), 1)
             is_alike = likeness >= 0.5 or (same_words and 2 * ever >= min(len(roster), len(group.members)))
             if likeness == 1 or (is_alike and not old.needs_same_members):
