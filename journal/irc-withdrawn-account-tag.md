@@ -8,9 +8,12 @@ sent the account.
 **Fix.** While the tag is withdrawn, a connection keeps the account that it last spoke under. A rename that no listener saw no
 longer matters for anybody who is alone at an address.
 
-**Test.** `test_a_speaker_keeps_their_account_while_the_server_tells_none` in tests/feeds/test_speakers.py. Two expected failures
-there show what is left.
+For a connection that had not yet spoken, the listener asks with `WHOIS`, once every 2 s at most. The message goes out at once under its
+mask, and the answer becomes an alias from that mask to the account.
 
-**Cost and limits.** A connection that had not spoken before the withdrawal still counts twice. An alias from every mask to its
-account would mend that, but would store every account's host. Without `message-tags` there is no id to agree on. A clone that is
-renamed unseen shows nothing by which to know it.
+**Test.** `test_a_speaker_keeps_their_account_while_the_server_tells_none` in tests/feeds/test_speakers.py, and the two after it. Two expected
+failures there show what is left.
+
+**Cost and limits.** Such an alias stores the account's host. Sending one for every account would need no question, but would store every host.
+Somebody who quits before the question, or logs out while the tag is withdrawn, still counts twice. Without `message-tags` there is no id to agree on.
+A clone that is renamed unseen cannot be told from a new connection.
