@@ -50,6 +50,10 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
         earliest, latest = self.since - self.most - AGREE_S, self.until - self.least + AGREE_S
         return (self.since < end and start < self.until) or (earliest < end and start < latest)
 
+    def may_change(self, start: int, end: int) -> bool:
+        """A mistimed alias goes on applying, but for a clock that is off by hours that would be a day of ranges."""
+        return self.touches(start, end) or (self.since < end and max(-self.least, self.most) < end - start)
+
 
 Clocks = tuple[WrongClock, ...]
 

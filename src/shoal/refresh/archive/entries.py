@@ -128,6 +128,9 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
         stale = list(dict.fromkeys([*ends, *self.stale]))
         return replace(self, stale=tuple(stale[:MOST_QUEUED])).with_overflow(stale[MOST_QUEUED:])
 
+    def with_deferred(self, end: int) -> "Head":
+        return replace(self, deferred=tuple(sorted({*self.deferred, end})))
+
     def with_gap(self, end: int) -> "Head":
         gapped = sorted({*self.gapped, end})
         return replace(self, gapped=tuple(gapped[-MOST_QUEUED:])).with_overflow(gapped[:-MOST_QUEUED])

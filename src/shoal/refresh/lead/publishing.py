@@ -63,14 +63,17 @@ class Publisher:
             done=max(head.done, end),
         )
         if not result.failure:
-            after = after.with_stale(await self._unsettled_by(result, head))
-            # Refreshes that overtook a reissue may have found more.
-            after = replace(after, clocks=adopted(result.coverage.clock_findings, after.clocks)[0])
+            after = await self.with_findings(after, result)
         after = replace(after, has_voted=head.has_voted or not head.version)
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
         head = await self._archive.advance(head, after, also)
         spawn(or_none(self._archive.memory(head)))  # it joins a group of this version to a verdict given meanwhile
         return head
+
+    async def with_findings(self, head: Head, result: Result) -> Head:
+        """Also queues the ranges that they touch. Refreshes that overtook a reissue may have found more."""
+        head = head.with_stale(await self._unsettled_by(result, head))
+        return replace(head, clocks=adopted(result.coverage.clock_findings, head.clocks)[0])
 
     async def _unsettled_by(self, result: Result, head: Head) -> list[int]:
         """The other published ranges that may now disagree with this one on a message, newest first."""
@@ -82,11 +85,8 @@ class Publisher:
             return []
 
         def is_unsettled(end: int) -> bool:
-            start = page.settings.start_of(end)
             is_before = bool(looks_back) and result.since < end < result.end
-            # A mistimed alias goes on applying, but for a clock that is off by hours that would be a day of ranges.
-            has_aliases = any(each.since < end and max(-each.least, each.most) < end - start for each in gains)
-            return is_before or has_aliases or any(each.touches(start, end) for each in gains)
+            return is_before or any(each.may_change(page.settings.start_of(end), end) for each in gains)
 
         ends = await self._archive.newest_versions(page.floor * page.settings.window_s, head.done)
         return [end for end in reversed(ends) if end != result.end and page.retains(end) and is_unsettled(end)]

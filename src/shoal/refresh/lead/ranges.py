@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from shoal.identity.clocks import gained
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
@@ -15,7 +16,7 @@ from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job, JobKind
-from shoal.refresh.work.reading import doubt_gaps, look_elsewhere
+from shoal.refresh.work.reading import doubt_gaps, look_ahead, look_elsewhere
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
 from shoal.windows.calendar import Calendar
@@ -67,11 +68,19 @@ class Ranges:
         try:
             head = await meanwhile(head, examining) if meanwhile else head
             async with self._errors.judged(end):
-                return await self._publish_if_better(head, end, last, await examining)
+                result = await examining
+                after = head.with_deferred(end) if self._is_outdated(job, head) else head
+                return await self._publish_if_better(head, after, end, last, result)
         except CannotAnalyse as error:
             return await self._fail(head, head, end, last, error)
         finally:
             examining.cancel()
+
+    def _is_outdated(self, job: Job, head: Head) -> bool:
+        """Whether the refreshes that overtook a reissue have read more copies, or found more of clocks."""
+        start, end, settings = job.question.start, job.question.end, self._calendar.settings
+        is_near = look_ahead(end, job.read_through, settings) < look_ahead(end, head.done, settings)
+        return is_near or any(each.may_change(start, end) for each in gained(job.clocks, head.clocks))
 
     def _job(self, head: Head, end: int, read_through: int, kind: JobKind, unless: str | None = None) -> Job:
         start = self._calendar.settings.start_of(end)
@@ -85,29 +94,30 @@ class Ranges:
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)
         return result
 
-    async def _publish_if_better(self, head: Head, end: int, last: Pointer | None, result: Result | None) -> Head:
+    async def _publish_if_better(
+        self, head: Head, after: Head, end: int, last: Pointer | None, result: Result | None
+    ) -> Head:
         """Only if the range has changed, and the result counts every window that the last one did."""
         settings = self._calendar.settings
         opened = list(self._calendar.page.opened_in(settings.slot(settings.start_of(end)), settings.slot(end)))
         is_empty = result and not (last or opened or result.messages or result.coverage.unread)
         is_empty = is_empty and result and result.coverage.clock_findings == head.clocks  # a version stores new ones
         if result is None or is_empty or not (await self._calendar.refresh()).retains(end):
-            return await self._pass_over(head, end, is_sound=bool(result is None and last and not last.failure))
+            return await self._pass_over(head, after, end, is_sound=bool(result is None and last and not last.failure))
+        if last and result.signature == last.signature:
+            return await self._pass_over(head, await self._publisher.with_findings(after, result), end, is_sound=True)
         if last and (missing := set(result.coverage.unread_windows(settings))):
             missing.difference_update(await self._archive.missing(last))
             if any(window.slot < settings.slot(last.read_through) for window in missing):
-                return await self._pass_over(head, end, for_now=True)
-        head = await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head))
+                return await self._pass_over(head, after.with_deferred(end), end)
+        head = await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head), after)
         log.info("Published version %d, for the earlier range that ends at %s.", head.version, moment(end))
         return head
 
-    async def _pass_over(self, head: Head, end: int, *, for_now: bool = False, is_sound: bool = False) -> Head:
+    async def _pass_over(self, head: Head, after: Head, end: int, *, is_sound: bool = False) -> Head:
         """A range `is_sound` if its last version still holds, whatever has failed on it since."""
-        failed = tuple(each for each in head.failed if not (is_sound and each.end == end))
-        deferred = tuple(sorted({*head.deferred, end})) if for_now else head.deferred
-        after = replace(
-            head, stale=tuple(other for other in head.stale if other != end), deferred=deferred, failed=failed
-        )
+        failed = tuple(each for each in after.failed if not (is_sound and each.end == end))
+        after = replace(after, stale=tuple(other for other in after.stale if other != end), failed=failed)
         return await self._archive.advance(head, after)
 
     async def _fail(self, head: Head, after: Head, end: int, last: Pointer | None, error: CannotAnalyse) -> Head:

@@ -45,7 +45,10 @@ class Holdings:
 def examine(
     holdings: Holdings, question: Question, settings: Settings, team: Team, unless: str | None = None
 ) -> Result | None:
-    """The result on the root, and None elsewhere. It is None everywhere if its signature would equal `unless`."""
+    """The result on the root, and None elsewhere.
+
+    It is None everywhere if its signature would equal `unless`, and it has found nothing new of clocks.
+    """
     starts = [slot * settings.window_s for slot in settings.slots(question.start, question.end)]
     nearby = holdings.nearby._replace(stamps=holdings.stamps)
     with team.phase("coverage", "counts"):
@@ -57,7 +60,7 @@ def examine(
         found = vote.outvoted(hearing.ballots, stamps, nearby.spans, settings.at(question.end).horizon_s, team)
         clocks, clocks_capped = adopted(nearby.clocks, found)
     if clocks != nearby.clocks:
-        nearby, unless = nearby._replace(clocks=clocks), None  # only a new version can store them
+        nearby, unless = nearby._replace(clocks=clocks), None  # only a result can take them to the lead
     people = counted(holdings.tables, holdings.aliases, question, settings.alias_life, team, nearby)
     with team.phase("coverage", "counts"):
         own = Census.of(people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or ())
