@@ -32,7 +32,8 @@ class Chat:
         return len(people), len(set(people))
 
 
-def drawn(seed, start, is_far=False):
+def drawn(seed, start, is_far=False, is_restless=False):
+    """Restless people rename there and back at a wrong clock's error, and share a guest's name in turn."""
     draw, chat, end = random.Random(seed), Chat(), start + PERIODS * PERIOD_S
     error, skew = draw.choice([7, 30, 60, 240]), draw.choice([0.05, 0.5, 0.9])
     right = {"exact": lambda ts: ts, "skewed": lambda ts: ts + skew, "whole": lambda ts: float(math.floor(ts))}
@@ -45,7 +46,7 @@ def drawn(seed, start, is_far=False):
     chat.wrong = {name: wrong[name] for name in draw.sample(sorted(wrong), draw.randint(1, 4))}
     chat.wrong |= {"far": lambda ts: ts + FAR_S} if is_far else {}
     silent, silence = draw.choice(sorted(right)), start + PERIOD_S * draw.randrange(PERIODS)
-    renaming = [relay for relay in chat.wrong if relay != "far" and draw.random() < 0.7]
+    renaming = [relay for relay in chat.wrong if (relay != "far" or is_restless) and draw.random() < 0.7]
     tardy = draw.choice(sorted(right | chat.wrong))
 
     def report(relay, ts, record):
@@ -67,7 +68,7 @@ def drawn(seed, start, is_far=False):
             report(relay, ts, record | {"text": text[:CUT_AT] if relay == "cutting" else text})
 
     def rename(ts, old, new):
-        for relay in (*awake(ts), *renaming):
+        for relay in (*awake(ts), *(each for each in renaming if not is_restless or draw.random() < 0.7)):
             at = round((right | chat.wrong)[relay](ts), 3)
             chat.reports += [(ts, {"relay": relay, "ts": at, "user": name, "same_as": old}) for name in (new, old)]
 
@@ -87,7 +88,23 @@ def drawn(seed, start, is_far=False):
                 if draw.random() < 0.3:
                     live(len(chat.reports), name, ts)  # a stranger takes the name
                 name = new
+            elif dice < 0.5 and is_restless:
+                away = f"away{len(chat.reports)}"
+                for trip in range(draw.randint(1, 3)):
+                    rename(ts := ts + 3, name, away)
+                    say(ts + 0.95, person, away, f"{id}-{trip}", text)
+                    rename(ts + 3, away, name)
+                    ts += error - 3
+
+    def visit(ts):
+        while (ts := ts + draw.choice([error, draw.uniform(7, 60)])) < end - 130 - error:
+            person, name = len(chat.reports), f"name{len(chat.reports)}"
+            say(ts - 3, person, "guest", f"g{person}", "hello there")
+            rename(ts, "guest", name)
+            say(ts + 3, person, name, f"h{person}", "that is better")
 
     for person in range(25):
         live(-person, f"user{person}", start + 3 * error)
+    if is_restless:
+        visit(start + 3 * error)
     return chat

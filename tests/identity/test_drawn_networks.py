@@ -11,6 +11,7 @@ from shoal.native import blobs
 from shoal.records.parse import parse
 from shoal.records.question import Question
 from shoal.records.record import Alias, Message, decode, encode, stable_hash
+from shoal.records.reported import aliases_in, notes_on
 from shoal.records.seconds import first_in_each_second
 from shoal.records.stamps import sampled
 from shoal.records.stubs import Stubs
@@ -22,9 +23,25 @@ from tests.support.scripted import START
 
 @pytest.mark.parametrize("seed", range(24))
 def test_adjoining_ranges_share_out_the_truth(seed):
-    chat = drawn(seed, START)
+    share_out(seed, drawn(seed, START), names_relays=True)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_so_they_do_with_aliases_from_before_relays_were_noted(seed):
+    share_out(seed, drawn(seed, START), names_relays=False)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_renames_that_recur_are_told_from_their_mistimed_copies(seed):
+    share_out(seed, drawn(seed, START, is_restless=True), names_relays=True)
+
+
+def share_out(seed, chat, names_relays):
     parsed = parse(json_lines(record for _, record in chat.reports).encode())
     records = list(map(decode, blobs.split(first_in_each_second(blobs.ordered(parsed.blob)))))
+    if names_relays:
+        records = [each for each in records if isinstance(each, Message)]
+        records += aliases_in(b"".join(note for _, note in notes_on(parsed)))
     stamps, spans = [stamp for _, stamp in sampled(parsed, 1.0)], ((0, 2 * START),)
     ballots = vote.packed(vote.ballots([Stubs.of_blob(parsed.blob)], stamps, spans))
     clocks, _ = adopted((), run_team(1, lambda team: vote.outvoted(ballots, stamps, spans, PERIOD_S, team))[0])

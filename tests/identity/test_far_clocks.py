@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.identity.test_on_cluster import rename
 from tests.support.cluster import rig, shoal_json, wait_for
 from tests.support.scripted import START, bot_names, bots, chatter, member_lists, sighting
 from tests.support.shift import read
@@ -69,3 +70,28 @@ def test_a_query_finds_the_right_copies_in_open_windows():
         cluster.save(sighted(sighting(f"new{n}", NOON + 901 + n) for n in range(20)))
         assert cluster.query(NOON + error, NOON + error + 1800)["messages"] == 0
         assert cluster.messages(NOON + error, NOON + error + 1800) == []
+
+
+def test_its_renames_apply_in_no_range_before_their_time():
+    """Bots speak hours after the relay's times for their renames. At noon, strangers take their names."""
+    error, between = -5 * 3600, NOON - 2 * 3600
+
+    def sighted(records):
+        errors = {"a": 0, "b": 0, "zone": error}
+        return [each | {"relay": relay, "ts": each["ts"] + errors[relay]} for each in records for relay in errors]
+
+    renames = [each for bot in bot_names(0) for each in rename(NOON + 40, bot, f"new-{bot}")]
+    renames += [each for bot in bot_names(0) for each in rename(NOON + 50, f"stranger-{bot}", bot)]
+    with rig(3, clock=float(START)) as cluster:
+        cluster.save([*chatter(100, between, between + 900), *bots(1, between)])
+        cluster.close_through(NOON)
+        cluster.latest(lambda result: result["from"] == between)
+        cluster.save(sighted([*chatter(50, NOON, NOON + 900), *renames]))
+        cluster.close_through(NOON + 900)
+        wait_for(lambda: "relay zone" in read(cluster, "/v1/status")["summary"], "the relay to be named")
+
+        answer = cluster.query(between, between + 900)
+        assert member_lists(answer) == [bot_names(0)]
+        assert set(bot_names(0)) < {each["user"] for each in cluster.messages(between, between + 900)}
+        asked = {"from": between, "to": between + 900, "group": answer["groups"][0]["id"]}
+        assert read(cluster, "/v1/evidence", **asked)["messages"] == 90

@@ -1,8 +1,8 @@
-"""What is still miscounted. In heavy traffic most copies have no stamp, and an alias never has one."""
+"""What is still miscounted. In heavy traffic most copies have no stamp."""
 
 import pytest
 
-from tests.identity.test_people import LONG, count, path, renames, rows, said
+from tests.identity.test_people import LONG, count, path, rows, said
 
 
 @pytest.mark.xfail(
@@ -17,21 +17,7 @@ def test_an_unstamped_edit_counts_when_it_follows_by_the_error_of_a_relay_that_c
     assert len(rows(count([said("a", 110.0, text=LONG[:19]), said("a", 150.0, text=LONG)], [], clocks=[-40]))) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="aliases do not store their relay, so the second trip looks like its copies")
-def test_renames_that_really_recur_after_just_a_wrong_clocks_error_both_apply():
-    trips = [alias for ts in (110, 150) for alias in renames(ts, "a", "b") + renames(ts + 10, "b", "a")]
-    assert len({row[0] for row in rows(count([said("a", 105.0), said("b", 155.0, "n")], trips, clocks=[40]))}) == 1
-
-
 @pytest.mark.xfail(strict=True, reason="only messages in the look-back can show whether the middle name had a holder")
 def test_two_renames_at_one_instant_give_the_same_person_in_every_range():
     near, far = (rows(count([said("c")], path("abc", 60, 0), since=since)) for since in (50, 90))
     assert near == far
-
-
-@pytest.mark.xfail(strict=True, reason="a range looks for the right aliases only of the wrong ones that lie in it")
-def test_a_far_clocks_rename_in_an_earlier_range_takes_nobodys_name():
-    aliases = renames(20_050, "a", "b") + renames(20_040, "b", "c") + renames(50, "a", "b")
-    assert [row[0] for row in rows(count([said("b")], aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)))] == [
-        "b"
-    ]

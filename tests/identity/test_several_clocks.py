@@ -1,14 +1,16 @@
-"""What is still miscounted although every wrong clock is known."""
+"""Wrong clocks that are known, and whose copies no right relay's gap alone gives away."""
 
 import random
 
 import pytest
 
 import shoal
+from shoal.records.record import Alias
+from shoal.records.reported import ReportedAlias
+from tests.identity.test_people import count, renames, rows, said, until
 from tests.support.scripted import START, sighting
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one clock must account for the whole gap")
 def test_a_slow_relays_cut_copy_beside_only_a_fast_relays_whole_one_counts_once():
     lines = []
     for n in range(50):
@@ -19,7 +21,6 @@ def test_a_slow_relays_cut_copy_beside_only_a_fast_relays_whole_one_counts_once(
     assert shoal.analyze(lines).messages == 50
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any freeing within the lag's span is taken for a repeat")
 def test_a_relay_whose_lag_varies_merges_no_holders_of_a_name():
     lines, chance = [], random.Random(1)
     for n in range(400):
@@ -30,3 +31,62 @@ def test_a_relay_whose_lag_varies_merges_no_holders_of_a_name():
         lines.append(sighting(f"g{n}", START + 30 + 40 * n, "guest", f"I am number {n}"))
         lines.append({"user": "guest", "same_as": "guest", "ts": START + 50 + 40 * n})
     assert shoal.analyze(lines).users == 21
+
+
+def test_an_edit_that_two_wrong_clocks_do_not_account_for_counts():
+    lines = []
+    for n in range(50):
+        said = sighting(f"m{n}", START + 50 + 3 * n, f"user{n}", f"w{n} says something")
+        edit = {} if n % 5 else {"text": said["text"] + " more", "ts": said["ts"] + 9 + 5}
+        lines += [said | {"relay": relay} for relay in "abc" if n % 5]
+        lines.append(said | {"relay": "slow", "ts": said["ts"] - 9})
+        lines.append(said | {"relay": "fast", "ts": said["ts"] + 9} | edit)
+    assert shoal.analyze(lines).messages == 60
+
+
+def by(relay, aliases, error=0):
+    """To `count`, the one that is called "relay" has the wrong clock."""
+    return [ReportedAlias(each.user, each.ts + error, each.same_as, f"{relay}\0") for each in aliases]
+
+
+def people(messages, aliases, *options, **more):
+    return [row[0] for row in sorted(rows(count(messages, aliases, *options, **more)), key=lambda row: row[1])]
+
+
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize("error", [-40, 40])
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_renames_that_really_recur_after_just_a_wrong_clocks_error_both_apply(seats, error, is_copied):
+    trips = [alias for ts in (110, 150) for alias in renames(ts, "a", "b") + renames(ts + 10, "b", "a")]
+    aliases = by("right", trips) + by("relay", trips, error) * is_copied
+    messages = [said("a", 105.0, "1"), said("b", 115.0, "2"), said("b", 155.0, "3"), said("a", 195.0, "4")]
+    assert people(messages, aliases, seats, clocks=[error]) == ["a"] * 4
+
+
+def test_a_freeing_that_only_the_wrong_relay_saw_applies_beside_its_copy_of_another():
+    freeings = [Alias("g", 110.0, "g"), Alias("g", 130.0, "g")]
+    aliases = by("right", freeings[:1]) + by("relay", freeings, 20)
+    messages = [said("g", ts, str(ts)) for ts in (105.0, 120.0, 140.0, 160.0)]
+    assert people(messages, aliases, clocks=[20, 40]) == [until("g", 110), *[until("g", 150)] * 2, "g"]
+
+
+def test_a_rename_that_only_a_slow_and_a_fast_relay_saw_is_one_rename():
+    lines = []
+    for n in range(20):
+        said = sighting(f"m{n}", START + 50 + 10 * n, "talker", f"w{n} hello")
+        lines += [said | {"relay": r, "ts": said["ts"] + e} for r, e in zip("abcsf", (0, 0, 0, -9, 30), strict=True)]
+    for relay, ts in ("s", START + 91), ("f", START + 130):
+        lines += [{"relay": relay, "ts": ts, "user": name, "same_as": "old"} for name in ("new", "old")]
+    lines += [sighting("1", START + 80, "old"), sighting("2", START + 95, "old"), sighting("3", START + 140, "new")]
+    assert shoal.analyze(lines).users == 2
+
+
+def test_a_slow_clock_takes_a_name_from_nobody_to_whom_it_is_lent():
+    lendings = [Alias("g", 105.0, "x"), Alias("g", 160.0, "y")]
+    aliases, messages = by("right", lendings) + by("relay", lendings, -40), [said("g", 140.0), said("g", 170.0, "n")]
+    assert people(messages, aliases, clocks=[-40]) == ["x", "y"]
+
+
+def test_a_far_clocks_rename_in_an_earlier_range_takes_nobodys_name():
+    aliases = renames(20_050, "a", "b") + renames(20_040, "b", "c") + renames(50, "a", "b")
+    assert people([said("b")], aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)) == ["b"]

@@ -6,11 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.native import blobs
+from shoal.records.parse import parse
 from shoal.records.record import Alias, Message, encode
+from shoal.records.reported import notes_on, relays_of
 from shoal.windows.calendar import Page
 from shoal.windows.save import tallies
 from shoal.windows.save.quota import name_bytes
+from shoal.windows.seal.contents import pack, unpack
 from shoal.windows.settings import EarlierTiming, Settings, Window
+from tests.support.cluster import json_lines
 
 SETTINGS = Settings(lanes=1)
 FIRST, LAST = Window(0, 600), Window(0, 605)  # of a period
@@ -89,6 +93,18 @@ async def test_a_window_takes_half_of_the_room_that_is_left_for_aliases(owner, s
 
     answers = [await save(FIRST, renames(turn)) for turn in range(16)]
     assert answers == [(1000, set())] * taken + [(0, {"aliases"})] * (16 - taken)
+
+
+async def test_twenty_relays_that_report_each_alias_take_only_their_names_room_and_are_sealed_as_one(owner):
+    save, blob = owner(64 << 20), b""  # a window has room for 15,000 aliases
+    for relay in range(20):
+        lines = ({"ts": 90_000, "relay": f"r{relay}", "user": f"new{n}", "same_as": "old"} for n in range(2000))
+        parsed = parse(json_lines(lines).encode())
+        blob += (records := parsed.blob + b"".join(note for _, note in notes_on(parsed)))
+        assert (await save(FIRST, records))[1] == set()
+    packed = pack(FIRST, [blob], SETTINGS)
+    assert packed.records == 2000
+    assert {len(relays_of(each)) for each in unpack(packed.aliases).aliases} == {20}
 
 
 async def test_a_last_window_takes_only_the_backlog_that_it_can_store_before_its_close(owner):

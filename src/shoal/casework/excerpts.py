@@ -17,6 +17,7 @@ from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
 from shoal.records.record import Alias, Stamp, decode_message, stable_hashes
+from shoal.records.reported import packed_relays, plain, with_relays
 from shoal.records.table import Table
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
@@ -40,9 +41,16 @@ WINDOWS_AT_ONCE = 4
 
 
 class Excerpt(msgspec.Struct, array_like=True):
+    """`relays` has those of each alias. A node of release 0.3.0 gives none."""
+
     messages: list[bytes]
     aliases: list[Alias]
     stamps: list[Stamp] = []
+    relays: list[str] = []
+
+    @property
+    def reported_aliases(self) -> list[Alias]:
+        return list(map(with_relays, self.aliases, self.relays)) or self.aliases
 
 
 class ReadNames(Call[Excerpt]):
@@ -93,7 +101,7 @@ class Excerpts:
         records = [record for excerpt in excerpts for record in excerpt.messages]
         aliases, stamps = list[Alias](), [stamp for excerpt in excerpts for stamp in excerpt.stamps]
         while excerpts:
-            reached = [alias for excerpt in excerpts for alias in excerpt.aliases]
+            reached = [alias for excerpt in excerpts for alias in excerpt.reported_aliases]
             aliases += reached
             further = {alias.same_as for alias in reached} - asked
             asked |= further
@@ -158,16 +166,14 @@ class Excerpts:
             aliases.append(late.aliases)
             runs += (messages_among(late.messages, name) for name in names if call.with_messages)
             stamps += _stamps_of(names, late.stamps)
-        return Excerpt(
-            [record for run in runs for record in run],
-            [
-                alias
-                for some in aliases
-                for alias in some
-                if alias.user in names or (call.both_ways and alias.same_as in names) or type(call) is ReadEveryAlias
-            ],
-            stamps,
-        )
+        wanted = [
+            alias
+            for some in aliases
+            for alias in some
+            if alias.user in names or (call.both_ways and alias.same_as in names) or type(call) is ReadEveryAlias
+        ]
+        messages = [record for run in runs for record in run]
+        return Excerpt(messages, plain(wanted), stamps, list(map(packed_relays, wanted)))
 
     async def _seals_for(self, call: ReadNames) -> list[Seal]:
         scope, last = call.scope, self._calendar.settings.slot(call.scope.read_through - 1)

@@ -7,6 +7,7 @@ listing is given the same ones. So neighbouring ranges never disagree on whose m
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -21,6 +22,20 @@ Spans = tuple[tuple[int, int], ...]
 """Stretches of time, each from its start to just before its end."""
 
 
+class Errors(NamedTuple):
+    """The least and the most seconds by which a time may be ahead."""
+
+    least: int
+    most: int
+
+    def beyond(self, other: "Errors") -> "Errors":
+        """How far a clock with these is ahead of one with the others."""
+        return Errors(self.least - other.most, self.most - other.least)
+
+
+ON_TIME = Errors(0, 0)
+
+
 class WrongClock(msgspec.Struct, frozen=True, order=True):
     """A relay whose times from `since` to `until` may be `least` to `most` seconds ahead. A slow clock's are negative.
 
@@ -33,6 +48,10 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
     since: int = 0
     until: int = FOREVER
     alters: bool = False
+
+    @property
+    def errors(self) -> Errors:
+        return Errors(self.least, self.most)
 
     def explains(self, ts: float, true_ts: float) -> bool:
         """Whether this clock may have given `ts` to what the others stamped `true_ts`."""
@@ -51,7 +70,7 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
         return (self.since < end and start < self.until) or (earliest < end and start < latest)
 
     def may_change(self, start: int, end: int) -> bool:
-        """A mistimed alias goes on applying, but for a clock that is off by hours that would be a day of ranges."""
+        """A mistimed alias goes on applying. A clock that is off by hours would touch a day of ranges at each vote."""
         return self.touches(start, end) or (self.since < end and max(-self.least, self.most) < end - start)
 
 
@@ -111,6 +130,21 @@ def banded(clocks: Clocks) -> Clocks:
         relays, whole = sorted({each.relay for each in band})[:MOST_ALIKE], spanning(band)
         kept += band if len(band) <= MOST_ALIKE else (replace(whole, relay=relay) for relay in relays)
     return tuple(kept)
+
+
+class Findings:
+    """The findings by relay, and as `bands` for times whose relay is not known."""
+
+    def __init__(self, clocks: Clocks) -> None:
+        self._of_relay, self.bands = of_each_relay(clocks), banded(clocks)
+
+    def of(self, relays: Iterable[str], ts: float) -> list[WrongClock]:
+        """Those that hold for these relays' time `ts`."""
+        return [each for relay in relays for each in self._of_relay.get(relay, ()) if each.since <= ts < each.until]
+
+    def bands_of(self, clocks: Sequence[WrongClock]) -> set[Errors]:
+        """These clocks' errors, widened so that hundreds of relays have only a few."""
+        return {b.errors for b in self.bands if any(b.least <= each.least and each.most <= b.most for each in clocks)}
 
 
 def gained(before: Clocks, after: Clocks) -> list[WrongClock]:

@@ -1,42 +1,48 @@
-"""Drops the aliases that repeat another by a wrong clock. They carry no stamps, so this goes by the gaps alone."""
+"""Drops the aliases that repeat another by a wrong clock.
+
+That goes by their relays (repeats.py). Aliases from before format level 4 name none, and go by the gaps alone.
+"""
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from functools import cached_property
 
 from shoal.collectives.team import Team
-from shoal.identity.clocks import AGREE_S, Clocks, WrongClock, banded
+from shoal.identity.clocks import AGREE_S, Clocks, Findings, WrongClock
+from shoal.identity.repeats import Reports, TrueTimes, surely_right, true_times
 from shoal.records.record import Alias, stable_hashes
-
-TrueTimes = dict[float, float]
-"""For each of one alias's times, the one that it repeats, or itself."""
+from shoal.records.reported import plain, relays_of
 
 
 def without_mistimed(aliases: list[Alias], clocks: Clocks, until: int, team: Team) -> list[Alias]:
-    """Of the aliases from before `until`. A collective operation, if any clock is wrong.
+    """Of the aliases from before `until`, and less their relays. A collective operation, if any clock is wrong.
 
     Each freeing of a name looks like the last, so one that is half of a rename goes by the other half.
 
     A slow clock's giving of a name stays, since the messages that only that relay saw need it, unless the name still
     had another holder then.
     """
-    if not (clocks := banded(clocks)):
-        return aliases
-    times = defaultdict[str, dict[str, set[float]]](lambda: defaultdict(set))
+    if not clocks:
+        return plain(aliases)
+    times, findings = defaultdict[str, dict[str, dict[float, set[str]]]](dict), Findings(clocks)
     for alias in aliases:
-        times[alias.user][alias.same_as].add(alias.ts)
-    histories = {name: _History(own, clocks, until) for name, own in times.items()}
+        times[alias.user].setdefault(alias.same_as, {}).setdefault(alias.ts, set()).update(relays_of(alias))
+    histories = {name: _History(own, findings, until) for name, own in times.items()}
     given = {(name, to): histories[name].true_times(to) for name, own in times.items() for to in own if to != name}
     renamed_at, kept = _renames(given, team), list[Alias]()
     for name, own in times.items():
-        halves = {ts: renamed_at[name, ts] for ts in own.pop(name, ()) if (name, ts) in renamed_at}
+        doubtful = (freeings := own.pop(name, {})).keys() - surely_right(freeings, findings)
+        halves = {ts: renamed_at[name, ts] for ts in doubtful if (name, ts) in renamed_at}
         freed = histories[name].true_times(name) | halves
         kept += (Alias(name, ts, name) for ts, true in freed.items() if ts == true or true not in freed)
-        events = sorted({*freed.values(), *(true for to in own for true in given[name, to].values())})
+        givings = {true for to in own for true in given[name, to].values()}
+        events = sorted({*freed.values(), *givings})
         for to in own:
             for ts, true in given[name, to].items():
-                is_vacant = bisect_left(events, ts) == bisect_left(events, true - AGREE_S) and freed.get(true) != true
-                kept += [Alias(name, ts, to)] * (ts == true or (ts < true and is_vacant))
+                is_lent = (before := bisect_left(events, ts)) and events[before - 1] in givings
+                is_held = is_lent or before < bisect_left(events, true - AGREE_S) or freed.get(true) == true
+                kept += [Alias(name, ts, to)] * (ts == true or (ts < true and not is_held))
     return kept
 
 
@@ -52,14 +58,22 @@ def _renames(given: dict[tuple[str, str], TrueTimes], team: Team) -> dict[tuple[
 class _History:
     """One name's aliases, as the sorted times of each `same_as`."""
 
-    def __init__(self, times: dict[str, set[float]], clocks: Clocks, until: int) -> None:
-        self._times, self._clocks = {to: sorted(some) for to, some in times.items()}, clocks
+    def __init__(self, reports: Mapping[str, Reports], findings: Findings, until: int) -> None:
+        self._reports, self._findings = dict(reports), findings
+        self._times, self._clocks = {to: sorted(some) for to, some in reports.items()}, findings.bands
         self._until, self._unrepeated = until, dict[WrongClock, list[float]]()
 
     def true_times(self, same_as: str) -> TrueTimes:
-        """The times that most wrong clocks point to are taken for true first."""
         if not (times := self._times.get(same_as, [])) or times[-1] - times[0] <= AGREE_S:
             return {ts: ts for ts in times}
+        reports = self._reports[same_as]
+        by_gaps = {} if all(reports.values()) else self._by_gaps(times)
+        guessed = {ts: true for ts, true in by_gaps.items() if not reports[ts]}
+        right = surely_right(reports, self._findings).union(ts for ts, true in guessed.items() if ts == true)
+        return guessed | true_times(reports, right, self._findings)
+
+    def _by_gaps(self, times: list[float]) -> TrueTimes:
+        """The times that most wrong clocks point to are taken for true first."""
         of, true_of = {true: self._repeats(true, times) for true in times}, TrueTimes()
         for true in sorted(times, key=lambda ts: (-len({relay for relay, _ in of[ts]}), ts)):
             if true_of.setdefault(true, true) == true:

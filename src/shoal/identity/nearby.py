@@ -34,8 +34,10 @@ class Nearby(NamedTuple):
     def spans(self) -> Spans:
         return (self.since, self.until), *self.elsewhere
 
-    def is_elsewhere(self, ts: float) -> bool:
-        return any(since <= ts < until for since, until in self.elsewhere)
+    @property
+    def aliases_until(self) -> int:
+        """All aliases up to here take part, since a slow clock's copy of one may lie anywhere before the range."""
+        return max(until for _, until in self.spans)
 
     def holds(self, ts: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
         within = np.any([(ts >= since) & (ts < until) for since, until in self.spans], axis=0)

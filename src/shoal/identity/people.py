@@ -90,9 +90,8 @@ def counted(
         outside = Outside([*map(Stubs.of_table, tables), *nearby.stubs], stack, nearby, question)
         seat = _Seat(stack, inside, outside, nearby.all_stamps())
         earliest = Lifetime.of(alias_life).oldest_at(nearby.since)
-        known = [alias for alias in aliases if earliest <= alias.ts]
-        known = [alias for alias in known if alias.ts < nearby.until or nearby.is_elsewhere(alias.ts)]
-        known = without_mistimed(known, nearby.clocks, nearby.until, team)
+        until = nearby.aliases_until
+        known = without_mistimed([each for each in aliases if earliest <= each.ts < until], nearby.clocks, until, team)
         known = [alias for alias in known if alias.ts < question.end]  # later ones only show that these are mistimed
         _find_times_said(seat, {alias.user for alias in known}, nearby)
         resolver = Aliases(known, alias_life, _spoken(seat, contested(known), nearby.since, question.end))

@@ -3,19 +3,19 @@
 | Sightings | Are one message |
 |---|---|
 | Whose texts read the same | At any times |
-| Of which one is cut short or restyled | If their times agree, or one's relay has a clock that accounts for the gap |
+| Of which one is cut short or restyled | If their times agree, or their relays' wrong clocks account for the gap |
 
 The earliest whole copy counts, of those that no wrong clock stamped. All this goes only by the sightings, their own
 stamps and the stored findings. Every range that holds one of them has the same, and so picks the same copy.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, product
 from typing import NamedTuple
 
 from shoal.identity import texts
-from shoal.identity.clocks import AGREE_S, Clocks, WrongClock, banded, of_each_relay
+from shoal.identity.clocks import AGREE_S, Clocks, Findings, WrongClock
 from shoal.records.record import Message
 from shoal.records.stamps import Witnesses
 
@@ -56,7 +56,7 @@ class _Wording:
 
 class CopyRules:
     def __init__(self, clocks: Clocks, witnesses: Witnesses) -> None:
-        self._of_relay, self._bands, self._witnesses = of_each_relay(clocks), banded(clocks), witnesses
+        self._findings, self._witnesses = Findings(clocks), witnesses
 
     def messages(self, sightings: Sequence[Message]) -> list[OneMessage]:
         wordings = [self._timed(some) for some in texts.wordings(sightings)]
@@ -111,33 +111,42 @@ class CopyRules:
         return is_enough and all(self._is_slow(ts[i], relays[i]) for i in range(at) if relays[i])
 
     def _is_slow(self, ts: float, relays: set[str]) -> bool:
-        return relays <= {each.relay for each in self._clocks_of(relays, ts) if each.most < 0}
+        return relays <= {each.relay for each in self._findings.of(relays, ts) if each.most < 0}
 
     def _lags(self, ts: float, relays: set[str], true_ts: float, majority: set[str]) -> bool:
         """A later copy moves no message, so for this its own stamps are proof enough."""
         if 0 < len(relays) < len(majority) and relays.isdisjoint(majority):
             return True
-        fast = {each.relay for each in self._clocks_of(relays, ts) if each.most > 0}
+        fast = {each.relay for each in self._findings.of(relays, ts) if each.most > 0}
         return relays <= fast if relays else bool(self._blamed(ts, relays, true_ts))
 
     def _blamed(self, ts: float, relays: set[str], true_ts: float) -> list[WrongClock]:
         """The clocks that may have given this time. A copy that any other relay is known to have sent is right."""
-        suspects = self._clocks_of(relays, ts) if relays else self._bands
+        suspects = self._findings.of(relays, ts) if relays else self._findings.bands
         clocks = [each for each in suspects if each.explains(ts, true_ts)]
         return clocks if relays <= {each.relay for each in clocks} else []
 
-    def _clocks_of(self, relays: set[str], ts: float) -> list[WrongClock]:
-        return [each for relay in relays for each in self._of_relay.get(relay, ()) if each.since <= ts < each.until]
-
     def _is_mistimed_copy(self, one: _Wording, other: _Wording, is_altered: bool) -> bool:
         """Without a stamp of its own, a text is taken for such a copy only if a relay with that error alters texts."""
-        if not any(each.explains(one.ts, other.ts) for each in self._bands):
+        if not self._findings.bands or abs(one.ts - other.ts) <= AGREE_S:
             return False
-        relays = self._witnesses.relays(one.in_time)
+        relays, theirs = self._witnesses.relays(one.in_time), self._witnesses.relays(other.in_time)
         blamed = self._blamed(one.ts, relays, other.ts)
         if relays:
-            return bool(blamed) and relays.isdisjoint(self._witnesses.relays(other.in_time))
+            is_explained = bool(blamed) or self._are_both_mistimed(one.ts, relays, other.ts, theirs)
+            return is_explained and relays.isdisjoint(theirs)
         return is_altered and not (one.mistimed or other.mistimed) and any(each.alters for each in blamed)
+
+    def _are_both_mistimed(self, ts: float, relays: set[str], other_ts: float, theirs: set[str]) -> bool:
+        """Whether only wrong relays gave either time, and their errors together account for the gap."""
+
+        def true_times(relays: set[str], ts: float) -> Iterator[list[tuple[float, float]]]:
+            return ([(ts - c.most, ts - c.least) for c in self._findings.of([relay], ts)] for relay in relays)
+
+        pairs = product(true_times(relays, ts), true_times(theirs, other_ts))
+        return bool(theirs) and all(
+            any(max(one[0] - other[1], other[0] - one[1]) <= AGREE_S for one, other in product(*pair)) for pair in pairs
+        )
 
 
 class _Joins:

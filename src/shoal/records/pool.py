@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
 from shoal.native import blobs
@@ -21,7 +20,8 @@ from shoal.records.readers.files import Chunk, Inputs, OnUnread
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.receipt import RejectedLine
-from shoal.records.record import ALIAS_PREFIX, Alias, Heard, Stamp
+from shoal.records.record import Alias, Heard, Stamp
+from shoal.records.reported import aliases_among, aliases_in, notes_on
 from shoal.records.seconds import first_in_each_second
 from shoal.records.stamps import sampled, share_after
 from shoal.records.table import Table
@@ -35,8 +35,6 @@ CHUNK_BYTES = 1 << 20
 _LENGTH_BYTES = 8
 _WAITING_BYTES = 64 << 20  # of a lane's sightings, before their copies are dropped
 _STAMPED_BYTES = 32 << 20  # of JSON Lines, which is about 250,000 sightings; of the rest, a sample is stamped
-
-_decode_alias = msgspec.msgpack.Decoder(Alias).decode
 
 
 @dataclass(frozen=True)
@@ -128,6 +126,8 @@ def _deal(lanes: int, window_s: int, with_share: tuple[float, Chunk]) -> _Dealt:
     dealt, sighted = parsed.deal((parsed.name_hash % np.uint64(lanes)).view(np.int64), parsed.spans(window_s))
     for (lane, _), blob in dealt:
         hands[lane].append(blob)
+    for row, note in notes_on(parsed):
+        hands[parsed.name_hash.item(row) % lanes].append(note)
     odd = [each.line for each in parsed.rejected if chunk.is_sampled]
     rejected = [] if odd else [RejectedLine(chunk.file_line(each.line), each.reason) for each in parsed.rejected]
     return _Dealt(
@@ -152,5 +152,5 @@ def _tabulate(period_s: int, pile: Path) -> Lane:
     records = first_in_each_second(blobs.ordered(b"".join([records, *hands])))
     del hands
     table = Table.of_blob(records)
-    aliases = list(map(_decode_alias, blobs.split(blobs.starting_with(records, ALIAS_PREFIX))))
+    aliases = aliases_in(aliases_among(records))
     return Lane(Mapped.of(table, pile.with_suffix(".table")), aliases, by_period(table.ts, period_s), len(records))

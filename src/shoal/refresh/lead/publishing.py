@@ -4,7 +4,7 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from shoal.identity.clocks import adopted, gained
+from shoal.identity.clocks import adopted, gained, of_each_relay
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.erasing import known_without
@@ -83,10 +83,17 @@ class Publisher:
         looks_back = coverage.taken_over or any(min(errors) < 0 for errors in coverage.wrong_clocks.values())
         if not (gains or looks_back):
             return []
+        known = of_each_relay(head.clocks)
+        firsts = [
+            new for new in gains if not any(new.is_near(e) and e.since <= new.since for e in known.get(new.relay, ()))
+        ]
 
         def is_unsettled(end: int) -> bool:
             is_before = bool(looks_back) and result.since < end < result.end
-            return is_before or any(each.may_change(page.settings.start_of(end), end) for each in gains)
+            is_after_first = any(each.since < end for each in firsts)  # a far clock's aliases may have applied there
+            return (
+                is_before or is_after_first or any(each.may_change(page.settings.start_of(end), end) for each in gains)
+            )
 
         ends = await self._archive.newest_versions(page.floor * page.settings.window_s, head.done)
         return [end for end in reversed(ends) if end != result.end and page.retains(end) and is_unsettled(end)]

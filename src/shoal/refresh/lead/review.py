@@ -68,7 +68,8 @@ class Review:
             far_clocks=combined([*still_wrong, *far_clocks]),
             clocks=tuple(each for each in head.clocks if settings.slot(each.until) >= page.alias_floor),
         )
-        touched = [*await self._touched_by(seals, head, page), *await self._mistimed_by(far_clocks, head, settings)]
+        # Only the ranges that hold a far clock's copies can outvote it, and the others need that for its aliases.
+        touched = [*await self._mistimed_by(far_clocks, head, settings), *await self._touched_by(seals, head, page)]
         if not head.has_voted:
             touched += reversed(await self._archive.newest_versions(page.floor * settings.window_s, head.done))
         queue = await self._queue(head, page, touched)

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Post, Team
+from shoal.records.reported import ReportedAlias, reported
 from shoal.records.stubs import Stubs
 from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.prepared import Loaded, Prepared, draws_of
@@ -44,6 +45,7 @@ class _Delivery(NamedTuple):
 
     parts: list[Contents]
     nearby: list[Contents]
+    aliases: Sequence[ReportedAlias] = ()
 
 
 class Seating:
@@ -127,10 +129,10 @@ class Handover(Team):
         else:
             whole.aliases = [alias for reading in readings for alias in reading.aliases]
             deliveries = [_Delivery([late for reading in readings for late in reading.late], [])]
-        for parts, nearby in deliveries:
+        for parts, nearby, aliases in deliveries:
             whole.parts += [Loaded.of(share) for share in parts]
             whole.nearby += [Stubs.of_blob(share.blob, share.stamps) for share in nearby if share.blob or share.stamps]
-            whole.aliases += [alias for share in nearby for alias in share.aliases]
+            whole.aliases += aliases
         return whole
 
     def _exchanged(self, readings: Sequence[SeatReading]) -> list[_Delivery]:
@@ -147,8 +149,9 @@ class Handover(Team):
 
         def delivery(member: int) -> _Delivery:
             """Only now are its shares copied out of their mapped files."""
-            sides = ([shares[member] for shares in side if member in shares] for side in (parts, nearby))
-            return _Delivery(*([share._replace(blob=share.blob[:]) for share in side] for side in sides))
+            sides = [[shares[member] for shares in side if member in shares] for side in (parts, nearby)]
+            inside, around = ([share._replace(blob=share.blob[:], aliases=[]) for share in side] for side in sides)
+            return _Delivery(inside, around, [reported(alias) for share in sides[1] for alias in share.aliases])
 
         self._wire.next_step()
         for target in self._targets:

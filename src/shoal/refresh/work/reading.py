@@ -85,7 +85,11 @@ def look_ahead(end: int, read_through: int, settings: Settings) -> int:
 def look_elsewhere(
     start: int, end: int, read_through: int, clocks: Sequence[FarClock], page: Page, open_slots: Collection[int] = ()
 ) -> Spans:
-    """Where the true copies are of what these far clocks put in a range: whole slots, which it would not look at."""
+    """Where the true copies are of what these far clocks put in a range: whole slots, which it would not look at.
+
+    An alias that a slow one put anywhere earlier applies too. Aliases are read up to the last of these slots,
+    which therefore reaches its true copy.
+    """
     settings = page.settings
     errors = [each.error for each in clocks if each.touches(start, end, settings.at(end).horizon_s)]
     errors = [one for at, one in enumerate(errors) if all(abs(one - other) > AGREE_S for other in errors[:at])]
@@ -93,9 +97,12 @@ def look_elsewhere(
     spans = (settings.slots(start - error - slack_s, end - error + slack_s) for error in errors)
     readable = range(max(page.floor, settings.first_alias_slot(since)), settings.slot(read_through))
     usual = settings.slots(since, look_ahead(end, read_through, settings))
-    slots = sorted(
-        {slot for span in spans for slot in span if slot in readable or slot in open_slots}.difference(usual)
-    )
+    found = {slot for span in spans for slot in span if slot in readable or slot in open_slots}
+    horizon_s = settings.at(end).horizon_s
+    true_ends = (min(end, each.last + horizon_s) - each.error for each in clocks if each.first - horizon_s < end)
+    if (last := settings.slot(max(true_ends, default=0) + slack_s)) >= usual.stop:
+        found.add(max([min(last, readable.stop - 1), *(slot for slot in open_slots if slot <= last)]))
+    slots = sorted(found.difference(usual))
     runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))
     return tuple((run[0] * settings.window_s, (run[-1] + 1) * settings.window_s) for run in runs)
 
@@ -192,8 +199,9 @@ class Reader:
         def is_sought(slot: int) -> bool:
             return any(slot in each for each in stretches)
 
-        def may_hold_copies(seal: Seal) -> bool:
-            return is_sought(seal.slot) or any(map(seal.has_late_for, stretches))
+        def is_needed_later(seal: Seal) -> bool:
+            has_aliases = seal.aliases is not None and any(seal.slot < each.stop for each in stretches)
+            return has_aliases or is_sought(seal.slot) or any(map(seal.has_late_for, stretches))
 
         async def take(source: Source) -> None:
             if source.overlaps(own):
@@ -207,7 +215,7 @@ class Reader:
                 await calendar.until_closed(scope.read_through)
             async with room:
                 seal = await (sealer.drafted if is_draft else sealer.settled)(Window(lane, slot))
-                is_needed = slot < own.stop or may_hold_copies(seal)
+                is_needed = slot < own.stop or is_needed_later(seal)
                 aliases = await self.aliases(seal) if is_needed else []
                 sources = dict.fromkeys(source for each in stretches for source in sources_in(seal, each, settings))
                 its_late = [source for source in sources if source.is_late]
@@ -226,7 +234,7 @@ class Reader:
             seal = await self._within(MISSING_AFTER_S, lambda: read(slot))
             if seal is None:
                 await self._doubt_loss(Window(lane, slot), with_messages=True)
-            if slot in listed or seal is None or may_hold_copies(seal):
+            if slot in listed or seal is None or is_needed_later(seal):
                 reading.windows.append(self._covered(Window(lane, slot), seal))
 
         async def read_open(slot: int) -> None:
@@ -251,7 +259,7 @@ class Reader:
             return seal is None or seal.aliases is not None or is_sought(slot) or any(map(seal.holds_late, stretches))
 
         def may_hold_late(slot: int) -> bool:
-            return (seal := known.get(Window(lane, slot))) is None or may_hold_copies(seal)
+            return (seal := known.get(Window(lane, slot))) is None or is_needed_later(seal)
 
         await together(
             [

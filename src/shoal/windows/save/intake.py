@@ -11,6 +11,7 @@ from shoal.native import blobs
 from shoal.records.parse import Parsed
 from shoal.records.receipt import Receipt, RejectedLine
 from shoal.records.record import Heard, encode
+from shoal.records.reported import REPORTED_LEVEL, notes_on
 from shoal.records.stamps import Sampler
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
@@ -75,6 +76,8 @@ class Intake:
         for row, stamp in self._sampler.stamps(parsed):
             if self._heard.is_recorded(slots.item(row), stamp.relay):
                 notes[lanes.item(row), slots.item(row)].append(encode(stamp))
+        for row, note in notes_on(parsed) if self._calendar.page.level >= REPORTED_LEVEL else ():
+            notes[lanes.item(row), slots.item(row)].append(note)
 
         parcels = {Window._make(at): b"".join((blob, *notes[at])) if at in notes else blob for at, blob in hands}
         late, refused = await self._save(parcels, pieces)

@@ -8,6 +8,7 @@
 
 A message is charged to its name once, however many times relays stamp it. Its copies in other seconds are rows in the
 analysis, so they take room in the lane. Those in the same second take only their own bytes, until the window is read.
+So does the note of an alias's relay. It is refused with its account, but no line is rejected for a note.
 
 So loud senders, under however many names, take only half of a lane, and ordinary users keep the rest.
 
@@ -24,6 +25,7 @@ from numpy.typing import NDArray
 
 from shoal.native import blobs
 from shoal.native.copies import RecordSet
+from shoal.records.reported import REPORTED_PREFIX, aliases_in, packed_relays
 from shoal.records.seconds import messages_at
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 from shoal.windows.save.batching import Limit
@@ -82,6 +84,7 @@ class _Charged:
         tags = tags_of(blob, self.all_rows)
         self.places = np.flatnonzero((tags == MESSAGE_TAG) | (tags == ALIAS_TAG))
         self.rows, self.is_alias = self.all_rows[self.places], tags[self.places] == ALIAS_TAG
+        self.is_note = self.is_alias & (np.frombuffer(blob, np.uint8)[self.rows["start"]] == REPORTED_PREFIX[0])
         self.accounts = accounts_of(self.rows["name_hash"], self.is_alias, np.array([slot], np.int64))
 
 
@@ -103,15 +106,19 @@ class Bill:
             self._new = unmet(self._timeless)
             messages = _Charged(self._new, slot)
             seconds = _Charged(unmet(messages_at(blob, rows, np.floor(rows["ts"]))), slot)
-        self.bytes = self._sums(messages, ROW_BYTES)
-        self.held_bytes = self._sums(own, 0) + self._sums(seconds, ROW_BYTES) - self._sums(seconds, 0)
-        self.lane_bytes = int(self.held_bytes.sum() + (TIMES_HELD - 1) * seconds.rows["size"].sum())
+        self.bytes = self._sums(messages, (messages.rows["size"] + ROW_BYTES) * ~messages.is_note)
+        self.held_bytes = self._sums(own, own.rows["size"]) + self._sums(seconds, ROW_BYTES * ~seconds.is_note)
+        self.lane_bytes = int(self.held_bytes.sum() + (TIMES_HELD - 1) * seconds.rows["size"][~seconds.is_note].sum())
         self.of_aliases = self._places[own.is_alias]  # places among the accounts
-        self.alias_bytes = int(own.rows["size"][own.is_alias].sum()) + DECODED_ALIAS_BYTES * len(self.of_aliases)
+        self.alias_bytes = int((own.rows["size"][own.is_alias & ~own.is_note] + DECODED_ALIAS_BYTES).sum())
+        if own.is_note.any():
+            self.alias_bytes += sum(
+                len(packed_relays(each)) for each in aliases_in(joined(blob, own.rows[own.is_note]))
+            )
 
-    def _sums(self, some: _Charged, extra: int) -> NDArray[np.int64]:
+    def _sums(self, some: _Charged, costs: NDArray[np.int64]) -> NDArray[np.int64]:
         places = self.accounts.searchsorted(some.accounts)
-        return np.bincount(places, some.rows["size"] + extra, len(self.accounts)).astype(np.int64)
+        return np.bincount(places, costs, len(self.accounts)).astype(np.int64)
 
     def without(self, is_refused: NDArray[np.bool_], but_copies: bool) -> bytes:
         """The blob, less the records of some accounts."""

@@ -11,7 +11,8 @@ import zstandard
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
-from shoal.records.record import ALIAS_PREFIX, HEARD_PREFIX, MESSAGE_PREFIXES, STAMP_PREFIX, Alias, Heard, Stamp
+from shoal.records.record import HEARD_PREFIX, MESSAGE_PREFIXES, STAMP_PREFIX, Alias, Heard, Stamp
+from shoal.records.reported import aliases_among, aliases_in, merged
 from shoal.windows.rows import times_of
 from shoal.windows.settings import Settings, Window
 
@@ -39,7 +40,7 @@ class Contents(NamedTuple):
         heard, aliases, stamps = _before_messages(ordered)
         return cls(
             ordered[len(heard) + len(aliases) + len(stamps) :],
-            [msgspec.msgpack.decode(record, type=Alias) for record in blobs.split(aliases)],
+            aliases_in(aliases),
             [msgspec.msgpack.decode(record, type=Heard) for record in blobs.split(heard)],
             [msgspec.msgpack.decode(record, type=Stamp) for record in blobs.split(stamps)],
         )
@@ -85,8 +86,8 @@ def messages_among(records: list[bytes], name: str) -> list[bytes]:
 
 def _before_messages(ordered: bytes) -> tuple[bytes, bytes, bytes]:
     """The heard relays, the aliases and the stamps, which come in this order."""
-    heard, aliases, stamps = (blobs.starting_with(ordered, each) for each in (HEARD_PREFIX, ALIAS_PREFIX, STAMP_PREFIX))
-    return heard, aliases, stamps
+    heard, stamps = (blobs.starting_with(ordered, each) for each in (HEARD_PREFIX, STAMP_PREFIX))
+    return heard, aliases_among(ordered), stamps
 
 
 def stored(window: Window, ordered: bytes) -> bytes:
@@ -109,6 +110,7 @@ def _slots_before(window: Window, blob: bytes, settings: Settings) -> list[int]:
 def pack(window: Window, parts: Iterable[bytes], settings: Settings) -> Packed:
     """The union of some blobs. The same set of records always gives the same objects."""
     main, aliases, messages = _less_aliases(blobs.ordered(b"".join(parts)))
+    aliases = merged(aliases)
     return Packed(
         main=stored(window, main),
         aliases=stored(window, aliases) if aliases else None,
