@@ -88,7 +88,7 @@ def drawn(seed, start, is_far=False, is_restless=False):
                 if draw.random() < 0.3:
                     live(len(chat.reports), name, ts)  # a stranger takes the name
                 name = new
-            elif dice < 0.5 and is_restless:
+            elif dice < 0.5 and is_restless and ts + 3 * error < end - 130:
                 away = f"away{len(chat.reports)}"
                 for trip in range(draw.randint(1, 3)):
                     rename(ts := ts + 3, name, away)

@@ -45,7 +45,7 @@ def true_times(reports: Reports, right: Set[float], findings: Findings) -> TrueT
     unsure = defaultdict[Errors, list[_Event]](list)  # by how far ahead their own times may be
     sightings = ((ts, relay, findings.of([relay], ts)) for ts in reports for relay in reports[ts])
     for _, ts, relay, clocks in sorted((max(c.most for c in own) < 0, ts, r, own) for ts, r, own in sightings if own):
-        errors = sorted({ON_TIME, *(each.errors for each in clocks)}, reverse=True)
+        errors = sorted({ON_TIME, *(each.errors for each in clocks)}, key=lambda each: -each.most)
         known = [(ON_TIME, sure), *unsure.items()]
         stretches = ((events, _stretch(ts, own, theirs)) for theirs, events in known for own in errors)
         if (event := _repeated(ts, relay, stretches)) is None:
