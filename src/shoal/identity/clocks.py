@@ -132,7 +132,7 @@ def banded(clocks: Clocks) -> Clocks:
     return tuple(kept)
 
 
-class Findings:
+class KnownClocks:
     """The findings by relay, and as `bands` for times whose relay is not known."""
 
     def __init__(self, clocks: Clocks) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from functools import cached_property
 
 from shoal.collectives.team import Team
-from shoal.identity.clocks import AGREE_S, Clocks, Findings, WrongClock
+from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
 from shoal.identity.repeats import Reports, TrueTimes, surely_right, true_times
 from shoal.records.record import Alias, stable_hashes
 from shoal.records.reported import plain, relays_of
@@ -25,7 +25,7 @@ def without_mistimed(aliases: list[Alias], clocks: Clocks, until: int, team: Tea
     """
     if not clocks:
         return plain(aliases)
-    times, findings = defaultdict[str, dict[str, dict[float, set[str]]]](dict), Findings(clocks)
+    times, findings = defaultdict[str, dict[str, dict[float, set[str]]]](dict), KnownClocks(clocks)
     for alias in aliases:
         times[alias.user].setdefault(alias.same_as, {}).setdefault(alias.ts, set()).update(relays_of(alias))
     histories = {name: _History(own, findings, until) for name, own in times.items()}
@@ -58,7 +58,7 @@ def _renames(given: dict[tuple[str, str], TrueTimes], team: Team) -> dict[tuple[
 class _History:
     """One name's aliases, as the sorted times of each `same_as`."""
 
-    def __init__(self, reports: Mapping[str, Reports], findings: Findings, until: int) -> None:
+    def __init__(self, reports: Mapping[str, Reports], findings: KnownClocks, until: int) -> None:
         self._reports, self._findings = dict(reports), findings
         self._times, self._clocks = {to: sorted(some) for to, some in reports.items()}, findings.bands
         self._until, self._unrepeated = until, dict[WrongClock, list[float]]()

@@ -14,7 +14,7 @@ from collections.abc import Iterator, Mapping, Set
 from operator import attrgetter
 from typing import NamedTuple
 
-from shoal.identity.clocks import AGREE_S, ON_TIME, Errors, Findings
+from shoal.identity.clocks import AGREE_S, ON_TIME, Errors, KnownClocks
 
 MOST_TRIED = 64  # events within one error; past so many that its relay has reported, a time repeats the last
 
@@ -35,11 +35,11 @@ class _Event(NamedTuple):
 _time_of = attrgetter("ts")
 
 
-def surely_right(reports: Reports, findings: Findings) -> set[float]:
+def surely_right(reports: Reports, findings: KnownClocks) -> set[float]:
     return {ts for ts, relays in reports.items() if not all(findings.of([relay], ts) for relay in relays)}
 
 
-def true_times(reports: Reports, right: Set[float], findings: Findings) -> TrueTimes:
+def true_times(reports: Reports, right: Set[float], findings: KnownClocks) -> TrueTimes:
     """Where only wrong relays saw an event, a slow clock gives way, as it does for a message."""
     true_of, sure = {ts: ts for ts in right}, [_Event(ts, {}) for ts in _distinct(right, reports)]
     unsure = defaultdict[Errors, list[_Event]](list)  # by how far ahead their own times may be

@@ -15,7 +15,7 @@ from itertools import chain, product
 from typing import NamedTuple
 
 from shoal.identity import texts
-from shoal.identity.clocks import AGREE_S, Clocks, Findings, WrongClock
+from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
 from shoal.records.record import Message
 from shoal.records.stamps import Witnesses
 
@@ -56,7 +56,7 @@ class _Wording:
 
 class CopyRules:
     def __init__(self, clocks: Clocks, witnesses: Witnesses) -> None:
-        self._findings, self._witnesses = Findings(clocks), witnesses
+        self._findings, self._witnesses = KnownClocks(clocks), witnesses
 
     def messages(self, sightings: Sequence[Message]) -> list[OneMessage]:
         wordings = [self._timed(some) for some in texts.wordings(sightings)]
