@@ -44,7 +44,7 @@ def case_without(case: CaseFile, erased: Erased, resealed: ResealedWindows | Non
 
 
 def _is_theirs(said: Said, end: int, erased: Erased) -> bool:
-    return erased.is_member(said.user, end) or erased.said(said.name, said.ts)
+    return erased.is_member(said.user, end) or erased.said(said.name, said.ts, said.id)
 
 
 def _evidence_without(evidence: Evidence, erased: Erased) -> Evidence:

@@ -11,8 +11,11 @@ from shoal.casework.excerpts import Excerpt, Excerpts, ReadNames
 from shoal.casework.nicks import Nicks
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases, Holder, Spoken, contested
+from shoal.identity.clocks import carried_on
+from shoal.identity.mistimed import without_mistimed
 from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
 from shoal.records.record import Alias, Message, decode_message, fold
+from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.reading import Scope
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page
@@ -80,8 +83,8 @@ class _Saved(NamedTuple):
 
 
 class Names:
-    def __init__(self, calendar: Calendar, excerpts: Excerpts, nicks: Nicks) -> None:
-        self._calendar, self._excerpts, self._nicks = calendar, excerpts, nicks
+    def __init__(self, calendar: Calendar, excerpts: Excerpts, nicks: Nicks, archive: Archive) -> None:
+        self._calendar, self._excerpts, self._nicks, self._archive = calendar, excerpts, nicks, archive
 
     async def people_known_as(self, name: str) -> set[Person]:
         """The other people who have had this folded name as an alias, or shown it as a nick.
@@ -118,6 +121,8 @@ class Names:
             asked |= further
             aliases += [alias for excerpt in await self._read(further, scope) for alias in excerpt.aliases]
             further = {alias.same_as for alias in aliases} - asked
+        clocks = carried_on(self._archive.head.clocks, self._archive.head.done)
+        aliases = without_mistimed(aliases, clocks, scope.end, Team.solo())
         spoken = await self._spoken(contested(aliases), scope)
         return _Saved(aliases, Aliases(aliases, page.settings.alias_life, spoken), scope)
 

@@ -41,7 +41,7 @@ class Casework:
         self.sightings = Sightings(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar)
         self.nicks = Nicks(*storage, keeper.member, lambda: keeper.is_refreshing)
-        self._names = Names(keeper.calendar, excerpts, self.nicks)
+        self._names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)

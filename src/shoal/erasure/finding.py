@@ -83,7 +83,7 @@ class Finder:
         """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
         mentions = await read_mentions(self._archive, self._casework.cases)
         freeings = mentions.freeings(retained_since(self._calendar)[1])
-        search = _Search(Survey(self._calendar, self._casework.excerpts, freeings), mentions)
+        search = _Search(Survey(self._calendar, self._casework.excerpts, self._archive.head, freeings), mentions)
         who, spared = await self._meant(asked, search)
         people, aliases_since = await search.all_of(who), search.survey.aliases_since
         if asked.at is None and (doubt := await asyncio.to_thread(people.doubt, who, asked.name)):
@@ -94,7 +94,7 @@ class Finder:
         listed = (await self._casework.decisions.allowlist()).times
         erasure = await asyncio.to_thread(people.erasure_of, who, asked.name, number, now, listed)
         newest = sorted(await asyncio.to_thread(people.holders.said_by, who), key=lambda each: each.ts)[-MOST_SIGHTED:]
-        times = np.array([each.ts for each in newest], np.float64)
+        times = np.array([each.saved_at for each in newest], np.float64)
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
         left = erasure.left if self._calendar.page.level >= LEFT_LEVEL else {}
         erasure = replace(erasure, sightings=sightings, asked=asked.hashed, left=left)
@@ -143,8 +143,8 @@ class Finder:
         """Looks again. A range that ends after the erasure may have what they have said since."""
         erasure = found.erasure
         await self._calendar.refresh()
-        await (survey := Survey(self._calendar, self._casework.excerpts, ())).including(found.names)
-        if any(erasure.held(stable_hash(each.name), each.ts) for each in survey.said):
+        await (survey := Survey(self._calendar, self._casework.excerpts, self._archive.head, ())).including(found.names)
+        if any(erasure.sighted(*each.hashed) for each in survey.said):
             return "some of their messages"
         if any(map(erasure.made, survey.aliases)):
             return "some of their aliases"

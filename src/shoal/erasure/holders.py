@@ -3,25 +3,36 @@
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 from itertools import pairwise
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from shoal.collectives.team import Team
 from shoal.identity.aliases import SAME_EVENT_S, Aliases, Holder, Spoken
 from shoal.identity.names import former_holder, founding_name, held_until
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hash
-from shoal.windows.erasures import FAR, Erasure, Stretch, is_stand_in
+from shoal.windows.erasures import FAR, Erasure, Sighting, Stretch, is_stand_in
 
 
 class Utterance(NamedTuple):
-    """All that is needed of a saved message."""
+    """What is needed of a saved sighting. `ts` is its message's time, and a copy may have been `stamped` another."""
 
     name: str
     ts: float
     nick: str
     id: str
+    stamped: float | None = None
+
+    @property
+    def saved_at(self) -> float:
+        return self.ts if self.stamped is None else self.stamped
+
+    @property
+    def hashed(self) -> Sighting:
+        return stable_hash(self.name), self.saved_at, stable_hash(self.id)
 
 
 class Identity(NamedTuple):
@@ -33,9 +44,20 @@ class Identity(NamedTuple):
 
 
 class NameHolders:
-    """It needs every alias of the names that it is asked about, and of the names that those lead to."""
+    """It needs every alias of the names that it is asked about, and of the names that those lead to.
 
-    def __init__(self, aliases: Sequence[Alias], said: Sequence[Utterance], life: Lifetime, since: float) -> None:
+    The `mistimed` ones are wrong clocks' copies of those, and have no effect.
+    """
+
+    def __init__(
+        self,
+        aliases: Sequence[Alias],
+        said: Sequence[Utterance],
+        life: Lifetime,
+        since: float,
+        mistimed: Set[Alias] = frozenset(),
+    ) -> None:
+        self._mistimed = mistimed
         spoken = Spoken.of(since, ((each.name, each.ts) for each in said))
         self._aliases, self._said, self._times, self._life = aliases, said, spoken.times, life
         self._known = known = Aliases(aliases, life, spoken)
@@ -110,6 +132,19 @@ class NameHolders:
     def _aliases_of(self, who: Identity) -> list[Alias]:
         return [alias for alias in self._given if self._identity(self._holders[alias]) == who]
 
+    def _copies_of(self, theirs: Iterable[Alias], own: Set[str]) -> set[Alias]:
+        """The mistimed copies of these, with the freeings that are their other halves. Left alone, they would apply."""
+
+        def original(copy: Alias) -> Alias | None:
+            same = (
+                each for each in self._touching[copy.user] if (each.user, each.same_as) == (copy.user, copy.same_as)
+            )
+            return min(same, key=lambda each: abs(each.ts - copy.ts), default=None)
+
+        originals = set(theirs)
+        copies = {each for each in self._mistimed if each.user in own or original(each) in originals}
+        return copies | (self._mistimed & {Alias(each.same_as, each.ts, each.same_as) for each in copies})
+
     def said_by(self, who: Identity) -> list[Utterance]:
         held = {name: self._held(name, who) for name in self.names_of(who)}
         return [each for each in self._said if any(start <= each.ts < end for start, end in held.get(each.name, ()))]
@@ -146,11 +181,13 @@ class NameHolders:
         """
         names, said, aliases = self.names_of(who) | older, self.said_by(who), self._aliases_of(who)
         own = {name for name in names - disputed if set(self.of(name)) <= {who}}
-        times = [each.ts for each in said] + [each.ts for each in (*aliases, *self._aliases) if each.user in names]
+        copies = self._copies_of(aliases, own)
+        times = [max(each.ts, each.saved_at) for each in said] + [each.ts for each in copies]
+        times += [each.ts for each in self._aliases if each.user in names]
         shown = {self.shown(who), *([former_holder(who.name, who.until)] if who.until < math.inf else [])} - {who.name}
         words = names | also | {each.nick for each in said if each.nick}
-        of_shared = (each for each in aliases if each.user not in own)
-        return Erasure(
+        of_shared = [*(each for each in aliases if each.user not in own), *copies]
+        erasure = Erasure(
             number=number,
             until=max(now, math.nextafter(max(times, default=0), math.inf)),
             messages=len({each.id for each in said}),
@@ -164,6 +201,13 @@ class NameHolders:
             words=frozenset(map(stable_hash, words)),
             lengths=frozenset(map(len, words)),
             sightings={},
+        )
+        theirs = {each.hashed for each in said}
+        others = {each.hashed for each in self._said if each.stamped is not None} - theirs
+        return replace(
+            erasure,
+            also=frozenset(each for each in theirs if not erasure.held(*each[:2])),
+            but=frozenset(each for each in others if erasure.held(*each[:2])),
         )
 
     def _left(self, name: str, who: Identity) -> float | None:

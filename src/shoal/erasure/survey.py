@@ -7,8 +7,11 @@ from collections.abc import Iterable
 from shoal.casework.excerpts import Excerpts, ReadEveryAlias, ReadNames
 from shoal.casework.names import all_retained
 from shoal.erasure.holders import Identity, NameHolders, Utterance
+from shoal.erasure.timing import Timing
 from shoal.identity.aliases import contested
-from shoal.records.record import Alias, decode_message, fold
+from shoal.identity.clocks import carried_on
+from shoal.records.record import Alias, Stamp
+from shoal.refresh.archive.entries import Head
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 
@@ -23,12 +26,14 @@ class Survey:
     and `said` are what has been read of the names that were asked about.
     """
 
-    def __init__(self, calendar: Calendar, excerpts: Excerpts, freeings: Iterable[Alias]) -> None:
+    def __init__(self, calendar: Calendar, excerpts: Excerpts, head: Head, freeings: Iterable[Alias]) -> None:
         self._calendar, self._excerpts, self._scope = calendar, excerpts, all_retained(page := calendar.page)
         self.since, self.aliases_since = retained_since(calendar)
         self.aliases, self._touching = set[Alias](), defaultdict[str, set[Alias]](set)
-        self.said, self._asked, self._heard, self._rounds = set[Utterance](), set[str](), set[str](), 0
-        self._alias_floor = page.alias_floor
+        self.said, self._asked, self._heard, self._rounds = list[Utterance](), set[str](), set[str](), 0
+        self._alias_floor, self._records, self._stamps = page.alias_floor, set[bytes](), set[Stamp]()
+        voted_to = head.reviewed if head.has_voted else 0
+        self._timing = Timing(carried_on(head.clocks, head.done), voted_to, page.timing.horizon_s)
         self.learn(freeings)
 
     def learn(self, aliases: Iterable[Alias]) -> None:
@@ -48,8 +53,13 @@ class Survey:
             further -= self._asked
         self.aliases = {alias for name in self._asked for alias in self._touching.get(name, ())}
         await self._read_messages((names | contested(self.aliases)) - self._heard)
-        life = self._calendar.settings.alias_life
-        return await asyncio.to_thread(NameHolders, list(self.aliases), list(self.said), life, self._scope.since)
+        return await asyncio.to_thread(self._holders)
+
+    def _holders(self) -> NameHolders:
+        records, stamps, life = list(self._records), list(self._stamps), self._calendar.settings.alias_life
+        timing = self._timing.after_vote(records, stamps)
+        self.said, aliases = timing.utterances(records, stamps), timing.aliases(self.aliases, self._scope.end)
+        return NameHolders(aliases, self.said, life, self._scope.since, self.aliases.difference(aliases))
 
     async def all_of(self, who: Identity) -> NameHolders:
         holders = await self.including({who.name})
@@ -70,7 +80,8 @@ class Survey:
         by_lane = self._calendar.settings.names_by_lane(names, self._alias_floor)
         calls = (ReadNames(lane, self._scope, [], some, True) for lane, some in by_lane.items())
         for excerpt in await together(self._excerpts.ask_crew(call, CREW_PATIENCE_S) for call in calls):
-            self.said.update(await asyncio.to_thread(_utterances, excerpt.messages))
+            self._records.update(excerpt.messages)
+            self._stamps.update(excerpt.stamps)
         self._heard |= names
 
 
@@ -82,7 +93,3 @@ def retained_since(calendar: Calendar) -> tuple[int, int]:
 
 def _ends(alias: Alias) -> tuple[str, str]:
     return alias.user, alias.same_as
-
-
-def _utterances(records: list[bytes]) -> list[Utterance]:
-    return [Utterance(each.user, each.ts, fold(each.nick), each.id) for each in map(decode_message, records)]

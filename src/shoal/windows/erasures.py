@@ -16,7 +16,18 @@ from numpy.typing import NDArray
 
 from shoal.identity.names import founding_name
 from shoal.native import blobs
-from shoal.records.record import STAMP_PREFIX, Alias, Stamp, decode, encode, fold, stable_hash, stable_hashes
+from shoal.records.record import (
+    STAMP_PREFIX,
+    Alias,
+    Message,
+    Record,
+    Stamp,
+    decode,
+    encode,
+    fold,
+    stable_hash,
+    stable_hashes,
+)
 from shoal.records.table import Table
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 
@@ -33,6 +44,7 @@ _STAND_IN = re.compile(r"\(erased [0-9]+\)")
 _UNSPACED = "CJK", "IDEOGRAPHIC", "HIRAGANA", "KATAKANA", "THAI", "LAO", "KHMER", "MYANMAR", "TIBETAN"
 
 Stretch = tuple[float, float]
+Sighting = tuple[int, float, int]  # the hash of its name, the time that it bears, and the hash of its id
 Run = tuple[float, float, bool]  # the first and last end of some results, and whether a name in them is theirs
 
 
@@ -46,7 +58,8 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     An own name that they freed is anybody's from the time in `left`. `members` overrules the rule for results, where
     one had other aliases than are known now. The `unlisted` words are nobody else's name, and those that are
     `still_listed` may mean somebody else on the allowlist. Every message from `since` on was still retained, and
-    `asked` is a hash of the request. Release 0.3.0 neither writes nor reads these six.
+    `asked` is a hash of the request. A copy goes with its message, though a rename lies between their times: those in
+    `also` are theirs, and those in `but` are not. Release 0.3.0 neither writes nor reads these eight.
     """
 
     format: int = 1
@@ -68,6 +81,8 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     still_listed: frozenset[int] = frozenset()
     since: float = 0.0
     asked: int = 0
+    also: frozenset[Sighting] = frozenset()
+    but: frozenset[Sighting] = frozenset()
 
     @property
     def key(self) -> str:
@@ -91,6 +106,9 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     def held(self, name: int, ts: float) -> bool:
         is_theirs = self._owned(name, ts) or any(start <= ts < end for start, end in self.shared.get(name, ()))
         return is_theirs and ts < self.until
+
+    def sighted(self, name: int, ts: float, id: int) -> bool:
+        return (name, ts, id) not in self.but if self.held(name, ts) else (name, ts, id) in self.also
 
     def made(self, alias: Alias) -> bool:
         user, ts, same_as = stable_hash(alias.user), alias.ts, stable_hash(alias.same_as)
@@ -181,9 +199,9 @@ class Erased:
         concerned = (each for each in self.each if hashed not in each.still_listed)
         return any(hashed in each.unlisted or each.is_member(name, FAR) for each in concerned)
 
-    def said(self, name: str, ts: float) -> bool:
+    def said(self, name: str, ts: float, id: str) -> bool:
         """Whether a message that a case has kept is known to be theirs, whichever member the case gives it to."""
-        return any(ts >= erasure.since and erasure.held(stable_hash(name), ts) for erasure in self.each)
+        return any(ts >= each.since and each.sighted(stable_hash(name), ts, stable_hash(id)) for each in self.each)
 
     def among(self, blob: bytes, rows: NDArray[np.void]) -> list[int]:
         """The places of the rows that a sender is to be refused.
@@ -205,17 +223,27 @@ class Erased:
             return []
         tags, names = tags_of(blob, rows), rows["name_hash"]
         is_named = self._names[np.searchsorted(self._names, names) % len(self._names)] == names
-        messages = np.flatnonzero(is_named & (tags == MESSAGE_TAG))
-        places = [place for place in messages.tolist() if self._held(names.item(place), rows["ts"].item(place))]
-        others = np.flatnonzero((tags == ALIAS_TAG) | (tags == STAMP_PREFIX[1]))
-        for place, (start, size) in zip(others.tolist(), rows[["start", "size"]][others].tolist(), strict=True):
-            record = decode(blob[start : start + size])
-            if self._held(record.name_hash, record.ts) if isinstance(record, Stamp) else self._made(record):
-                places.append(place)
-        return places
+        suspects = np.flatnonzero((is_named & (tags == MESSAGE_TAG)) | (tags == ALIAS_TAG) | (tags == STAMP_PREFIX[1]))
+        spans = zip(suspects.tolist(), rows[["start", "size"]][suspects].tolist(), strict=True)
+        return [place for place, (start, size) in spans if self._is_theirs(decode(blob[start : start + size]))]
 
-    def _held(self, name: int, ts: float) -> bool:
-        return any(erasure.held(name, ts) for erasure in self._by_name.get(name, ()))
+    def _is_theirs(self, record: Record) -> bool:
+        if isinstance(record, Message):
+            return self._sighted(stable_hash(record.user), record.ts, stable_hash(record.id))
+        return self._stamped(record) if isinstance(record, Stamp) else self._made(record)
+
+    def _sighted(self, name: int, ts: float, id: int) -> bool:
+        return any(erasure.sighted(name, ts, id) for erasure in self._by_name.get(name, ()))
+
+    def _stamped(self, stamp: Stamp) -> bool:
+        """One that may be of somebody else's copy stays, since that is how the copy is known to be mistimed."""
+        name, ts = stamp.name_hash, stamp.ts
+        is_held = any(erasure.held(name, ts) for erasure in self._by_name.get(name, ()))
+        return is_held and (name, int(ts)) not in self._others_seconds
+
+    @cached_property
+    def _others_seconds(self) -> set[tuple[int, int]]:
+        return {(name, int(ts)) for erasure in self.each for name, ts, _ in erasure.but}
 
     def _made(self, alias: object) -> bool:
         assert isinstance(alias, Alias)
@@ -243,7 +271,7 @@ class Erased:
             return table
         names, stays = stable_hashes(table.names), np.ones(len(table), np.bool_)
         for row in np.flatnonzero(np.isin(names, self._names)[table.user]).tolist():
-            stays[row] = not self._held(names.item(table.user[row]), table.ts.item(row))
+            stays[row] = not self._sighted(names.item(table.user[row]), table.ts.item(row), table.id.item(row))
         return table.take(stays)
 
     def from_text(self, text: str) -> str:
