@@ -16,13 +16,13 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 
+from shoal.backup.records import erase_for_good
 from shoal.casework.evidence import Evidence
 from shoal.casework.report import Report
 from shoal.central.factors import Tucker3, factors_behind
 from shoal.central.pooling import saved_data
 from shoal.central.run import central_result
 from shoal.client.cluster import PATIENCE_S, Cluster, Refused, Unavailable
-from shoal.client.erasing import erase
 from shoal.client.results import published, queried, reported
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.detector.findings import Group
@@ -104,7 +104,9 @@ class Client:
 
     def erase(self, name: str, *, at: Time | None = None) -> ErasedPerson:
         """Removes a person's messages and names for good, as an admin. `at` chooses among the name's holders."""
-        return self._call(lambda cluster: erase(cluster, name, None if at is None else _epoch(at)))
+        return self._call(
+            lambda cluster: erase_for_good(cluster, Path(self.folder), name, None if at is None else _epoch(at))
+        )
 
     def factors(self, version: int | None = None, *, processes: int = 1) -> Tucker3:
         """The Tucker3 model of a version. No node ships user factors, so this pools its messages, as an admin."""

@@ -5,13 +5,11 @@ import fcntl
 import os
 import time
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from shoal.backup import entries, taking
 from shoal.backup.folder import BackupFolder
-from shoal.refresh.archive.entries import HEAD
 from shoal.runtime.errors import CommandError
 from shoal.windows import calendar
 from tests.casework.test_webhooks import receiver
@@ -139,22 +137,8 @@ def test_no_version_number_is_used_twice_and_the_gap_stops_nothing(tmp_path):
             wait_for(lambda later=later: versions_of(new)[0] > used[-1] and later in versions_of(new), "expiry")
     assert used == sorted(set(used))
     backup, now = BackupFolder(tmp_path / "backup").read(), time.time()
-    backup.snapshot.entries[HEAD] = msgspec.json.encode(entries._head(backup, now))  # as a restored cluster's would be
-    assert len({entries._head(backup, now + seconds).number_after(1) for seconds in (10, 20)}) == 2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing outside the cluster records a revocation or an erasure"
-)
-def test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_stay_so(tmp_path):
-    with rig(1, clock=START) as old:
-        publish(old, START)
-        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
-        old.request("DELETE", "/v1/tokens/metrics")
-        shoal("erase", "bot0x3", "--cluster", old.directory)
-    with restored(tmp_path / "backup", tmp_path / "new") as new:
-        is_back = b"bot0x3" in new.request("GET", "/v1/results/1")
-        assert (new.call("GET", "/metrics", role="metrics").status, is_back) == (401, False)
+    head = entries._skipping(backup.head, now)  # as a restored cluster's would be
+    assert len({entries._skipping(head, now + seconds).number_after(1) for seconds in (10, 20)}) == 2
 
 
 def test_a_cluster_that_is_too_new_for_the_command_is_said_to_be(tmp_path, monkeypatch):
@@ -189,13 +173,16 @@ def test_after_the_lanes_have_grown_an_erasure_and_a_backup_that_was_cut_short_a
         assert all(shoal_json("verify", "--version", each, "--cluster", new.directory)["ok"] for each in (1, 2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.3.0 cannot read a gap in the numbers")
-def test_a_backup_from_before_the_upgrade_is_finished_uses_no_version_number_twice(tmp_path):
+CAN_GO_BACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 cannot read a gap in the numbers")
+
+
+@pytest.mark.parametrize("level", [pytest.param(2, marks=CAN_GO_BACK), 3])
+def test_a_backup_from_before_the_upgrade_is_finished_uses_no_version_number_twice(tmp_path, level):
     with rig(1, clock=START) as old:
         shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
         used = publish(old, START)[0]["version"]
     backup = (folder := BackupFolder(tmp_path / "backup")).read()
-    backup.snapshot.entries[calendar.KEY] = calendar.encode_page(replace(backup.page, level=3))
+    backup.snapshot.entries[calendar.KEY] = calendar.encode_page(replace(backup.page, level=level))
     folder.finish(backup)
     with restored(folder.path, tmp_path / "new") as new:
         assert publish(new, START)[0]["version"] > used

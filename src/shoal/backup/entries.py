@@ -7,18 +7,18 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.access import leavers
-from shoal.access.table import TABLE, AccessTable
 from shoal.backup.folder import Backup
 from shoal.ledger.etcd.dropping import HISTORY_KEY
 from shoal.refresh.archive.entries import HEAD, Head
-from shoal.windows.calendar import KEY, Outage, Page, Span, encode_page, roster_key
-from shoal.windows.erasures import number_at
+from shoal.windows.calendar import KEY, Outage, Page, Span, decode_page, encode_page, roster_key
+from shoal.windows.erasures import Erasure, number_at
+from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.settings import Member
 from shoal.windows.store.lost import LOST
 
-SKIPPING_LEVEL = 4  # release 0.3.0 takes versions to be numbered without a gap
+SEED_LEVEL = 3  # release 0.2.0 can start from no seed, and refuses a configuration that has one
 NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
 
 
@@ -27,7 +27,8 @@ def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
     return Placement(roster.at_level(backup.page.level), ())
 
 
-def restored_entries(backup: Backup, placement: Placement, wall: float) -> dict[str, bytes]:
+def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
+    """As the backup's own release can read them."""
     old, page = backup.snapshot.entries, _page(backup).with_lanes(len(placement.crews))
     of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES
     entries = {key: value for key, value in old.items() if not key.startswith(of_old_hosts)}
@@ -43,35 +44,41 @@ def restored_entries(backup: Backup, placement: Placement, wall: float) -> dict[
     return entries | {
         KEY: encode_page(page),
         roster_key(0): msgspec.json.encode(placement.roster),
-        HEAD: msgspec.json.encode(_head(backup, wall)),
-        TABLE: msgspec.json.encode(access_table(backup)),
+        HEAD: msgspec.json.encode(_head(backup)),
     }
 
 
-def access_table(backup: Backup) -> AccessTable:
-    """Every old host is revoked, so that one which comes back cannot join the new cluster, or be taken for its node."""
-    entries = backup.snapshot.entries
-    table = msgspec.json.decode(entries[TABLE], type=AccessTable)
-    uses = (value for key, value in entries.items() if key.startswith(leavers.PREFIX))
-    serials = [*(msgspec.json.decode(use, type=leavers.Use).serial for use in uses), *table.members.values()]
-    return replace(table.barring_from_nodes(serials), members={}, retired_members=())
+def newest_entries(entries: dict[str, bytes], erasures: Sequence[Erasure], wall: float) -> dict[str, bytes]:
+    """What this release writes over those `entries`. Release 0.3.0 cannot read a gap in the versions' numbers.
 
-
-def _head(backup: Backup, wall: float) -> Head:
-    """Without messages no range can be made again, so nothing is left to do.
-
-    Nobody knows how far the old cluster's versions went, or those of an earlier restore. So the numbers go on from one
-    that rises with the wall clock, faster than any cluster publishes.
+    A cluster can go back to 0.2.0 only once a newer release has started it, so such a one keeps its level if it can.
     """
+    page, head = decode_page(entries[KEY]), msgspec.json.decode(entries[HEAD], type=Head)
+    if page.level < SEED_LEVEL and not erasures:
+        return {}
+    newest = {KEY: encode_page(replace(page, level=NEWEST_LEVEL)), HEAD: msgspec.json.encode(_skipping(head, wall))}
+    return newest | {each.key: each.encoded for each in erasures}
+
+
+def _skipping(head: Head, wall: float) -> Head:
+    """Nobody knows how far the old cluster's versions went, or those of an earlier restore.
+
+    So the numbers go on from one that rises with the wall clock, faster than any cluster publishes.
+    """
+    last = max(int((wall - NUMBERED_FROM) * NUMBERS_A_SECOND), 0)
+    if last < (following := head.number_after(head.version)):  # some clock was wrong
+        last += following + LEAST_SKIPPED
+    return head.skipping_to(last)
+
+
+def _head(backup: Backup) -> Head:
+    """Without messages no range can be made again, so nothing is left to do."""
     old, done = backup.head, backup.head.done
     head = replace(old, lead="", claimed_for=0)
     if not backup.has_messages:
         head = Head(version=old.version, oldest=old.oldest, latest=old.latest, skipped=old.skipped)
         head = replace(head, done=done, reviewed=done, rechecked=done)
-    last = max(int((wall - NUMBERED_FROM) * NUMBERS_A_SECOND), 0)
-    if last < (following := head.number_after(head.version)):  # some clock was wrong
-        last += following + LEAST_SKIPPED
-    return head.skipping_to(last) if backup.page.level >= SKIPPING_LEVEL else head
+    return head
 
 
 def _page(backup: Backup) -> Page:

@@ -24,12 +24,13 @@ from shoal.windows.store.interface import Copy
 
 FILE_NAME = "backup.json.zst"
 DRAFT = ".draft"
+WITHDRAWN = "withdrawn"
 
 
 class Backup(msgspec.Struct, kw_only=True):
     """`secrets` are the operator's tokens, and `files` her authority and deployment, if her folder had them.
 
-    `lacking` has the digests of the objects that no node could give.
+    `lacking` has the digests of the objects that no node could give. `origin` is the URI of her folder.
     """
 
     format: Literal[1] = 1
@@ -40,6 +41,7 @@ class Backup(msgspec.Struct, kw_only=True):
     files: dict[str, bytes]
     snapshot: Snapshot
     lacking: list[str]
+    origin: str = ""
 
     @property
     def page(self) -> Page:
@@ -81,7 +83,7 @@ class BackupFolder:
         with self.in_sole_use():
             if self.file.exists() and not may_update:
                 raise CommandError(f"{self.path} already holds a backup; choose a new folder, or give --update")
-            if {each.name for each in self.path.iterdir()} - {FILE_NAME, OBJECTS, DRAFT}:
+            if {each.name for each in self.path.iterdir()} - {FILE_NAME, OBJECTS, DRAFT, WITHDRAWN}:
                 raise CommandError(f"{self.path} holds other files; choose a new folder")
             self._objects.mkdir(mode=0o700, exist_ok=True)
             earlier = None

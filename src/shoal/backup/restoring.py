@@ -10,8 +10,11 @@ import msgspec
 from msgspec.structs import replace
 from yarl import URL
 
-from shoal.backup.entries import access_table, placement_of, restored_entries
+from shoal.backup.catching_up import CaughtUp
+from shoal.backup.entries import SEED_LEVEL, newest_entries, placement_of, restored_entries
 from shoal.backup.folder import Backup, BackupFolder
+from shoal.backup.records import keep_in
+from shoal.backup.withdrawals import Withdrawals
 from shoal.client.manifest import write_private
 from shoal.deploy.certificates import AUTHORITY_KEY, FILES, Authority
 from shoal.deploy.clients import list_revoked
@@ -21,7 +24,7 @@ from shoal.deploy.hosts import Host
 from shoal.deploy.local.cluster import make
 from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.local.ports import Ports
-from shoal.deploy.revoking import host_of
+from shoal.deploy.revoking import host_of, issued_in
 from shoal.node import seed
 from shoal.node.config import SEED_SUFFIX, NodeConfig
 from shoal.runtime.configs import read_config
@@ -30,7 +33,6 @@ from shoal.runtime.terminal import progress
 from shoal.windows.settings import Member
 
 SEED = "restore"
-SEED_LEVEL = 3  # a cluster below it may go back to release 0.2.0, which refuses a configuration that has a seed
 
 
 def old_hosts(backup: Backup) -> list[Host]:
@@ -40,22 +42,23 @@ def old_hosts(backup: Backup) -> list[Host]:
     return [replace(host_of(node), zone=node.zone) for node in nodes]
 
 
-def restore_here(backup: Backup, folder: BackupFolder, directory: Path, nodes: int, etcd: bool) -> None:
+def restore_here(latest: CaughtUp, folder: BackupFolder, directory: Path, nodes: int, etcd: bool) -> None:
     with drafting(directory) as draft, Ports() as ports:
-        layout = LocalFolder(draft)
+        layout, backup = LocalFolder(draft), latest.backup
         configs, _ = make(layout, nodes, backup.page.settings, etcd, ports)
         write_private(layout.tokens_file, backup.secrets)
         seeds = {each.name: (layout.config_file(each.name), f"../{SEED}/{each.name}") for each in configs}
-        _write_seeds(backup, folder, configs[0].founders, seeds)
+        _write_seeds(latest, folder, configs[0].founders, seeds)
 
 
 def restore_on_hosts(
-    backup: Backup, folder: BackupFolder, directory: Path, hosts: Sequence[Host], members: Sequence[Host], data: str
+    latest: CaughtUp, folder: BackupFolder, directory: Path, hosts: Sequence[Host], members: Sequence[Host], data: str
 ) -> list[Placed]:
     """The old authority signs the new hosts' certificates if the backup has its key, so clients' folders still work.
 
     `members` and `data` default to those of the old cluster.
     """
+    known = Withdrawals.in_ledger((backup := latest.backup).snapshot.entries)
     if DEPLOYMENT_FILE in backup.files:
         old = msgspec.json.decode(backup.files[DEPLOYMENT_FILE], type=Deployment)
         were = [Host(URL(member.client_url).host or "") for member in old.etcd]
@@ -64,10 +67,11 @@ def restore_on_hosts(
     with drafting(directory) as draft:
         authority = _authority(backup, draft)
         etcd = write_cluster(draft, hosts, members, data or "data", backup.page.settings, backup.secrets, authority)
-        list_revoked(draft, access_table(backup).revoked_certificates)
+        list_revoked(draft, sorted(known.certificates))
         nodes = Deployment.read(draft).nodes
         seeds = {node.name: (draft / HOSTS / host_of(node).folder / NODE_FILE, SEED) for node in nodes}
-        _write_seeds(backup, folder, nodes, seeds)
+        _write_seeds(latest, folder, nodes, seeds)
+    keep_in(folder.path, Withdrawals(tokens=known.tokens, certificates=frozenset(issued_in(directory))))
     return etcd
 
 
@@ -81,10 +85,10 @@ def _authority(backup: Backup, draft: Path) -> Authority:
 
 
 def _write_seeds(
-    backup: Backup, folder: BackupFolder, nodes: Sequence[Member], seeds: Mapping[str, tuple[Path, str]]
+    latest: CaughtUp, folder: BackupFolder, nodes: Sequence[Member], seeds: Mapping[str, tuple[Path, str]]
 ) -> None:
     """`seeds` has each node's configuration file, and the path from there to the folder that it is to start from."""
-    placement, folders = placement_of(backup, nodes), dict[str, Path]()
+    placement, folders = placement_of(backup := latest.backup, nodes), dict[str, Path]()
     for name, (file, relative) in seeds.items():
         if backup.page.level < SEED_LEVEL:
             file.with_suffix(SEED_SUFFIX).write_text(relative)
@@ -92,7 +96,8 @@ def _write_seeds(
             write_private(file, replace(read_config(file, NodeConfig, "a node's configuration"), seed=relative))
         folders[name] = (file.parent / relative).resolve()
         (folders[name] / seed.OBJECTS).mkdir(mode=0o700, parents=True)
-    seed.write_entries(folders[nodes[0].name], restored_entries(backup, placement, time.time()))
+    entries = restored_entries(backup, placement)
+    seed.write_entries(folders[nodes[0].name], entries, newest_entries(entries, latest.erasures, time.time()))
     copies = sorted(backup.copies - backup.lacked)
     with progress("checking", len(copies), " objects") as bar:
         for copy in copies:

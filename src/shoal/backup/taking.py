@@ -56,6 +56,7 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
         files=_files(directory, earlier),
         snapshot=snapshot,
         lacking=lacking,
+        origin=directory.resolve().as_uri(),
     )
     if earlier and (why := _why_worse(backup, earlier)):
         raise CommandError(f"{folder.path} still holds the backup as of {moment(earlier.snapshot.now)}: {why}")

@@ -11,7 +11,7 @@ from yarl import URL
 
 from shoal.access.calls import ListedToken, Revocation
 from shoal.client.cluster import Cluster
-from shoal.client.manifest import write_private
+from shoal.client.manifest import FILE_NAME, read_manifest, write_private
 from shoal.deploy.certificates import FILES, MEMBER_FILES, Authority
 from shoal.deploy.clients import list_revoked
 from shoal.deploy.deployment import ETCD_FILE, HOSTS, NODE_FILE, editing
@@ -50,6 +50,14 @@ async def renew(directory: Path, host: Host) -> None:
                 await require_spare(cluster, _members_in([folder]))
             await _replace_certificates(directory, cluster, folder, held, host.address, authority)
     note(f"The old folder no longer works. {advice}")
+
+
+def issued_in(directory: Path) -> set[str]:
+    """The serials of all the certificates that the operator's folder knows of."""
+    folders = [each for each in directory.glob(f"{HOSTS}/*") if each.is_dir()]
+    held = {serial_of(folder / files.cert) for folder in folders for files in _held_in(folder)}
+    revoked = read_manifest(directory).revoked if (directory / FILE_NAME).exists() else []
+    return held.union(revoked, *map(_unrevoked, folders))
 
 
 def _held_in(folder: Path) -> list[Tls]:

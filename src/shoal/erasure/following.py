@@ -36,9 +36,12 @@ class ErasureFollower:
         if self._cleared > calendar.page.erasure_step:  # the ledger is a restored one
             self._cleared = 0
         self.step = self._cleared
+        self.due_step: int | None = None  # the last of the erasures that a restore has brought along
 
     def require_caught_up(self) -> None:
-        """A node must answer no client while an erasure has ended without it."""
+        """A node must answer no client while an erasure has ended without it, or a restore has undone one."""
+        if self.due_step is None or self.step < self.due_step:
+            raise RetryLater("this node is catching up with erasures")
         if self.step < self._calendar.page.erasure_step // STEPS * STEPS - 1:
             raise RetryLater("this node is catching up with an erasure")
 

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+import msgspec
 from msgspec.structs import replace
 
 from shoal.erasure.rewriting import RewriteRest, RewriteWindows, WindowNow
@@ -14,7 +15,7 @@ from shoal.refresh.everyone import Route
 from shoal.runtime.network import Call, Messenger
 from shoal.runtime.tasks import PASSING, first_answer, together
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import PURGE_LEVEL, STEPS, Erased, erasure_key, number_at
+from shoal.windows.erasures import ERASURES, PURGE_LEVEL, STEPS, Erased, Erasure, erasure_key, number_at
 
 LANE = 3  # its crew's first member does this; the audit log, the webhooks and the cases have the lanes before it
 PURGED = "purged"  # is there once no erasure of release 0.3.0 has names left in etcd's write-ahead log
@@ -47,7 +48,15 @@ class Steps:
     ) -> None:
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
-        self._settled_step, self._is_purged = 0, False
+        self._settled_step, self._is_purged, self._due = 0, False, list[Erasure]()
+
+    async def find_due(self) -> int:
+        """A restore leaves the entries of erasures that are yet to begin. Returns the step that ends the last, or 0."""
+        entries = await self._ledger.scan(erasure_key(number_at(self._calendar.page.erasure_step) + 1), ERASURES + "~")
+        step = (await self._calendar.refresh()).erasure_step
+        found = (msgspec.json.decode(each.value, type=Erasure) for each in entries.values())
+        self._due = [each for each in found if each.number > number_at(step)]
+        return max((each.last_step for each in self._due), default=0)
 
     async def run(self) -> None:
         while True:
@@ -98,6 +107,9 @@ class Steps:
             await self._ledger.swap(PURGED, 0, b"1")
 
     async def _tidy(self) -> None:
+        if due := [each for each in self._due if each.last_step > self._calendar.page.erasure_step]:
+            await self._calendar.begin_erasure(due[0])
+            return
         if await self.is_unpurged():
             await self._purge()
         await self._expire()

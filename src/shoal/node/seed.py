@@ -19,6 +19,7 @@ from shoal.windows.calendar import KEY
 from shoal.windows.store.interface import Copy, Disk
 
 ENTRIES_FILE = "ledger.zst"
+NEWEST_FILE = "newest.zst"  # entries that take the place of those; release 0.3.0 knows nothing of it
 OBJECTS = "objects"
 POLL_S = 0.5
 
@@ -27,8 +28,13 @@ def file_name(copy: Copy) -> str:
     return "-".join(map(str, copy))
 
 
-def write_entries(folder: Path, entries: dict[str, bytes]) -> None:
-    (folder / ENTRIES_FILE).write_bytes(zstandard.compress(msgspec.msgpack.encode(entries)))
+def write_entries(folder: Path, entries: dict[str, bytes], newest: dict[str, bytes]) -> None:
+    for name, some in ((ENTRIES_FILE, entries), (NEWEST_FILE, newest)):
+        (folder / name).write_bytes(zstandard.compress(msgspec.msgpack.encode(some)))
+
+
+def _read_entries(file: Path) -> dict[str, bytes]:
+    return msgspec.msgpack.decode(zstandard.decompress(file.read_bytes()), type=dict[str, bytes])
 
 
 async def plant(folder: Path, ledger: Ledger, disk: Disk) -> None:
@@ -38,17 +44,18 @@ async def plant(folder: Path, ledger: Ledger, disk: Disk) -> None:
         put = partial(disk.put, Copy(kind, int(lane), int(serial), digest), await asyncio.to_thread(path.read_bytes))
         await keep_trying(put, "store the backup's objects")
         path.unlink()
-    file = folder / ENTRIES_FILE
+    file, newest = folder / ENTRIES_FILE, folder / NEWEST_FILE
     while await keep_trying(partial(ledger.get, KEY), "read the ledger") is None:
         if not file.exists():
             await asyncio.sleep(POLL_S)
             continue
-        entries = msgspec.msgpack.decode(zstandard.decompress(file.read_bytes()), type=dict[str, bytes])
+        entries = _read_entries(file) | (_read_entries(newest) if newest.exists() else {})
         calendar = {KEY: entries.pop(KEY)}
         for batch in (*_batches(entries), calendar):
             first = next(iter(batch))  # if that is there, an earlier try wrote the whole batch
             await keep_trying(partial(ledger.swap, first, 0, batch[first], batch), "restore the ledger")
     file.unlink(missing_ok=True)
+    newest.unlink(missing_ok=True)
 
 
 def _batches(entries: dict[str, bytes]) -> Iterator[dict[str, bytes]]:

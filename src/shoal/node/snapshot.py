@@ -5,13 +5,16 @@ import contextlib
 
 import msgspec
 
+from shoal.access import leavers
 from shoal.access.audit_parts import PARTS, Part
+from shoal.access.table import TABLE
 from shoal.casework.case_store import CASES, CasePointer
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, pointer_key
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import KEY, Calendar, Page, decode_page
+from shoal.windows.erasures import ERASURES
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import SEALS, Seal, Seals, Stored
 from shoal.windows.settings import Window
@@ -19,6 +22,7 @@ from shoal.windows.store.interface import Copy
 from shoal.windows.store.lost import LOST
 
 SEAL_PATIENCE_S = 20.0
+WITHDRAWN_KEYS = TABLE, leavers.PREFIX, ERASURES
 _AFTER_SEALS, _LAST_KEY = SEALS.removesuffix("/") + "0", "\U0010ffff"
 
 
@@ -57,6 +61,12 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
         elif pointer_key(head.oldest) <= key <= pointer_key(head.version):
             items.append(msgspec.json.decode(value, type=Pointer))
     return Snapshot(entries, [_holding(item, page) for item in items], page.floor, now)
+
+
+async def of_withdrawals(ledger: Ledger, now: float) -> Snapshot:
+    """Only the entries on tokens, certificates and erasures."""
+    scans = await together(ledger.scan(prefix, prefix + "~") for prefix in WITHDRAWN_KEYS)
+    return Snapshot({key: entry.value for scan in scans for key, entry in scan.items()}, [], 0, now)
 
 
 async def of_lane(calendar: Calendar, seals: Seals, sealer: Sealer, lane: int, closed: int, now: float) -> Snapshot:

@@ -5,8 +5,10 @@ import asyncio
 import sys
 from pathlib import Path
 
+from shoal.backup import records
 from shoal.backup.folder import BackupFolder
 from shoal.backup.taking import take
+from shoal.backup.withdrawals import Withdrawals
 from shoal.cli import options
 from shoal.runtime.terminal import counted, moment, note, size
 
@@ -21,8 +23,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     with (folder := BackupFolder(arguments.out)).writing(arguments.update) as earlier:
         with_messages = arguments.messages or bool(earlier and earlier.has_messages)
+        records.remember_backup(arguments.cluster, folder.path)  # first, for an erasure that comes meanwhile
         backup = asyncio.run(take(arguments.cluster, folder, with_messages, earlier))
         written, held = folder.finish(backup), "with" if backup.has_messages else "without"
+    records.keep(Withdrawals.in_ledger(backup.snapshot.entries), arguments.cluster, but=folder.path)
     note(
         f"Backed up the cluster as of {moment(backup.snapshot.now)}, {held} messages: {size(written)} in {folder.path}."
     )

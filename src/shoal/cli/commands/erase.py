@@ -3,10 +3,10 @@
 import argparse
 import asyncio
 
+from shoal.backup.records import erase_for_good
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster
-from shoal.client.erasing import erase
 from shoal.erasure.service import ErasedPerson
 from shoal.runtime.terminal import counted, harmless, moment, some
 
@@ -25,7 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     async def call() -> ErasedPerson:
         async with Cluster.open(arguments.cluster) as cluster:
-            return await erase(cluster, arguments.name, arguments.at)
+            return await erase_for_good(cluster, arguments.cluster, arguments.name, arguments.at)
 
     erased = asyncio.run(call())
     if arguments.json:

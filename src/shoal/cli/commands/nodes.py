@@ -4,7 +4,9 @@ import argparse
 import asyncio
 from pathlib import Path
 
+from shoal.backup import records
 from shoal.cli import options
+from shoal.client.cluster import Cluster
 from shoal.deploy import membership, revoking
 from shoal.deploy.hosts import parse_host, read_hosts
 from shoal.runtime.errors import CommandError
@@ -43,4 +45,10 @@ def run(arguments: argparse.Namespace) -> int:
             asyncio.run(revoking.renew(arguments.cluster, parse_host(arguments.host)))
         case "tidy":
             asyncio.run(membership.tidy(arguments.cluster, arguments.keep_etcd))
+    asyncio.run(_record(arguments.cluster))
     return 0
+
+
+async def _record(directory: Path) -> None:
+    async with Cluster.open(directory) as cluster:
+        await records.record(cluster, directory)

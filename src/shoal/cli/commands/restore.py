@@ -3,19 +3,24 @@
 import argparse
 from pathlib import Path
 
-from shoal.backup.entries import SKIPPING_LEVEL
+from shoal.backup.catching_up import CaughtUp, caught_up
+from shoal.backup.entries import SEED_LEVEL
 from shoal.backup.folder import Backup, BackupFolder
+from shoal.backup.records import surviving
 from shoal.backup.restoring import old_hosts, restore_here, restore_on_hosts
 from shoal.cli import options
 from shoal.cli.commands.init import require_hosts, say_next_steps
 from shoal.deploy.hosts import parse_host, read_hosts
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, moment, note
+from shoal.windows.levels import NEWEST_LEVEL
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("folder", type=Path, metavar="FOLDER", help="what `shoal backup` wrote")
     parser.add_argument("--dir", type=Path, required=True, metavar="D", help="a new folder for the cluster")
+    since = "the old cluster's folder or a later backup, for what was revoked or erased since"
+    parser.add_argument("--since", type=Path, action="append", default=[], metavar="FOLDER", help=since)
     add = parser.add_argument_group("where it runs (default: as the old cluster did)").add_argument
     add("--nodes", type=options.node_count, metavar="N", help="on this machine, with this many nodes")
     add("--host", action="append", default=[], metavar="HOST", help="on this host; give it for each")
@@ -37,19 +42,29 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
     if (arguments.nodes and hosts) or (not hosts and (arguments.etcd or arguments.data)):
         raise CommandError("give --nodes for a cluster on this machine, or hosts with any --etcd and --data; not both")
     restored = f"Restored the cluster as of {moment(backup.snapshot.now)}"
+    latest = caught_up(backup, surviving(backup, folder.path, arguments.since))
     if hosts:
         require_hosts(hosts)
         members = [*map(parse_host, arguments.etcd)]
-        etcd = restore_on_hosts(backup, folder, arguments.dir, hosts, members, arguments.data)
+        etcd = restore_on_hosts(latest, folder, arguments.dir, hosts, members, arguments.data)
         note(f"{restored}. Each host must start with an empty data folder.")
         say_next_steps(arguments.dir, len(hosts), etcd)
     else:
         nodes = arguments.nodes or len(backup.roster.members)
-        restore_here(backup, folder, arguments.dir, nodes, backup.is_on_etcd and not old_hosts(backup))
+        restore_here(latest, folder, arguments.dir, nodes, backup.is_on_etcd and not old_hosts(backup))
         note(f"{restored}, with {counted(nodes, 'node')}. Start it with: shoal up --dir {arguments.dir}")
-    if backup.page.level < SKIPPING_LEVEL:
-        note("This cluster can still go back to an earlier release, so it uses later version numbers a second time.")
-    note("Tokens that were revoked and people who were erased since the backup are back. Revoke and erase them again.")
+    if backup.page.level < SEED_LEVEL and not latest.erasures:
+        note("This cluster can still go back to release 0.2.0, so it uses later version numbers a second time.")
+    elif backup.page.level < NEWEST_LEVEL:
+        note("Starting it with this release finishes its upgrade. To go back, start it with the earlier one instead.")
+    _say_what_came_along(latest, arguments.dir)
     if backup.lacking:
         note(f"The backup lacks {counted(len(backup.lacking), 'object')}, which the cluster will show as missing.")
     return 0
+
+
+def _say_what_came_along(latest: CaughtUp, directory: Path) -> None:
+    since = f"{counted(len(latest.revoked), 'revoked token')} and {counted(len(latest.erasures), 'erasure')}"
+    note(f"Found {since} from after the backup, which still hold. Any others are on no record here; make them again.")
+    if latest.has_new_admin:
+        note(f"The backup's admin token has been revoked, so {directory} has a new one.")

@@ -1,6 +1,7 @@
 """`shoal token`: adds, lists and revokes named tokens."""
 
 import argparse
+import asyncio
 import re
 from pathlib import Path
 from typing import get_args
@@ -10,9 +11,11 @@ import msgspec
 from shoal.access.calls import ListedToken, NewToken
 from shoal.access.gate import TOKEN_LEASE_S
 from shoal.access.table import NAME, Role, new_secret, sha256_of
+from shoal.backup import records
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.cli.sources import ask
+from shoal.client.cluster import Cluster
 from shoal.deploy.clients import require_replaceable, save_token
 from shoal.deploy.revoking import warn_of_exposed
 from shoal.runtime.terminal import moment, note, table
@@ -68,7 +71,16 @@ def _list(arguments: argparse.Namespace) -> None:
 
 
 def _revoke(arguments: argparse.Namespace) -> None:
-    left = ask(arguments.cluster, "DELETE", f"/v1/tokens/{arguments.name}")
+    async def revoke() -> bytes:
+        """It reads first, since the token that it revokes may be its own. A failure to read stops no revocation."""
+        async with Cluster.open(arguments.cluster) as cluster:
+            before = await records.if_readable(cluster, arguments.cluster)
+            left = await cluster.request("DELETE", f"/v1/tokens/{arguments.name}")
+        if before:
+            records.keep(before.revoking(arguments.name), arguments.cluster)
+        return left
+
+    left = asyncio.run(revoke())
     if arguments.json:
         print_json(msgspec.Raw(left))
     else:

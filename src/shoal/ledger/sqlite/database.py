@@ -1,7 +1,8 @@
 """The SQLite file behind a SqliteLedger. Only the server opens it."""
 
+import contextlib
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from shoal.ledger.interface import Entry
@@ -76,3 +77,10 @@ class Database:
 
     def _delete(self, call: Delete) -> bool:
         return self._db.execute("DELETE FROM entries WHERE key >= ? AND key < ?", (call.start, call.stop)).rowcount > 0
+
+
+def entries_at_rest(path: Path, prefixes: Iterable[str]) -> dict[str, bytes]:
+    """Those whose keys start so. It needs no server, and changes nothing."""
+    with contextlib.closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as db:
+        query = "SELECT key, value FROM entries WHERE key >= ? AND key < ?"
+        return {key: value for prefix in prefixes for key, value in db.execute(query, (prefix, prefix + "~"))}

@@ -1,6 +1,6 @@
 """The calls that `shoal backup` makes. It fetches the objects that they list with `GET /v1/objects/{digest}`."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from aiohttp import web
@@ -10,6 +10,12 @@ from shoal.node.http.web import Refusal, allow, json, read_parameters
 from shoal.node.parts import parts_of
 
 routes = web.RouteTableDef()
+
+
+class LedgerAsked(msgspec.Struct, forbid_unknown_fields=True):
+    """The `withdrawals` are the entries on tokens, certificates and erasures."""
+
+    only: Literal["withdrawals"] | None = None
 
 
 class LaneAsked(msgspec.Struct, forbid_unknown_fields=True):
@@ -25,7 +31,8 @@ async def read_backup(request: web.Request) -> web.Response:
     parts = parts_of(request)
     await parts.access.audit.flush()
     keeper = parts.keeper
-    return json(await snapshot.of_ledger(keeper.ledger, keeper.liveness.now()))
+    read = snapshot.of_withdrawals if read_parameters(request, LedgerAsked).only else snapshot.of_ledger
+    return json(await read(keeper.ledger, keeper.liveness.now()))
 
 
 @routes.get("/v1/backup/seals")

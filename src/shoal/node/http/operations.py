@@ -16,7 +16,7 @@ from shoal.casework.webhooks import Webhook
 from shoal.erasure.service import ErasedPerson
 from shoal.node.addresses import Addresses
 from shoal.node.http.access import AuditAsked
-from shoal.node.http.backup import LaneAsked
+from shoal.node.http.backup import LaneAsked, LedgerAsked
 from shoal.node.http.casework import (
     CaseAsked,
     EvidenceAsked,
@@ -143,7 +143,7 @@ OPERATIONS = [
     Operation("erase", "POST /v1/erasures", "Erase a person's messages and names, and wait until that is done",
               ADMIN, ErasedPerson, body=WhomToErase, errors=(409,)),
     Operation("readBackup", "GET /v1/backup", "Read the ledger but for its seals, with the objects that it points at",
-              ADMIN, Snapshot),
+              ADMIN, Snapshot, query=LedgerAsked),
     Operation("readBackupSeals", "GET /v1/backup/seals", "Read the same for one lane's retained windows",
               ADMIN, Snapshot, query=LaneAsked),
     Operation("listTokens", "GET /v1/tokens", "List the tokens that work",

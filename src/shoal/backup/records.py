@@ -1,0 +1,154 @@
+"""Keeps withdrawals outside the cluster, which a restore has lost: in the operator's folder, and in its backups.
+
+Files are only ever added, each with what its folder lacked, so commands need no lock.
+"""
+
+import asyncio
+import contextlib
+import os
+import sqlite3
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from urllib.parse import unquote_to_bytes, urlsplit
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from shoal.access.table import sha256_of
+from shoal.backup.folder import FILE_NAME, WITHDRAWN, Backup, BackupFolder
+from shoal.backup.withdrawals import Withdrawals
+from shoal.client import manifest
+from shoal.client.cluster import Cluster
+from shoal.client.erasing import erase
+from shoal.deploy.local.layout import LocalFolder
+from shoal.deploy.revoking import issued_in
+from shoal.erasure.service import ErasedPerson
+from shoal.ledger.sqlite.database import entries_at_rest
+from shoal.node.seed import OBJECTS
+from shoal.node.snapshot import WITHDRAWN_KEYS, Snapshot
+from shoal.runtime.configs import read_config
+from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import note
+from shoal.windows.store.disk import sync_folder
+
+BACKUPS = "backups"
+PATIENCE_S = 10.0  # a revocation must not wait long, and a restore's old cluster is usually gone
+
+
+async def _of_cluster(cluster: Cluster) -> Withdrawals:
+    """A node of release 0.3.0 gives the whole ledger."""
+    return Withdrawals.in_ledger((await cluster.get("/v1/backup", Snapshot, {"only": "withdrawals"})).entries)
+
+
+@contextlib.contextmanager
+def _or_say_so(where: Path) -> Iterator[None]:
+    """What was asked for has been done, so the command does not fail."""
+    try:
+        yield
+    except (CommandError, OSError) as error:
+        why = str(error) or "no answer in time"
+        note(f"Nothing was recorded in {where}, so a restore may bring back what has been revoked or erased: {why}")
+
+
+async def erase_for_good(cluster: Cluster, directory: Path, name: str, at: float | None) -> ErasedPerson:
+    erased = await erase(cluster, name, at)
+    await record(cluster, directory)
+    return erased
+
+
+async def record(cluster: Cluster, directory: Path) -> None:
+    """After a revocation or an erasure. It takes along any that were made in another way."""
+    if withdrawals := await if_readable(cluster, directory):
+        keep(withdrawals, directory)
+
+
+async def if_readable(cluster: Cluster, directory: Path) -> Withdrawals | None:
+    with _or_say_so(directory):
+        async with asyncio.timeout(PATIENCE_S):
+            return await _of_cluster(cluster)
+    return None
+
+
+def keep(withdrawals: Withdrawals, directory: Path, but: Path | None = None) -> None:
+    """In a cluster's folder, and in each backup that was taken from there and is still where it was, `but` one."""
+    with _or_say_so(directory):
+        withdrawals = _with_issued(withdrawals, directory).with_all(_kept_in(directory))
+        for backup in set(_backups_of(directory)) - {but and but.resolve()}:
+            keep_in(backup, withdrawals)
+    keep_in(directory, withdrawals)
+
+
+def keep_in(folder: Path, withdrawals: Withdrawals) -> None:
+    with _or_say_so(folder):
+        if new := withdrawals.beyond(Withdrawals(tokens=withdrawals.tokens).with_all(_kept_in(folder))):
+            _add(folder / WITHDRAWN, new)
+
+
+def remember_backup(directory: Path, backup: Path) -> None:
+    manifest.read_manifest(directory)  # a mistyped folder is not to be made
+    with _or_say_so(directory):
+        _add(directory / WITHDRAWN / BACKUPS, backup.resolve().as_uri())
+
+
+def _backups_of(directory: Path) -> list[Path]:
+    uris = (read_config(each, str, "a backup's place") for each in (directory / WITHDRAWN / BACKUPS).glob("*.json"))
+    return [path for path in map(path_of, uris) if (path / OBJECTS).is_dir()]
+
+
+def _add(folder: Path, value: object) -> None:
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    manifest.write_private(folder / f"{xxhash.xxh3_64_hexdigest(msgspec.json.encode(value))}.json", value)
+    for each in (folder, folder.parent):
+        sync_folder(each)
+
+
+def _kept_in(folder: Path) -> list[Withdrawals]:
+    return [read_config(each, Withdrawals, "a list of withdrawals") for each in (folder / WITHDRAWN).glob("*.json")]
+
+
+def _with_issued(withdrawals: Withdrawals, directory: Path) -> Withdrawals:
+    """The cluster knows only the certificates that it has seen in use."""
+    return replace(withdrawals, certificates=withdrawals.certificates.union(issued_in(directory)))
+
+
+def surviving(backup: Backup, folder: Path, named: Sequence[Path]) -> Withdrawals:
+    """From the backup's folder, the one that it was taken from, and the `named` ones, which must be of its cluster."""
+    own = Withdrawals.in_ledger(backup.snapshot.entries)
+    found = _kept_in(folder)
+    for each in named:
+        found += (some := _found_in(each))
+        if not any(map(own.is_of_cluster, some)):
+            raise CommandError(f"{each} has no record of this backup's cluster; name its folder, or a later backup")
+    if backup.origin:
+        found += _found_in(path_of(backup.origin))
+    return own.with_all(found)
+
+
+def _found_in(folder: Path) -> list[Withdrawals]:
+    """Its records, and whatever else is there: a backup, a ledger's file, hosts' folders, or a cluster that answers."""
+
+    async def ask() -> Withdrawals:
+        async with asyncio.timeout(PATIENCE_S), Cluster.open(folder) as cluster:
+            return await _of_cluster(cluster)
+
+    found = list[Withdrawals]()
+    try:
+        found += _kept_in(folder)
+        if (folder / FILE_NAME).exists():
+            found.append(Withdrawals.in_ledger(BackupFolder(folder).read().snapshot.entries))
+        elif (file := LocalFolder(folder).ledger_file).exists():
+            found.append(Withdrawals.in_ledger(entries_at_rest(file, WITHDRAWN_KEYS)))
+        elif (folder / manifest.FILE_NAME).exists():
+            tokens = manifest.read_manifest(folder).tokens
+            found.append(_with_issued(Withdrawals(tokens={sha256_of(tokens[role]): role for role in tokens}), folder))
+            with contextlib.suppress(CommandError, TimeoutError):
+                found.append(asyncio.run(ask()))
+    except (CommandError, OSError, sqlite3.Error, msgspec.DecodeError, KeyError) as error:
+        note(f"Not all that {folder} knows of revocations and erasures could be read: {error}")
+    return found
+
+
+def path_of(uri: str) -> Path:
+    """A path is stored as a URI, since it need not be text."""
+    return Path(os.fsdecode(unquote_to_bytes(urlsplit(uri).path)))

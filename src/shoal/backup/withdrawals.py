@@ -1,0 +1,72 @@
+"""What a restore must not bring back: revoked tokens, hosts' certificates and erased people. No I/O."""
+
+from collections.abc import Iterable, Mapping
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.access import leavers
+from shoal.access.table import TABLE, AccessTable
+from shoal.windows.erasures import ERASURES, Erasure
+
+
+class Withdrawals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """`tokens` has the name of each token that is known, and `revoked` those that no longer work, by their hashes.
+
+    `certificates` are all that are known to have been issued, since a restore gives every host a new one.
+    """
+
+    format: Literal[1] = 1
+    tokens: dict[str, str] = {}
+    revoked: frozenset[str] = frozenset()
+    certificates: frozenset[str] = frozenset()
+    erasures: tuple[Erasure, ...] = ()
+
+    @classmethod
+    def in_ledger(cls, entries: Mapping[str, bytes]) -> "Withdrawals":
+        table = msgspec.json.decode(entries[TABLE], type=AccessTable)
+        uses = (
+            msgspec.json.decode(entries[key], type=leavers.Use) for key in entries if key.startswith(leavers.PREFIX)
+        )
+        erasures = (msgspec.json.decode(entries[key], type=Erasure) for key in entries if key.startswith(ERASURES))
+        return cls(
+            tokens={each.sha256: each.name for each in (*table.tokens, *table.revoked_tokens)},
+            revoked=frozenset(each.sha256 for each in table.revoked_tokens),
+            certificates=frozenset([*table.revoked_certificates, *table.members.values(), *(u.serial for u in uses)]),
+            erasures=tuple(replace(each, sightings={}) for each in erasures),  # no backup has those notes
+        )
+
+    def is_of_cluster(self, other: "Withdrawals") -> bool:
+        """Tokens are random, so only one cluster and those restored from it share any."""
+        return not self.tokens.keys().isdisjoint(other.tokens)
+
+    def with_all(self, others: Iterable["Withdrawals"]) -> "Withdrawals":
+        """With those of the others that are of the same cluster."""
+        every = [self, *(each for each in others if each.is_of_cluster(self))]
+        erasures = {_identity(erasure): erasure for each in reversed(every) for erasure in each.erasures}
+        return Withdrawals(
+            tokens={sha256: name for each in every for sha256, name in each.tokens.items()},
+            revoked=frozenset[str]().union(*(each.revoked for each in every)),
+            certificates=frozenset[str]().union(*(each.certificates for each in every)),
+            erasures=tuple(sorted(erasures.values(), key=lambda each: (each.number, each.until))),
+        )
+
+    def beyond(self, known: "Withdrawals") -> "Withdrawals | None":
+        """What the `known` lack, if anything. It keeps the tokens, which say whose it is."""
+        had = set(map(_identity, known.erasures))
+        new = replace(
+            self,
+            revoked=self.revoked - known.revoked,
+            certificates=self.certificates - known.certificates,
+            erasures=tuple(each for each in self.erasures if _identity(each) not in had),
+        )
+        return new if new.revoked or new.certificates or new.erasures else None
+
+    def revoking(self, name: str) -> "Withdrawals":
+        return replace(self, revoked=self.revoked.union(each for each in self.tokens if self.tokens[each] == name))
+
+
+def _identity(erasure: Erasure) -> tuple[float, int, int]:
+    """A restored cluster may have given it another number."""
+    return erasure.until, erasure.founder, erasure.asked
