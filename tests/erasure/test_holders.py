@@ -1,11 +1,13 @@
 """What an erasure takes, against whom a result would count each message for."""
 
+import json
 import random
+import re
 
 import numpy as np
 import pytest
 
-from shoal.access.audit import Event
+from shoal.access.audit import Event, _cut
 from shoal.casework.sightings import Sightings, _frames
 from shoal.collectives.team import Team
 from shoal.erasure.holders import NameHolders, Utterance
@@ -147,6 +149,15 @@ def test_an_audit_event_loses_the_name_however_it_was_escaped_and_keeps_its_shap
     masked = event.without(erased_as("user", "zoë b."))
     assert masked.call == "GET /v1/user?user=[erased]&a=[erased]&b=x%20y"
     assert masked.detail == '{"user": ["[erased]", "bob"], "reason": "a [erased]...'
+
+
+@pytest.mark.parametrize("name", ["светлана", "annabel", "a😀z"])
+def test_no_part_of_a_name_stays_in_a_body_that_was_cut_short(name):
+    for pad in range(70):
+        body = json.dumps({"reason": "x" * pad + f"\n{name} leads\t{name}, " * 99})
+        event = Event(at=1, name="admin", action="ruling", call="", detail=_cut(body), status=200, node="", address="")
+        detail = event.without(erased_as(name)).detail.removeprefix('{"reason": "' + "x" * pad)
+        assert set(re.split(r"\\[nt]|[ ,.]", detail)) == {"", "[erased]", "leads"}
 
 
 async def test_only_their_sightings_leave_the_files(tmp_path):

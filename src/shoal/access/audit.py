@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import re
 import secrets
 from collections.abc import AsyncIterator, Callable
@@ -24,7 +25,10 @@ LONGEST_TEXT = 1_000
 PATIENCE_S = 3.0
 
 _QUERY_VALUE = re.compile(r"(?<==)[^&]+")
-_JSON_VALUE = re.compile(r'"(?:[^"\\]|\\.)*"?:?|[^"]+')  # a string, which may be cut short or a key, or what is between
+# A body may be cut short anywhere, or be no JSON at all. This is a string, or what is between strings.
+_JSON_VALUE = re.compile(r'"(?P<text>(?:[^"\\]|\\.)*)(?P<end>"?)(?P<is_key>:?)|[^"]+', re.DOTALL)
+_ESCAPES = re.compile(r'(?:\\["\\/bfnrt]|\\u[0-9a-fA-F]{4})+')
+_LAST_WORD = re.compile(r'[ ",=&+](?=[^ ",=&+]*$)')
 
 Action = Literal["read", "export", "ruling", "change"]
 
@@ -53,11 +57,14 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
             return match[0] if masked == value else quote_plus(masked, safe="[]")
 
         def in_body(match: re.Match[str]) -> str:
-            try:
-                value = msgspec.json.decode(match[0], type=str)
-            except msgspec.DecodeError:
-                return match[0] if match[0].endswith(":") else erased.from_text(match[0])
-            return match[0] if (masked := erased.from_text(value)) == value else msgspec.json.encode(masked).decode()
+            if not match["text"]:
+                return erased.from_text(match[0])
+            value = (
+                _ESCAPES.sub(lambda some: json.loads(f'"{some[0]}"'), match["text"]).encode(errors="replace").decode()
+            )
+            if match["is_key"] or (masked := erased.from_text(value)) == value:
+                return match[0]
+            return msgspec.json.encode(masked).decode()[:-1] + match["end"]
 
         if not erased:
             return self
@@ -151,4 +158,8 @@ class Audit:
 
 
 def _cut(text: str) -> str:
-    return text if len(text) <= LONGEST_TEXT else text[: LONGEST_TEXT - 3] + "..."
+    """Between words if it can, since an erasure would not know a part of a name."""
+    if len(text) <= LONGEST_TEXT:
+        return text
+    last = _LAST_WORD.search(start := text[: LONGEST_TEXT - 3], LONGEST_TEXT // 2)
+    return (start[: last.end()] if last else start) + "..."
