@@ -1,0 +1,19 @@
+# A restore brought back revoked tokens and erased people
+
+**Found by** the project's own limits, which admitted it. Certificates that were issued after the backup also stayed valid.
+
+**Cause.** The only record was in the ledger that had been lost.
+
+**Fix.** The commands that revoke or erase copy the ledger's hashes to the operator's folder and to its backups. A restore
+joins every record that it can find, with the old ledger itself if that is left. Records are of one cluster if they share a
+token's hash, since a path can be used again and another cluster's erasure would destroy a stranger's messages.
+
+The restored ledger gets the erasures' entries, and the cluster takes each through its usual steps before it answers.
+Repeating the request was rejected: it may give a name that the person took only after the backup. A new authority for each
+restore would need no record of certificates, but every client's folder would stop working.
+
+If the cluster, the operator's folder and the backup's records are all lost, nothing shows that anything was withdrawn.
+
+**Cost.** Each of those commands makes one more call, which the audit log shows.
+
+**Test.** `tests/cluster/test_withdrawals.py`.
