@@ -119,7 +119,7 @@ class Names:
         aliases, asked, further = list[Alias](), set[str](), set(names)
         while further:
             asked |= further
-            aliases += [alias for excerpt in await self._read(further, scope) for alias in excerpt.aliases]
+            aliases += [alias for excerpt in await self._read(further, scope) for alias in excerpt.reported_aliases]
             further = {alias.same_as for alias in aliases} - asked
         clocks = carried_on(self._archive.head.clocks, self._archive.head.done)
         aliases = without_mistimed(aliases, clocks, scope.end, Team.solo())

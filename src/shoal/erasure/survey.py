@@ -7,10 +7,11 @@ from collections.abc import Iterable
 from shoal.casework.excerpts import Excerpts, ReadEveryAlias, ReadNames
 from shoal.casework.names import all_retained
 from shoal.erasure.holders import Identity, NameHolders, Utterance
-from shoal.erasure.timing import Timing
+from shoal.erasure.timing import TrueTiming
 from shoal.identity.aliases import contested
 from shoal.identity.clocks import carried_on
 from shoal.records.record import Alias, Stamp
+from shoal.records.reported import plain
 from shoal.refresh.archive.entries import Head
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
@@ -33,7 +34,7 @@ class Survey:
         self.said, self._asked, self._heard, self._rounds = list[Utterance](), set[str](), set[str](), 0
         self._alias_floor, self._records, self._stamps = page.alias_floor, set[bytes](), set[Stamp]()
         voted_to = head.reviewed if head.has_voted else 0
-        self._timing = Timing(carried_on(head.clocks, head.done), voted_to, page.timing.horizon_s)
+        self._timing = TrueTiming(carried_on(head.clocks, head.done), voted_to, page.timing.horizon_s)
         self.learn(freeings)
 
     def learn(self, aliases: Iterable[Alias]) -> None:
@@ -59,7 +60,7 @@ class Survey:
         records, stamps, life = list(self._records), list(self._stamps), self._calendar.settings.alias_life
         timing = self._timing.after_vote(records, stamps)
         self.said, aliases = timing.utterances(records, stamps), timing.aliases(self.aliases, self._scope.end)
-        return NameHolders(aliases, self.said, life, self._scope.since, self.aliases.difference(aliases))
+        return NameHolders(aliases, self.said, life, self._scope.since, set(plain(self.aliases)).difference(aliases))
 
     async def all_of(self, who: Identity) -> NameHolders:
         holders = await self.including({who.name})
@@ -74,7 +75,7 @@ class Survey:
             kind, lanes = ReadNames if self._rounds <= MOST_ROUNDS else ReadEveryAlias, self._calendar.settings.lanes
             calls = (kind(lane, self._scope, [], [*names], False, None, True) for lane in range(lanes))
             for excerpt in await together(self._excerpts.ask_crew(call, CREW_PATIENCE_S) for call in calls):
-                self.learn(excerpt.aliases)
+                self.learn(excerpt.reported_aliases)
 
     async def _read_messages(self, names: set[str]) -> None:
         by_lane = self._calendar.settings.names_by_lane(names, self._alias_floor)

@@ -15,14 +15,14 @@ from shoal.records.stamps import Witnesses
 from shoal.records.stubs import Stubs
 
 
-class Timing(NamedTuple):
+class TrueTiming(NamedTuple):
     """The lead has found these `clocks`, and has yet to vote on the records from `voted_to` on."""
 
     clocks: Clocks
     voted_to: int
     horizon_s: int
 
-    def after_vote(self, records: Sequence[bytes], stamps: Sequence[Stamp]) -> "Timing":
+    def after_vote(self, records: Sequence[bytes], stamps: Sequence[Stamp]) -> "TrueTiming":
         (vote := ReadersVote(((self.voted_to, FOREVER),))).add(lambda: [Stubs.of(list(records))], stamps)
         return self._replace(clocks=adopted(self.clocks, vote.outvoted(self.horizon_s))[0])
 
