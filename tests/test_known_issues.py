@@ -5,11 +5,8 @@ from collections import Counter
 
 import pytest
 
-from shoal.casework.basis import Basis
-from shoal.detector.findings import Group
 from shoal.ledger.etcd.restart import Step, Waiting, without_quorum
 from shoal.ledger.etcd.wal import Position
-from tests.refresh.test_tracking import Shift, people
 from tests.support.cluster import rig
 from tests.support.scripted import END, START, sighting
 
@@ -18,18 +15,14 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("It looks the same as a campaign that replaces its accounts.")
-def test_a_crew_that_was_once_reported_with_another_does_not_take_its_id():
-    shift = Shift()
-    [(id, _)] = shift.publish(1, people(0, 12))
-    shift.publish(2, people(0, 24))
-    assert shift.publish(3, people(12, 24))[0][0] != id
-
-
-@known("It looks the same as a feed that links to its next page.")
-def test_a_benign_verdict_does_not_cover_a_new_link_on_a_known_site():
-    group = Group(members=[], keywords=["quiz", "answer", "short.example/phish"], rooms=[], score=1)
-    assert Basis(1, 0, 1, (), ("quiz", "answer", "short.example/quiz")).is_departed_from(group, 2)
+@known("Counting again would change the other groups, and the version's own input is gone.")
+def test_a_version_no_longer_counts_the_messages_of_a_person_who_was_erased():
+    with rig(1, clock=START) as cluster:
+        cluster.save([sighting("1", START + 1, "ann"), sighting("2", START + 2, "bob")])
+        cluster.close_through(END)
+        cluster.latest()
+        cluster.request("POST", "/v1/erasures", json={"name": "ann"})
+        assert cluster.latest()["messages"] == 1
 
 
 @known("The silent member may hold the only copy of a write.")

@@ -14,6 +14,7 @@ from tests.support.shift import group_of, read
 
 BOT, MONTH = bot_names(0)[0], 30 * 86_400
 LINKS = "a.example?id=7", "203.0.113.5/login", "203.0.113.5", "a.xn--zckzah", "[2001:db8::1]/a", "3232235777/x"
+LINKS += "evil.example.", "उदाहरण.भारत", "3232235777", "0xc0a80101"
 
 
 def publish(cluster, start, records):
@@ -44,6 +45,24 @@ def case_files(cluster):
 def test_when_a_group_says_something_else(keywords, end, is_departed):
     basis = Basis(1, 0, 1, (), ("quiz", "answer", "question", "trivia.example/round1"))
     assert basis.is_departed_from(Group(members=[], keywords=keywords, rooms=[], score=1), end) == is_departed
+
+
+@pytest.mark.parametrize(
+    ("size", "keywords", "is_departed"),
+    [
+        (11, ["quiz", "answer", "short.example/quiz"], False),
+        (6, ["quiz", "answer", "short.example/phish"], True),
+        (6, ["quiz", "answer", "short.example/qu1z"], True),
+        (12, ["quiz", "answer"], True),
+        (6, [], True),
+    ],
+)
+def test_a_benign_verdict_covers_no_new_page_and_no_second_crew_unless_an_earlier_release_gave_it(
+    size, keywords, is_departed
+):
+    group = Group(members=list(map(str, range(size))), keywords=keywords, rooms=[], score=1)
+    seen = 1, 0, 1, (), ("quiz", "answer", "short.example/quiz")
+    assert (Basis(*seen, 6).is_departed_from(group, 2), Basis(*seen).is_departed_from(group, 2)) == (is_departed, False)
 
 
 def test_a_benign_group_that_says_something_else_needs_a_new_verdict_and_is_announced_once():

@@ -5,11 +5,15 @@ import fcntl
 import os
 import time
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from shoal.backup import entries, taking
 from shoal.backup.folder import BackupFolder
+from shoal.central.pooling import objects_behind
+from shoal.client.cluster import Cluster
+from shoal.refresh.result import Result
 from shoal.runtime.errors import CommandError
 from shoal.windows import calendar
 from tests.casework.test_webhooks import receiver
@@ -200,3 +204,17 @@ def test_a_restored_cluster_updates_no_backup_that_has_more_than_it_began_with(t
         updating = "backup", "--update", "--cluster", new.directory, "--out"
         assert all("had less" in shoal(*updating, tmp_path / each, status=1).stderr for each in ("full", "later"))
         shoal(*updating, tmp_path / "light")
+
+
+def test_verify_asks_those_who_hold_a_window_now():
+    """After a restore or some drains, none of those that the version lists may."""
+
+    async def holders(result):
+        async with Cluster.open(cluster.directory) as client:
+            return {name for each in await objects_behind(result, cluster.settings, client) for name in each.holders}
+
+    with rig(1, clock=START) as cluster:
+        result, _ = publish(cluster, START)
+        for window in result["coverage"]["windows"]:
+            window["holders"] = ["gone"]
+        assert asyncio.run(holders(msgspec.convert(result, Result))) == {"n0"}

@@ -429,7 +429,7 @@ def test_a_raid_is_called_a_flood_and_a_benign_group_that_changed_asks_for_a_new
         expect(page.locator("main > p", has_text="in one short stretch")).to_be_visible()
         page.go_back()
         go(page, id, id)
-        warning = page.get_by_text("This group now says something else, and needs a new verdict.")
+        warning = page.get_by_text("This group now says something else or has doubled, and needs a new verdict.")
         expect(warning).to_be_visible()
         expect(page.locator(".verdict").get_by_label("Reason")).to_have_value("")
         give_verdict(page, "coordinated", "taken over")

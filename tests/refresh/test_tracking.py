@@ -114,6 +114,31 @@ def test_what_counts_as_the_same_group(roster, words, same):
     assert (shift.publish(2, roster, words=words)[0][0] == id) is same
 
 
+@pytest.mark.parametrize(("second", "together"), [(12, 1), (40, 1), (8, 5)])
+def test_a_crew_that_was_once_reported_with_another_does_not_take_its_id(second, together):
+    shift, ours, theirs = Shift(), people(0, 12), people(12, 12 + second)
+    [(id, _)] = shift.publish(1, ours)
+    for period in range(2, 2 + together):
+        assert shift.publish(period, ours + theirs)[0][0] == id
+    [(other, track)] = shift.publish(10, theirs)
+    assert other != id and track.status == "new"
+    assert [each for each, _ in shift.publish(11, theirs, ours)] == [other, id]
+
+
+def test_a_crew_that_was_ruled_on_with_another_keeps_the_id():
+    shift = Shift()
+    [(id, _)] = shift.publish(1, people(0, 12))
+    shift.publish(2, people(0, 24))
+    shift.stored = msgspec.json.encode(shift.memory.with_groups([tracking.Known(id, 900, ruled_at=1800)]))
+    shift.publish(3, people(0, 24))
+    assert shift.publish(4, people(12, 24))[0][0] == id
+
+
+def test_a_campaign_that_replaces_half_of_its_accounts_in_each_range_keeps_its_id():
+    shift = Shift()
+    assert len({shift.publish(period, people(6 * period, 6 * period + 12))[0][0] for period in range(1, 6)}) == 1
+
+
 def test_a_new_group_never_takes_the_id_of_one_that_has_drifted_from_the_same_members():
     shift = Shift()
     [(id, _)] = shift.publish(1, people(0, 10))

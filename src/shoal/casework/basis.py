@@ -13,8 +13,9 @@ from shoal.refresh.result import Result
 
 MOST_KEYWORD_BYTES = 4000
 _HOST = re.compile(
-    r"""(?: [^/?]+ \. (?: [^\W\d_]{2,} | xn--[\w-]+ )  # a name
-          | \d{1,3} (?: \.\d{1,3} ){3} | \[ [0-9a-f:.]+ \]  # an address
+    r"""(?: [^/?]+ \. [^\W\d_] [^/?:.]+ \.?  # a name
+          | \d{1,3} (?: \.\d{1,3} ){3} \.? | \[ [0-9a-f:.]+ \]  # an address
+          | \d{8,10} | 0x[0-9a-f]{7,8}  # or one as a single number
           | \w[^/?]* (?=[/?])  # only a link keeps a path or a parameter
         ) (?=[/?:]|$)""",
     re.VERBOSE,
@@ -24,7 +25,8 @@ _HOST = re.compile(
 class Basis(msgspec.Struct, frozen=True):
     """The version, or the query, in which the analyst saw the group, and the group's keywords there.
 
-    A benign verdict that follows another also has the keywords of that one.
+    A benign verdict that follows another also has the keywords of that one. `size` is the number of members. A verdict
+    of release 0.3.0 has none, and keeps its meaning: it covers any size, and every page of a site.
     """
 
     version: int | None
@@ -32,13 +34,19 @@ class Basis(msgspec.Struct, frozen=True):
     end: int = msgspec.field(name="to")
     rooms: tuple[str, ...]
     keywords: tuple[str, ...]
+    size: int | None = None
 
     @classmethod
     def of(cls, result: Result, group: Group) -> "Basis":
-        return cls(result.version, result.start, result.end, tuple(result.rooms or ()), _fitting(group.keywords))
+        place = result.version, result.start, result.end, tuple(result.rooms or ())
+        return cls(*place, _fitting(group.keywords), len(group.members))
 
     def after(self, earlier: "Basis") -> "Basis":
-        return replace(self, keywords=_fitting((*self.keywords, *earlier.keywords)))
+        return replace(
+            self,
+            keywords=_fitting((*self.keywords, *earlier.keywords)),
+            size=self.size and max(self.size, earlier.size or 0),
+        )
 
     def new_hosts(self, group: Group) -> list[str]:
         return sorted(_hosts(group.keywords) - _hosts(self.keywords))
@@ -48,17 +56,26 @@ class Basis(msgspec.Struct, frozen=True):
         return [word for word in group.keywords if keyword_hash(word) not in known and not _HOST.match(word)]
 
     def is_departed_from(self, group: Group, end: int) -> bool:
-        """Whether, in a later range, the group links to another site, or half of its keywords are new.
+        """Whether, in a later range, the group has a new link, half of its keywords are new, or it has doubled.
 
-        The link is enough by itself, because accounts that were taken over can keep their old words beside it.
+        A link is enough by itself, because accounts that were taken over can keep their old words beside it. So is one
+        to a known site, which may be a shortener or anybody's to write on.
         """
-        if end <= self.end or not group.keywords:
+        if end <= self.end:
             return False
+        if self.size and (len(group.members) >= 2 * self.size or _links(group.keywords) - _links(self.keywords)):
+            return True
+        if not group.keywords:
+            return bool(self.size and self.keywords)
         return bool(self.new_hosts(group)) or 2 * len(self.new_words(group)) >= len(group.keywords)
 
 
+def _links(keywords: Iterable[str]) -> set[str]:
+    return set(filter(_HOST.match, keywords))
+
+
 def _hosts(keywords: Iterable[str]) -> set[str]:
-    return {host[0] for host in map(_HOST.match, keywords) if host}
+    return {host[0].removesuffix(".") for host in map(_HOST.match, keywords) if host}
 
 
 def _fitting(keywords: Iterable[str]) -> tuple[str, ...]:

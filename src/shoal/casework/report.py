@@ -26,7 +26,7 @@ class Hidden(msgspec.Struct):
 class Report(Result, kw_only=True):
     """A result, less what `hidden` lists, with each group's standing verdict. These and `filter` may be absent.
 
-    A benign verdict is in `outdated`, and not in `verdicts`, if the group now says something else.
+    A benign verdict is in `outdated`, and not in `verdicts`, if the group now says something else or has doubled.
     A group's score, rates and timeline are as the detector found them, with any hidden members.
     """
 

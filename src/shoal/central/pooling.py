@@ -63,6 +63,7 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
     spans = [(result.since, look_ahead(result.end, result.read_through, settings)), *elsewhere]
     before = {slot for span in spans for slot in settings.slots(*span) if slot < slots.start}
     seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
+    holders = {(seal.lane, seal.start): seal.holders for seal in seals}  # the version's own may have left since
     only_late = {(seal.lane, seal.start) for seal in seals if seal.only_late}
     windows = [window for window in windows if (window.lane, window.start) not in only_late]
     earlier = [seal for seal in seals if settings.slot(seal.start) in before and not seal.only_late]
@@ -70,7 +71,11 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
     late = [(seal, part) for seal, part in parts if any(part.start < end and start < part.end for start, end in spans)]
     return [
         *(SavedObject(s.lane, s.start, part.digest, s.holders) for s, part in late),
-        *(SavedObject(w.lane, w.start, w.digest, w.holders) for w in windows if w.digest and w.records),
+        *(
+            SavedObject(w.lane, w.start, w.digest, holders.get((w.lane, w.start), w.holders))
+            for w in windows
+            if w.digest and w.records
+        ),
         *(SavedObject(s.lane, s.start, s.digest, s.holders) for s in earlier),
         *(SavedObject(s.lane, s.start, s.aliases, s.holders) for s in seals if s.aliases),
     ]

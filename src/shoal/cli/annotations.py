@@ -39,7 +39,8 @@ def about(group: str, result: Result) -> Iterator[str]:
     if standing := ruling(group, result):
         yield harmless(f"Verdict: {standing.verdict} ({standing.reason})")
     if old := outdated(group, result):
-        yield harmless(f"It was ruled benign ({old.reason}), but now says something else, and needs a new verdict.")
+        change = "says something else or has doubled"
+        yield harmless(f"It was ruled benign ({old.reason}), but now {change}, and needs a new verdict.")
 
 
 def hidden_lines(result: Result) -> Iterator[str]:

@@ -60,8 +60,8 @@ export async function groupPage(parameters, view) {
 
 function saysSomethingElse({ reason, basis }) {
   const then = basis.keywords.length ? ["it said ", some(basis.keywords, 8)] : "it had no keywords";
-  const title = el("strong", "This group now says something else, and needs a new verdict. ");
-  return el("p.callout.bad", title, "It was ruled benign (", said(reason), ") when ", then, ".");
+  const title = el("strong", "This group now says something else or has doubled, and needs a new verdict. ");
+  return el("p.callout.bad", title, "It was ruled benign (", said(reason), ") when ", then, basis.size ? `, with ${basis.size} members.` : ".");
 }
 
 function isOfOthers(evidence, group) {

@@ -30,9 +30,12 @@ class Memory(msgspec.Struct, frozen=True):
         return Memory(relays, groups, unread), restored
 
     def with_groups(self, others: Iterable[Known]) -> "Memory":
-        """With those of the others that it does not have."""
-        ids = {each.id for each in self.groups}
-        return replace(self, groups=[*self.groups, *(each for each in others if each.id not in ids)])
+        """With those of the others that it does not have, and with any later verdict that they know of."""
+        groups = {each.id: each for each in self.groups}
+        for other in others:
+            if (own := groups.setdefault(other.id, other)).ruled_at < other.ruled_at:
+                groups[other.id] = replace(own, ruled_at=other.ruled_at)
+        return replace(self, groups=list(groups.values()))
 
     def recalling(self, then: dict[str, Known], end: int) -> "Memory":
         """With what was known, by id, when the range that ends at this time was published."""

@@ -61,12 +61,15 @@ class RuledGroups:
         new = _sampled(group, first_seen, now, notes_on(result))
         is_part = bool(result.rooms) and len(new.members) == len(group.members)
         ids_from = None if result.ids_from is UNSET else result.ids_from
-        await self._write(replace(new, is_part=is_part, ids_from=ids_from), is_ruling=True)
+        await self._write(replace(new, is_part=is_part, ids_from=ids_from, ruled_at=result.end), is_ruling=True)
 
     async def follow(self, known: Known) -> None:
         """Keeps a ruled group's last members, for when the versions no longer pass them on."""
         last = max(known.appearances)
-        await self._write(_sampled(known.as_group(last), known.first_seen, last, known.notes), is_ruling=False)
+        group = replace(known.as_group(last), members=sorted(known.roster(last) - known.guests(last.end)))
+        new = replace(_sampled(group, known.first_seen, last, known.notes), ruled_at=known.ruled_at)
+        if new.members:
+            await self._write(new, is_ruling=False)
 
     async def _write(self, new: Known, *, is_ruling: bool) -> None:
         key = RULED + new.id

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import cache, partial
 from itertools import chain
 from types import MappingProxyType
 from typing import NamedTuple
@@ -18,6 +19,7 @@ from shoal.refresh.result import Track
 MOST_APPEARANCES = 32
 MOST_NAMES = 50_000
 MOST_DORMANT = 2_000
+LEAST_CREW = 5  # fewer would not be reported by themselves
 
 
 class Appearance(NamedTuple):
@@ -32,7 +34,8 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
     Several are kept because an old range may be reissued after newer ones, and is compared with the range before it.
     One that `is_part` was ruled on inside some rooms. Release 0.3.0 did not say, and left such a one no keywords.
-    One that was ruled on in a query got its id from the versions up to `ids_from`.
+    One that was ruled on in a query got its id from the versions up to `ids_from`. `ruled_at` is the end of the
+    newest range in which it was ruled on.
     """
 
     id: str
@@ -43,6 +46,7 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     is_part: bool | None = None
     notes: dict[str, NameNote] = {}
     ids_from: int | None = None
+    ruled_at: int = 0
 
     @property
     def needs_same_members(self) -> bool:
@@ -58,6 +62,21 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     def roster(self, appearance: Appearance) -> set[str]:
         bit = 1 << self.appearances.index(appearance)
         return {name for name, bits in self.members.items() if bits & bit}
+
+    def guests(self, end: int) -> set[str]:
+        """Those who came as a whole crew beside the earlier members, since the last verdict and by this range.
+
+        One range can report two crews with the same words as one group. A campaign that only replaces its accounts
+        loses about as many as it gains.
+        """
+        ever, guests, last = set[str](), set[str](), set[str]()
+        for each in sorted(each for each in self.appearances if each.end <= end):
+            new = (roster := self.roster(each)) - ever
+            is_crew, have_stayed = len(new) >= max(LEAST_CREW, len(last) / 2), 4 * len(roster & last) >= 3 * len(last)
+            if last and each.end > self.ruled_at and is_crew and have_stayed:
+                guests |= new
+            ever, last = ever | roster, roster
+        return guests
 
     def as_group(self, appearance: Appearance) -> Group:
         return Group(id=self.id, members=sorted(self.roster(appearance)), keywords=self.keywords, rooms=[], score=0)
@@ -94,7 +113,7 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         return self
 
     def only(self, appearances: Iterable[Appearance]) -> "Known":
-        known = Known(self.id, self.first_seen)
+        known = Known(self.id, self.first_seen, ruled_at=self.ruled_at)
         for each in appearances:
             known = known.seen(self.as_group(each), each, self.notes)
         return known
@@ -130,6 +149,7 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
             [*self.appearances[:place], now, *self.appearances[place + 1 :]],
             members,
             notes={name: noted[name] for name in sorted(noted) if name in members},
+            ruled_at=self.ruled_at,
         )
 
 
@@ -155,6 +175,7 @@ def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Itera
     """Likeness, shared keywords and nearness in time, then the known id and the group's place, negated.
 
     Keywords alone never match: a verdict follows the id, and must not pass to strangers who use the same words.
+    Nor does a group match by its `guests` alone.
     """
     places: dict[str, tuple[int, ...]] = {}
     for place, group in enumerate(groups):
@@ -165,12 +186,15 @@ def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Itera
         if not shared:
             continue
         roster, said = old.roster(nearest := old.nearest(end)), set(map(keyword_hash, old.keywords))
+        guests = cache(partial(old.guests, end))
         for place, ever in shared.items():
             group = groups[place]
             likeness = 2 * len(roster.intersection(group.members)) / (len(roster) + len(group.members))
             words = len(said.intersection(map(keyword_hash, group.keywords)))
             same_words = 2 * words >= max(min(len(old.keywords), len(group.keywords)), 1)
             is_alike = likeness >= 0.5 or (same_words and 2 * ever >= min(len(roster), len(group.members)))
+            if likeness < 1 and is_alike and (old.members.keys() & group.members) <= guests():
+                continue
             if likeness == 1 or (is_alike and not old.needs_same_members):
                 yield likeness, words, -abs(nearest.end - end), old.id, -place
 
