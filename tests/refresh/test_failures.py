@@ -99,6 +99,24 @@ def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted():
     perform(script, retain_s=10)
 
 
+def test_a_range_that_is_cured_after_its_last_regular_try_is_tried_once_more_before_it_expires():
+    async def script(stage):
+        async def close(periods):
+            await stage.close(90 * periods)
+            await asyncio.sleep(30)
+
+        raising(stage, "r0")
+        await period(stage, 90, 1)
+        for periods in range(2, 12):
+            await close(periods)
+        cure(stage)
+        for periods in range(12, 20):
+            await close(periods)
+        assert counted_in(stage.history.newest[EPOCH + 900]) == {"r0"}
+
+    perform(script, every_s=900, horizon_s=900, retain_s=9000)
+
+
 def test_a_range_that_fails_gets_its_hour_though_an_earlier_one_has_used_up_its_own():
     settings = Settings(lanes=1, window_s=10, every_s=10, horizon_s=10, retain_s=100)
     page = Page(settings=settings, first=0, closed=999, floor=0, clock=None)

@@ -12,6 +12,7 @@ from shoal.ledger.interface import LedgerWentBack
 from shoal.refresh.archive.entries import MOST_FAILED, Failure, Head
 from shoal.refresh.archive.versions import Replaced
 from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.refresh.lead.retention import LONGEST_WAIT_S
 from shoal.refresh.result import Coverage, CoveredWindow, Result
 from shoal.runtime.errors import described, is_machine_trouble
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
@@ -92,6 +93,8 @@ def with_failure(head: Head, end: int, error: CannotAnalyse, settings: Settings)
     tries = before.tries if (before := head.failure_of(end)) else 0
     periods = RETRY_AFTER_PERIODS[min(tries, len(RETRY_AFTER_PERIODS) - 1)]
     retry_at = max(head.done, end) + settings.at(max(head.done, end) + 1).every_s * periods
+    if head.done < (given_up_at := end + settings.retain_s + LONGEST_WAIT_S):  # the floor then waits for one more try
+        retry_at = min(retry_at, given_up_at)
     failure, rest = Failure(end, str(error), (), tries + 1, retry_at), head.without(end)
     failed = *rest.failed, failure
     return replace(rest, failed=failed[-MOST_FAILED:]).with_overflow([each.end for each in failed[:-MOST_FAILED]])
