@@ -15,11 +15,11 @@ from shoal.node.seed import OBJECTS, file_name
 from shoal.node.snapshot import Snapshot
 from shoal.refresh.archive.entries import HEAD, Head
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import make_folder, sync
 from shoal.windows.calendar import KEY, Page, decode_page, roster_key
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
 from shoal.windows.seal.contents import digest_of
-from shoal.windows.store.disk import sync_folder
 from shoal.windows.store.interface import Copy
 
 FILE_NAME = "backup.json.zst"
@@ -79,7 +79,7 @@ class BackupFolder:
     @contextlib.contextmanager
     def writing(self, may_update: bool) -> Iterator[Backup | None]:
         """Yields the backup that it holds, if that can be read. One that was cut short goes on where it was."""
-        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folder(self.path)
         with self.in_sole_use():
             if self.file.exists() and not may_update:
                 raise CommandError(f"{self.path} already holds a backup; choose a new folder, or give --update")
@@ -108,10 +108,10 @@ class BackupFolder:
 
     def finish(self, backup: Backup) -> int:
         """Until now the folder's earlier backup was whole. Returns the folder's size in bytes."""
-        sync_folder(self._objects)
+        sync(self._objects)
         packed = zstandard.ZstdCompressor(write_checksum=True).compress(msgspec.json.encode(backup))
         _write(self.file, self.path / DRAFT, packed)
-        sync_folder(self.path)
+        sync(self.path)
         for path in set(self._objects.glob("*-*-*-*")) - set(map(self.path_of, backup.copies)):
             path.unlink()
         return len(packed) + sum(path.stat().st_size for path in self._objects.iterdir())

@@ -29,8 +29,8 @@ from shoal.node.seed import OBJECTS
 from shoal.node.snapshot import WITHDRAWN_KEYS, Snapshot
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import make_folder
 from shoal.runtime.terminal import note
-from shoal.windows.store.disk import sync_folder
 
 BACKUPS = "backups"
 PATIENCE_S = 10.0  # a revocation must not wait long, and a restore's old cluster is usually gone
@@ -97,10 +97,8 @@ def _backups_of(directory: Path) -> list[Path]:
 
 
 def _add(folder: Path, value: object) -> None:
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folder(folder)
     manifest.write_private(folder / f"{xxhash.xxh3_64_hexdigest(msgspec.json.encode(value))}.json", value)
-    for each in (folder, folder.parent):
-        sync_folder(each)
 
 
 def _kept_in(folder: Path) -> list[Withdrawals]:

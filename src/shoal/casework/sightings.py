@@ -24,6 +24,7 @@ from shoal.records.receipt import RejectedLine
 from shoal.records.record import mixed
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
+from shoal.runtime.syncing import sync
 from shoal.windows.calendar import Calendar
 
 FLUSH_EVERY_S = 1.0
@@ -115,6 +116,7 @@ class Sightings:
             if has_any:
                 try:
                     path.write_bytes(b"".join(_SIZE.pack(len(each)) + each for each in map(_encode, frames)))
+                    sync(path)
                 except OSError as error:
                     raise RetryLater(f"the disk failed: {error}") from error
 

@@ -7,6 +7,7 @@ import msgspec
 
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import write_whole
 
 FILE_NAME = "cluster.json"
 
@@ -54,10 +55,4 @@ def token_in_use(manifest: Manifest) -> str:
 
 def write_private(path: Path, value: object) -> None:
     """Writes JSON that only its owner can read. A reader sees all of it or none."""
-    draft = path.with_name(f".{path.name}.draft")
-    draft.unlink(missing_ok=True)
-    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(msgspec.json.format(msgspec.json.encode(value), indent=1) + b"\n")
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
+    write_whole(path, msgspec.json.format(msgspec.json.encode(value), indent=1) + b"\n")

@@ -11,6 +11,7 @@ from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, read_manifest
 from shoal.deploy.certificates import FILES
 from shoal.deploy.local.layout import LocalFolder
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import make_folder, sync
 
 CLIENTS = "clients"
 
@@ -58,9 +59,10 @@ def save_token(cluster: Path, folder: Path, role: Role, secret: str) -> None:
 
 def _write_folder(cluster: Path, folder: Path, secret: str) -> None:
     manifest = read_manifest(cluster)
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folder(folder)
     if manifest.ca:
         shutil.copyfile(cluster / manifest.ca, folder / FILES.ca)
+        sync(folder / FILES.ca)
     nodes = [ListedNode(node.name, node.url) for node in manifest.nodes]
     ca = manifest.ca and FILES.ca
     write_private(folder / FILE_NAME, Manifest(token=secret, ca=ca, nodes=nodes, revoked=manifest.revoked))

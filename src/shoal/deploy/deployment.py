@@ -19,6 +19,7 @@ from shoal.deploy.hosts import NODE_PORT, Host
 from shoal.node.config import NodeConfig, Tls
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import sync_tree
 from shoal.windows.settings import Member, Settings
 
 DEPLOYMENT_FILE = "deployment.json"
@@ -92,6 +93,7 @@ def editing(directory: Path) -> Iterator[tuple[Deployment, Authority]]:
         fcntl.flock(lock, fcntl.LOCK_EX)
         deployment, authority = Deployment.read(directory), Authority.load(directory)
         yield deployment, authority
+        sync_tree(directory / HOSTS, "*", "*/*")
         deployment.write(directory)
         list_nodes(directory, deployment.listed)
 
@@ -106,6 +108,6 @@ def _host_folder(directory: Path, host: Host, authority: Authority, files: Tls) 
 
 
 def _write_unsynced(path: Path, config: NodeConfig | EtcdConfig) -> None:
-    """A sync for each of a thousand hosts would take most of the time."""
+    """A thousand hosts' syncs would take most of the time in turn, so they are made together afterwards."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.write(msgspec.json.format(msgspec.json.encode(config), indent=1) + b"\n")

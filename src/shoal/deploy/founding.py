@@ -13,6 +13,7 @@ from shoal.deploy.deployment import Deployment
 from shoal.deploy.etcd_config import EtcdMember
 from shoal.deploy.hosts import LAST_PORT, NODE_PORT, Host, require_distinct
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import make_folder, sync, sync_tree
 from shoal.windows.settings import Member, Settings
 
 ETCD_SIZES = (1, 3, 5)
@@ -110,12 +111,14 @@ def drafting(directory: Path) -> Iterator[Path]:
     if directory.exists() and any(directory.iterdir()):
         raise CommandError(f"{directory} is not empty; choose a new folder")
     was_there = directory.exists()
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folder(directory)
     try:
         with tempfile.TemporaryDirectory(prefix=".draft-", dir=directory) as draft:
             yield Path(draft)
+            sync_tree(Path(draft), "**/*")
             for path in list(Path(draft).iterdir()):
                 path.rename(directory / path.name)
+        sync(directory)
     finally:
         if not was_there and not any(directory.iterdir()):
             directory.rmdir()

@@ -23,6 +23,7 @@ from shoal.node.config import Tls, read_node_config
 from shoal.node.tls import serial_of
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import make_folder, sync_tree
 from shoal.runtime.terminal import note
 from shoal.windows.settings import Member
 
@@ -78,10 +79,11 @@ async def _replace_certificates(
 ) -> None:
     """The new come first, so that the folder can start its host wherever this is stopped."""
     old = Revocation([*_unrevoked(folder), *(serial_of(folder / each.cert) for each in _held_in(folder))], members=True)
-    _unrevoked_file(folder).parent.mkdir(exist_ok=True)
+    make_folder(_unrevoked_file(folder).parent)
     write_private(_unrevoked_file(folder), old)
     for files in wanted:
         authority.issue(folder, address, files)
+    sync_tree(folder, "*")
     await _revoke(directory, cluster, old)
     _unrevoked_file(folder).unlink()
 

@@ -6,10 +6,10 @@ in a ledger that has lost the write it stays older, however far the others have 
 
 import asyncio
 import contextlib
-import os
 from pathlib import Path
 
 from shoal.ledger.interface import Ledger, LedgerWentBack
+from shoal.runtime.syncing import write_whole
 from shoal.runtime.tasks import keep_trying
 
 MARKS = "mark/"
@@ -41,8 +41,5 @@ class OwnMark:
 
     def _sync(self, revision: int) -> None:
         """On a full disk the last mark stays, which is only weaker."""
-        with contextlib.suppress(OSError), (draft := self._file.with_suffix(".draft")).open("wb") as file:
-            file.write(b"%d\n" % revision)
-            file.flush()
-            os.fsync(file.fileno())
-            draft.replace(self._file)
+        with contextlib.suppress(OSError):
+            write_whole(self._file, b"%d\n" % revision)

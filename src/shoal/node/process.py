@@ -53,6 +53,7 @@ from shoal.node.self_check import SelfCheck
 from shoal.node.tls import client_context, serial_of, server_context
 from shoal.refresh.service import Refresher
 from shoal.runtime.processes.forker import Forker
+from shoal.runtime.syncing import make_folder
 from shoal.runtime.tasks import first_done, keep_trying, together
 from shoal.windows.calendar import KEY, Calendar
 from shoal.windows.keeper import Keeper
@@ -71,7 +72,7 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with contextlib.AsyncExitStack() as stack:
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folder(folder)
         stack.enter_context(sole_use(folder / "lock", OSError(f"another node is already running in {folder}")))
         store = Store(folder)
         stack.callback(store.close)

@@ -17,6 +17,7 @@ from shoal.node.locks import sole_use
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import RejectedLine
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import make_folder
 from shoal.runtime.tasks import Signal
 from shoal.runtime.terminal import counted, note
 
@@ -78,7 +79,7 @@ class Spool:
     @contextlib.contextmanager
     def open(cls, folder: Path) -> Iterator["Spool"]:
         try:
-            folder.mkdir(0o700, parents=True, exist_ok=True)
+            make_folder(folder)
         except OSError as error:
             raise CommandError(f"cannot make {folder}: {error.strerror}; name another folder with --spool") from None
         try:

@@ -22,6 +22,7 @@ from shoal.node.config import NodeConfig
 from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import make_folder
 from shoal.runtime.terminal import harmless, note, progress
 from shoal.windows.settings import Settings, Timing
 
@@ -146,7 +147,7 @@ def running(
     """
     raise_open_file_limit()
     layout = LocalFolder(directory)
-    layout.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folder(layout.directory)
     with contextlib.ExitStack() as stack:
         running_already = CommandError(f"the cluster in {layout.directory} is already running")
         stack.enter_context(sole_use(layout.directory / ".lock", running_already))

@@ -12,6 +12,7 @@ from shoal.deploy.certificates import FILES, Authority, located
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, etcd_program, read_etcd_config
 from shoal.deploy.local.ports import HOST
 from shoal.node.config import Tls
+from shoal.runtime.syncing import make_folder, sync_tree
 
 PORTS_NEEDED = 6
 
@@ -29,9 +30,10 @@ def local_members(directory: Path, ports: Sequence[int]) -> list[LocalMember]:
     """Writes the members' configuration, with two of `ports` for each. Data and certificates already there stay."""
     etcd_program()
     directory = directory.resolve()
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folder(directory)
     if not (directory / "etcd0.json").exists():
         Authority.create().issue(directory, HOST)
+        sync_tree(directory, "*")
     urls = [f"https://{HOST}:{port}" for port in ports]
     members = [EtcdMember(f"etcd{index}", *pair) for index, pair in enumerate(zip(urls[::2], urls[1::2], strict=True))]
     described = []

@@ -15,6 +15,7 @@ from shoal.deploy.local.ports import HOST
 from shoal.node.config import NodeConfig
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
+from shoal.runtime.syncing import sync
 from shoal.windows.settings import Member, Settings
 
 
@@ -79,6 +80,7 @@ class LocalFolder:
             write_private(draft / f"{config.name}.json", config)
         write_private(self.tokens_file, secrets)
         draft.rename(self._configs)
+        sync(self.directory)
         return self.read()
 
 

@@ -12,6 +12,7 @@ from typing import IO, TypeVar
 from weakref import WeakValueDictionary
 
 from shoal.runtime.network import RetryLater
+from shoal.runtime.syncing import sync
 from shoal.runtime.tasks import spawn
 from shoal.windows.settings import Window
 from shoal.windows.store.appends import Appends
@@ -19,14 +20,6 @@ from shoal.windows.store.interface import START, Batches, Bookmark, Copy
 
 _OBJECT_NAME = re.compile(r"([a-z]+)-(\d+)-(\d+)-([0-9a-f]+)")
 T = TypeVar("T")
-
-
-def sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class Store:
@@ -38,8 +31,8 @@ class Store:
         self._objects.mkdir(exist_ok=True)
         self._unfinished.mkdir(exist_ok=True)
         self._appends = Appends(folder)
-        sync_folder(folder)
-        sync_folder(folder.parent)
+        for each in (self._objects, folder, folder.parent):  # the last life may have ended before one of these syncs
+            sync(each)
         self._listed_at, self._copies, self._unreadable = self._changed_at(), self._list(), set[str]()
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
         self._writers = ThreadPoolExecutor()  # of their own, or on a slow disk all other work would wait behind syncs
@@ -173,7 +166,7 @@ class Store:
             os.replace(temporary, path)
         finally:
             Path(temporary).unlink(missing_ok=True)
-        sync_folder(self._objects)
+        sync(self._objects)
 
     @staticmethod
     async def _in_thread(work: Callable[[], T], threads: ThreadPoolExecutor | None = None) -> T:
