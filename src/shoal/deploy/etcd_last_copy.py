@@ -11,15 +11,16 @@ from shoal.ledger.etcd import wal
 from shoal.ledger.etcd.restart import has_every_write, is_lost
 
 LOOK_EVERY_S = 0.5
+SILENT_AFTER_S = 4.0  # a ledger that answers has a quorum, and each look costs a handshake
 
 
 class LastCopy:
     def __init__(self, config: EtcdConfig, peers: Peers) -> None:
         self._config, self._peers, self._next_look = config, peers, 0.0
 
-    async def position(self) -> wal.Position | None:
+    async def position(self, ledger_answered_at: float) -> wal.Position | None:
         """Call it often. If this member must go on alone, it gives the end of the log for which that holds."""
-        if time.monotonic() >= self._next_look and self._config.others:
+        if time.monotonic() >= max(self._next_look, ledger_answered_at + SILENT_AFTER_S) and self._config.others:
             self._next_look = time.monotonic() + LOOK_EVERY_S
             with contextlib.suppress(*TROUBLE):
                 return await self._look()

@@ -75,6 +75,7 @@ class Peers:
             headers=HEADERS,
             timeout=aiohttp.ClientTimeout(total=ANSWER_S),
         )
+        self.kept_session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self.context), headers=HEADERS)
 
     async def reports(self) -> dict[str, Report]:
         reports = await asyncio.gather(*map(self.report, self._config.others))
@@ -130,7 +131,19 @@ class Peers:
     async def call(
         self, member: EtcdMember, path: str, request: dict[str, Any], answer: type[T], within_s: float = ANSWER_S
     ) -> T:
-        url, timeout = f"{member.client_url}/v3/{path}", aiohttp.ClientTimeout(total=within_s)
-        async with self.session.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
-            response.raise_for_status()
-            return msgspec.json.decode(await response.read(), type=answer)
+        return await _post(self.session, f"{member.client_url}/v3/{path}", request, answer, within_s)
+
+    async def own_status(self, answer: type[T]) -> T:
+        """It is asked for all the time, so it keeps its connection, and saves a handshake."""
+        return await _post(
+            self.kept_session, f"{self._config.me.client_url}/v3/maintenance/status", {}, answer, ANSWER_S
+        )
+
+
+async def _post(
+    session: aiohttp.ClientSession, url: str, request: dict[str, Any], answer: type[T], within_s: float
+) -> T:
+    timeout = aiohttp.ClientTimeout(total=within_s)
+    async with session.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
+        response.raise_for_status()
+        return msgspec.json.decode(await response.read(), type=answer)

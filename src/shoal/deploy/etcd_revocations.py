@@ -36,7 +36,7 @@ class EtcdRevocations:
         self._config, self._peers, self._barred = config, peers, peers.barred
         self.retired = KeptSet(Path(config.dir, "retired-members"))
         self._serial, self._restart_at = serial_of(config.tls.cert), math.inf
-        self._has_waited = False
+        self._has_waited, self.answered_at = False, -math.inf  # when the ledger last did
         self._write(_read(config.revocation_list))
 
     async def follow(self) -> None:
@@ -62,6 +62,7 @@ class EtcdRevocations:
         """Also notes this member's certificate in the ledger, so that draining its host's node leaves it valid."""
         with contextlib.suppress(*PASSING, *TROUBLE):
             table = await change_table(ledger, lambda table: table.with_member(self._config.name, self._serial))
+            self.answered_at = time.monotonic()
             self.retired.set(table.retired_members)  # first, or a restart would wait for one that it refuses
             if not (barred := table.barred_from_ledger) <= self._barred:
                 self._write(self._barred | barred)

@@ -56,7 +56,7 @@ class Space:
             return True
 
     async def _usage(self) -> _Usage:
-        return await self._peers.call(self._me, "maintenance/status", {}, _Usage)
+        return await self._peers.own_status(_Usage)
 
     async def _make_room(self, usage: _Usage) -> bool:
         """Drops the history, and gives its pages back. Expiry needs a write, so live data gets a larger quota."""

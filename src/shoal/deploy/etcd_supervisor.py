@@ -52,7 +52,7 @@ def run_member(config: EtcdConfig, trust_disk: bool) -> bool:
 
 async def _until_stopped(config: EtcdConfig, children: Children, trust_disk: bool) -> bool:
     peers = Peers(config)
-    async with peers.session:
+    async with peers.session, peers.kept_session:
         supervising = asyncio.create_task(Supervisor(config, peers, children, trust_disk).supervise())
         for number in STOP_SIGNALS:
             asyncio.get_running_loop().add_signal_handler(number, supervising.cancel)
@@ -117,7 +117,7 @@ class Supervisor:
                 process.terminate()
                 await self._until_ended(process)
                 process, served = self._start(argv), False
-            elif position := await self._last_copy.position():
+            elif position := await self._last_copy.position(self._revocations.answered_at):
                 self._say("starting again alone: this member has every write, and the others' disks are lost")
                 process.kill()
                 await self._until_ended(process)
