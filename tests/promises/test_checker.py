@@ -7,7 +7,7 @@ import pytest
 
 from tests.promises.checker import PROMISES, violations
 from tests.promises.history import FORMAT, History
-from tests.promises.out_of_time import CUT_OFF, only_ran_out_of_time
+from tests.promises.out_of_time import CUT_OFF, NO_ANSWER, only_ran_out_of_time
 
 SETTINGS = {"lanes": 2, "window_s": 10, "every_s": 20, "horizon_s": 20, "grace_s": 2, "retain_s": 1000}
 PERIOD = {"from": 100, "to": 120}
@@ -369,6 +369,26 @@ def test_running_out_of_time_excuses_no_loss_and_no_wrong_answer(spoil, trouble,
     spoil(events := run_out_of_time(honest()))
     history = History(list(events.values()))
     assert only_ran_out_of_time(history, violations(history, single_faults=True), trouble) == is_only_late
+
+
+@pytest.mark.parametrize(
+    ("spoil", "is_only_late"),
+    [
+        (lambda e: e["messages"].update(status=503, answer="short of CPU"), True),
+        (lambda e: e["messages"].update(status=409, answer="a window is missing"), False),
+        (lambda e: e.pop("messages"), False),
+        (lambda e: answer(e, "messages").pop(0), False),
+        (lambda e: e["verify"].update(exit=1, answer=f"shoal verify: {NO_ANSWER} 20 s"), True),
+        (lambda e: e["verify"].update(exit=1, answer="shoal verify: lane 0 does not match its digest"), False),
+        (lambda e: e["verify"].update(exit=1), False),
+        (lambda e: e.pop("verify"), False),
+        (lambda e: None, False),
+    ],
+)
+def test_a_settled_run_is_excused_only_what_was_put_off_every_time(spoil, is_only_late):
+    spoil(events := honest())
+    history = History(list(events.values()))
+    assert only_ran_out_of_time(history, violations(history, single_faults=True), "") == is_only_late
 
 
 def test_a_node_that_is_away_may_be_listed_as_down():
