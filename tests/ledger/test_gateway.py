@@ -66,3 +66,21 @@ async def test_a_node_moves_from_a_far_member_to_a_near_one(monkeypatch):
                 await gateway.read({"key": b"k"})
                 await asyncio.sleep(0.2)
             assert gateway.member == near
+
+
+async def test_members_that_are_all_slow_are_not_all_asked(monkeypatch):
+    async def member(_request):
+        asked.append(None)
+        await asyncio.sleep(0.1)
+        return web.json_response({"header": {"revision": "7"}})
+
+    asked = []
+    monkeypatch.setattr(module, "HEDGE_S", 0.01)
+    monkeypatch.setattr(module, "TIMEOUT_S", 60)
+    monkeypatch.setattr(module, "TIMES_USUAL", 300)  # so that no hiccup of this machine counts
+    async with RawTestServer(member) as one, RawTestServer(member) as other:
+        urls = [str(server.make_url("")) for server in (one, other)]
+        async with closing(Gateway(urls, None, Guard())) as gateway:
+            for _ in range(20):
+                await gateway.read({"key": b"k"})
+    assert len(asked) < 30

@@ -6,6 +6,7 @@ from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.node import measures, self_check
 from shoal.node.measures import Measures, Readings, Trip
@@ -174,6 +175,18 @@ def test_a_starved_node_stays_aside_when_its_peers_are_busy_too():
 
     cluster.play(story)
     assert cluster.lists == [("n1",)]
+
+
+def test_short_periods_make_no_node_test_its_core_more_often():
+    cluster, tests = Cluster(5), []
+    cluster.page = replace(cluster.page, settings=Settings(lanes=5, window_s=2, every_s=6, horizon_s=6))
+
+    async def story():
+        cluster.nodes["n0"]._core_share = lambda: asyncio.sleep(0, tests.append(None) or 1.0)
+        await asyncio.sleep(600)
+
+    cluster.play(story)
+    assert 5 < len(tests) < 15
 
 
 def test_late_answers_count_only_once_a_backlog_is_over():

@@ -6,13 +6,17 @@ import json
 
 import pytest
 
+from shoal.refresh.lead.ranges import Ranges
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.refresh.overload import LONGEST_AFTERMATH_S
+from shoal.windows.outages import HEARTBEAT_KEY
+from shoal.windows.seal.seals import SEALS
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
 from tests.simulation.faults import in_force
 from tests.simulation.history import counted_in
+from tests.simulation.ledger import LedgerLink
 from tests.simulation.weather import Storm
 from tests.simulation.world import World
 
@@ -206,5 +210,98 @@ def test_repair_on_a_full_disk_does_not_fetch_all_that_it_lacks_in_each_pass():
         await asyncio.sleep(20)
         assert world.answers["Get"] - before < 20 < machine.node.keeper.repair.copies_short
         machine.full = 0
+
+    perform(script)
+
+
+def slow_writes(monkeypatch, is_slow, delay_s):
+    """They wait in their node's queue, as behind many others."""
+
+    async def swap(self, key, expected, *rest, swap=LedgerLink.swap):
+        if is_slow(key, expected):
+            await asyncio.sleep(delay_s)
+        return await swap(self, key, expected, *rest)
+
+    monkeypatch.setattr(LedgerLink, "swap", swap)
+
+
+@contextlib.asynccontextmanager
+async def shedding(world, clients, analysis_s):
+    world.poison = lambda *_: asyncio.sleep(analysis_s)
+    with starved(world):
+        await send_for(world, clients, 30)
+        assert all(node.keeper.is_shedding for node in world.ready())
+        yield
+    del world.poison
+
+
+def test_a_heartbeat_that_is_held_up_while_records_are_saved_is_no_outage(monkeypatch):
+    async def script(world, clients):
+        await send_for(world, clients, 15)
+        with monkeypatch.context() as slow:
+            slow_writes(slow, lambda key, _: key == HEARTBEAT_KEY, 25)
+            await send_for(world, clients, 60)
+        await send_for(world, clients, 30)
+        assert not world.promises.history.page.outages
+
+    perform(script)
+
+
+def test_repair_fetches_its_copies_before_it_tells_the_ledger_of_them(monkeypatch):
+    async def script(world, clients):
+        machine = await full_for_a_minute(world, clients)
+        await asyncio.sleep(10)
+        assert (await machine.node.keeper.lack()).copies > 80
+        with monkeypatch.context() as slow:
+            slow_writes(slow, lambda key, expected: key.startswith(SEALS) and expected, 5)
+            machine.full = 0
+            await asyncio.sleep(15)
+            assert (await machine.node.keeper.lack()).copies == 0
+
+    perform(script)
+
+
+def test_a_cluster_that_sheds_work_opens_slots_before_they_are_asked_for():
+    async def script(world, clients):
+        async with shedding(world, clients, 8):
+            for turn in range(40):
+                await asyncio.gather(*(clients.send(node, [clients.line(clients.now())]) for node in world.ready()))
+                assert turn < 5 or world.promises.history.page.span(SETTINGS.slot(clients.now()) + 1)
+
+    perform(script)
+
+
+def test_a_node_that_sheds_work_sends_a_late_record_once_however_slow_its_saves_are():
+    async def script(world, clients):
+        async def send_late_records(count):
+            for _ in range(count):
+                assert await clients.send(world.ready()[0], [clients.line(clients.now() - 10)])
+
+        async with shedding(world, clients, 8):
+            with in_force(world.weather.requests, Storm(None, ("Forward", "Append"), shortest_s=1.5, longest_s=1.5)):
+                await send_late_records(15)
+                before = world.answers["Forward"]
+                await send_late_records(20)
+                assert world.answers["Forward"] - before < 25
+
+    perform(script)
+
+
+def test_a_cluster_that_sheds_work_throws_away_no_reissue_that_it_has_begun(monkeypatch):
+    cut_short, done = [], []
+
+    async def reissue(self, head, end, meanwhile=None, reissue=Ranges.reissue):
+        cut_short.append(end)
+        head = await reissue(self, head, end, meanwhile)
+        done.append(cut_short.pop())
+        return head
+
+    async def script(world, clients):
+        async with shedding(world, clients, 7):
+            await clients.send(world.ready()[0], [clients.line(clients.now() - age_s) for age_s in range(10, 60, 6)])
+            world.poison = lambda *_: asyncio.sleep(4)
+            monkeypatch.setattr(Ranges, "reissue", reissue)
+            await send_for(world, clients, 40)
+            assert len(done) >= 4 and len(cut_short) <= 1
 
     perform(script)

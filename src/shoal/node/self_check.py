@@ -182,8 +182,8 @@ class SelfCheck:
         before_end_s = random.uniform(*CORE_BEFORE_END_S)
         while True:
             wait_s = CORE_EVERY_S * random.uniform(0.8, 1.2)
-            if self._calendar.page.clock is None:
-                every_s = self._calendar.page.timing.every_s
+            every_s = self._calendar.page.timing.every_s
+            if self._calendar.page.clock is None and every_s >= CORE_EVERY_S:  # or the tests would load the core
                 until_s = -(self._liveness.now() + before_end_s + CORE_AGAIN_S) % every_s + CORE_AGAIN_S
                 wait_s = until_s if until_s < wait_s + CORE_AGAIN_S else wait_s
             due = self._loop.time() + wait_s

@@ -59,8 +59,9 @@ class Keeper:
         self.is_refreshing = False  # while this node works on a period's first result, which other work gives way to
         self.is_shedding = False  # while that result is late, and this node is short of CPU
         self.objects = Objects(me.name, calendar, network, disk)
-        self.liveness = Liveness(me.name, calendar, network, wall)
+        self.liveness = Liveness(me.name, calendar, network, wall, lambda: self.is_shedding)
         self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.clock.alive_at)
+        self.member.on_append = self._outage_watch.note_saving
         self.live_relays = LiveRelays(self.liveness.now)
         self.sealer = Sealer(me.name, calendar, network, disk, self.seals, self.objects)
         tallies = SlotTallies(
@@ -73,7 +74,7 @@ class Keeper:
         )
         self.owner = Owner(calendar, network, tallies, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
-        self.intake = Intake(calendar, self.router, self.liveness.clock)
+        self.intake = Intake(calendar, self.router, self.liveness.clock, lambda: self.is_shedding)
         self.backlog_queue = BacklogQueue(lambda: self.is_refreshing or self.intake.is_full_of_backlog)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)
         self.second_opinion = SecondOpinion(

@@ -22,6 +22,7 @@ AWAY_AFTER_S = 5.0
 START_UP_S = 30.0
 CLOSING_TURN_S = 0.15
 MOST_CLOSING_TURNS = 10
+SHEDDING_TURN_S, MOST_SHEDDING_TURNS = 0.5, 4  # more, since a close then takes that long to be made and heard of
 WARM_UP_S = 0.25  # etcd is sent a write at once only if it has answered this lately
 OPEN_AHEAD_S = 6.0
 FLOWING_WITHIN_S = 1.0
@@ -34,9 +35,17 @@ class Probe(Call[float]):
 
 
 class Liveness:
-    def __init__(self, name: str, calendar: Calendar, network: Messenger, wall: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Messenger,
+        wall: Callable[[], float],
+        is_shedding: Callable[[], bool] = lambda: False,
+    ) -> None:
         self.handlers: Handlers = {Probe: self._tell_time}
         self._name, self._calendar, self._network, self._wall = name, calendar, network, wall
+        self._is_shedding = is_shedding
         self._loop = asyncio.get_running_loop()
         self._started = self._alone_at = self._loop.time()
         self._offsets: dict[str, float] = {}  # each answering mate's wall clock, less this node's steady one
@@ -172,10 +181,18 @@ class Liveness:
     async def _close(self, outage_watch: OutageWatch, *, is_first: bool) -> None:
         """An outage is noted before its slots close, so that their results show it.
 
-        So the time is read first: the write may wait out an outage that begins only now.
+        So the time is read first: the write may wait out an outage that begins only now. A node that sheds work
+        opens the next slots in the same write. Or, with short windows, every node would race to while senders wait.
         """
         if (now := self.checked_now()) is not None and await outage_watch.account_for(now):
-            await self._calendar.update(lambda page: page.closing_at(now), is_first=is_first)
+            settings = self._calendar.settings
+            ahead_s = OPEN_AHEAD_S if self._is_flowing and self._is_shedding() else 0
+            coming = range(settings.slot(now) + 1, settings.slot(now + ahead_s) + 1)
+            await self._calendar.update(lambda page: page.closing_at(now).opening(coming), is_first=is_first)
+
+    @property
+    def _is_flowing(self) -> bool:
+        return self._loop.time() - self._calendar.used_at < FLOWING_WITHIN_S
 
     async def open_ahead(self) -> None:
         """While records flow, a slot is opened before it starts. Or every node would ask for it while senders wait."""
@@ -183,8 +200,7 @@ class Liveness:
         while settings.clock is None and settings.window_s > 2 * OPEN_AHEAD_S:
             slot = settings.slot(self.now() + OPEN_AHEAD_S) + 1
             await asyncio.sleep(slot * settings.window_s - OPEN_AHEAD_S + self._delay_s(slot) - self.now() + 0.001)
-            is_flowing = self._loop.time() - calendar.used_at < FLOWING_WITHIN_S
-            if is_flowing and settings.slot(self.now()) + 1 == slot:
+            if self._is_flowing and settings.slot(self.now()) + 1 == slot:
                 with contextlib.suppress(*PASSING):
                     await calendar.open([slot])
 
@@ -195,4 +211,5 @@ class Liveness:
         order = names[first:] + names[:first]
         order = page.best_first(order) if page.avoided else order
         turn = order.index(self._name) if self._name in order else len(order)
-        return CLOSING_TURN_S * min(turn, MOST_CLOSING_TURNS + turn / 20)
+        delay_s = CLOSING_TURN_S * min(turn, MOST_CLOSING_TURNS + turn / 20)
+        return delay_s + SHEDDING_TURN_S * min(turn, MOST_SHEDDING_TURNS) * self._is_shedding()

@@ -41,6 +41,18 @@ class OutageWatch:
         self._alive_at = -math.inf  # no outage before this time is unlisted
         self._name, self._calendar, self._ledger, self._now = name, calendar, ledger, now
         self._beating = Once[None, None]()
+        self._saving_since, self._saved_at, self._noted_at = math.inf, -math.inf, -math.inf
+
+    def note_saving(self) -> None:
+        """Under load a beat can wait for longer than an outage lasts. While records are being saved, there is none."""
+        if (steady := asyncio.get_running_loop().time()) >= self._noted_at + _RETRY_S and (
+            now := self._now()
+        ) is not None:
+            is_unbroken = 0 <= now - self._saved_at <= DOWN_AFTER_S
+            self._saving_since, self._saved_at, self._noted_at = self._saving_since if is_unbroken else now, now, steady
+
+    def _has_saved_through(self, start: float, now: float) -> bool:
+        return self._saving_since <= start and abs(now - self._saved_at) <= DOWN_AFTER_S
 
     async def run(self) -> None:
         while self._calendar.settings.clock is None:
@@ -52,6 +64,8 @@ class OutageWatch:
 
     async def account_for(self, now: float) -> bool:
         """Whether every outage up to that time is listed. It asks the ledger only if there has been room for one."""
+        if self._alive_at < now and self._has_saved_through(self._alive_at, now):
+            return True
         if abs(now - self._alive_at) > DOWN_AFTER_S:
             await self.beat()
         return now - self._alive_at <= DOWN_AFTER_S
@@ -66,7 +80,8 @@ class OutageWatch:
             return
         last = entry and msgspec.json.decode(entry.value, type=float)
         noting = partial(_noting_outage, last, now, has_one_clock=self._calendar.placement().machine_count == 1)
-        if noting(self._calendar.page) != self._calendar.page:
+        was_up = last is not None and last < now and self._has_saved_through(last, now)
+        if not was_up and noting(self._calendar.page) != self._calendar.page:
             await self._calendar.update(noting)
         if last is None or abs(now - last) >= BEAT_EVERY_S - STAND_IN_DELAY_S / 2:
             await self._ledger.swap(HEARTBEAT_KEY, entry.revision if entry else 0, msgspec.json.encode(now))

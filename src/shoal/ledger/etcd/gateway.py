@@ -5,7 +5,9 @@ import itertools
 import math
 import random
 import ssl
+import statistics
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import ExitStack, suppress
 from typing import Any
@@ -20,6 +22,7 @@ from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 MOST_CALLS_A_MEMBER = 3
 ABANDON_AFTER_S = 15.0
 HEDGE_S = 0.5
+TIMES_USUAL, RECENT_ANSWERS = 4, 9
 RETRY_S = 0.1
 FRESH_S = 0.25
 FAR_S = 0.02  # a round trip to another region
@@ -80,6 +83,7 @@ class Gateway:
         self._sent: set[asyncio.Task[Answer]] = set()
         self._room = {member: asyncio.Semaphore(MOST_CALLS_A_MEMBER) for member in self._members}
         self._answered_at = self._surveyed_at = -math.inf
+        self._took_s = deque([0.0] * RECENT_ANSWERS, maxlen=RECENT_ANSWERS)
         self._surveying, self._serving = asyncio.Lock(), dict[str, bool]()
         self._looked_at, self._looking = time.monotonic(), set[asyncio.Task[None]]()
         self._session = _session(ssl_context)
@@ -89,6 +93,11 @@ class Gateway:
     @property
     def quiet_s(self) -> float:
         return time.monotonic() - self._answered_at
+
+    @property
+    def _hedge_s(self) -> float:
+        """Where every answer is slow, as on a starved core, asking more members would only slow them all further."""
+        return min(max(HEDGE_S, TIMES_USUAL * statistics.median(self._took_s)), TIMEOUT_S / 2)
 
     async def read(self, request: Json, path: str = "kv/range") -> Answer:
         """Asks the usual member, then another whenever one fails or is slow. The first answer wins."""
@@ -103,7 +112,7 @@ class Gateway:
                         asked[task := asyncio.create_task(self._call(member, path, request))] = member
                         task.add_done_callback(_ignore_error)
                         unfinished.callback(task.cancel)
-                    done, _ = await asyncio.wait(asked, timeout=HEDGE_S, return_when=asyncio.FIRST_COMPLETED)
+                    done, _ = await asyncio.wait(asked, timeout=self._hedge_s, return_when=asyncio.FIRST_COMPLETED)
                     for task in done:
                         try:
                             return self._answered(asked.pop(task), task.result())
@@ -120,7 +129,7 @@ class Gateway:
         with suppress(TimeoutError):
             async with asyncio.timeout(TIMEOUT_S):
                 while True:
-                    await self.confirm(FRESH_S)
+                    await self.confirm(max(FRESH_S, self._hedge_s / 2))
                     try:
                         return self._answered(member := self.member, await self._call(member, path, request))
                     except LedgerUnavailable as error:
@@ -225,7 +234,7 @@ class Gateway:
         return False
 
     async def _post(self, member: str, path: str, request: Json) -> Answer:
-        floor = self._guard.floor()
+        floor, sent_at = self._guard.floor(), time.monotonic()
         if self._session.closed:
             raise LedgerUnavailable("the ledger is closed")
         try:
@@ -238,6 +247,7 @@ class Gateway:
             answer = ANSWER.decode(body)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise LedgerUnavailable(f"{member}: {str(error) or 'no answer in time'}") from error
+        self._took_s.append(time.monotonic() - sent_at)
         self._guard.check(floor, answer.header.revision)
         return answer
 

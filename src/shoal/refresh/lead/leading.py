@@ -57,6 +57,7 @@ class Lead:
         self._archive = archive
         self._review, self._publisher, self._ranges = review, publisher, ranges
         self._term: int | None = None
+        self._gives_way = False  # while it would leave a refresh that falls due to another lead
         self._setback: tuple[object, str] | None = None
 
     @property
@@ -77,7 +78,8 @@ class Lead:
         return max(self.overdue_s, self._next_reissue.waited_s(self._liveness.now()) * is_live)
 
     async def _is_leading(self, call: IsLeading) -> bool:
-        return call.term == self._term
+        head = self._archive.head
+        return call.term == self._term and not (self._gives_way and (self._duty(head) or 0) > head.done)
 
     def _duty(self, head: Head) -> int | None:
         """The end of the range whose lead has work to do."""
@@ -152,7 +154,7 @@ class Lead:
         try:
             await first_done(self._lead(head), until_replaced())
         finally:
-            self._term = None
+            self._term, self._gives_way = None, False
 
     async def _lead(self, head: Head) -> None:
         """A newer refresh has a lead of its own, which takes over whatever is left here.
@@ -164,12 +166,13 @@ class Lead:
         await self._calendar.until_closed(head.done)  # an older page may not know these ranges' settings
         must_reissue = self._must_reissue(head)
         while self._duty(head) == head.claimed_for or (must_reissue and (head.reviewed < head.done or head.stale)):
+            self._gives_way = not must_reissue
             if head.reviewed < head.done:
                 head = await self._let_go(await self._archive.advance(head, await self._review.after_refresh(head)))
             elif head.stale:
                 meanwhile = self._refresh_until if must_reissue else None
                 head = await self._let_go(await self._ranges.reissue(head, head.stale[0], meanwhile))
-                must_reissue = False
+                must_reissue = self._keeps_reissuing(head)
             else:
                 head = await self._await_recovery(head)
 
@@ -184,8 +187,15 @@ class Lead:
                 await first_done(asyncio.wait([examining]), self._any_change())
         return head
 
+    def _keeps_reissuing(self, head: Head) -> bool:
+        """A cluster that is short of CPU cannot afford to throw away one that it has begun."""
+        has_more = bool(head.stale) or head.reviewed < head.done
+        return has_more and self._is_shedding() and head.lead not in self._calendar.page.avoided
+
     def _must_reissue(self, head: Head) -> bool:
         """When one was cut short or all are starved, and for a failed range, which keeps the cluster unhealthy."""
+        if self._keeps_reissuing(head):
+            return True
         is_retrying = any(failure.end in head.stale[:1] for failure in head.failed)
         return is_retrying or self._next_reissue.was_cut_short(head) or retention.is_starved(head, self._calendar.page)
 

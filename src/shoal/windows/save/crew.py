@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
-from shoal.runtime.tasks import first_done, keep_trying, or_none, together
+from shoal.runtime.tasks import first_done, in_thread_if_large, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.save.absences import Absences
@@ -85,6 +85,7 @@ class CrewMember:
     ) -> None:
         """`life` tells this process from the node's earlier ones."""
         self._life = life
+        self.on_append: Callable[[], None] = lambda: None
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self._page_at_start = calendar.page
         self._seals, self._lineage = seals, Lineage(name, ledger, disk)
@@ -105,6 +106,7 @@ class CrewMember:
         if slot <= page.closed or call.window in self._lost:
             return None
         await self._append(call.window, call.batch)  # queued with no wait since the check: before any later read
+        self.on_append()
         return page.epoch
 
     async def _require(self, event: asyncio.Event) -> None:
@@ -127,7 +129,7 @@ class CrewMember:
     async def testify(
         self, window: Window, after: Bookmark, wanted: Callable[[list[bytes]], list[bytes]] | None
     ) -> Testimony:
-        """Reads on until a page has something `wanted`, which runs in a thread."""
+        """Reads on until a page has something `wanted`, which runs in a thread if the page is large."""
         await self._require(self._knows_its_past)
         after = after if after.life == self._life else START
         while True:
@@ -135,7 +137,7 @@ class CrewMember:
             was_emptied = not was_there and self._lineage.is_blank(window.slot)
             batches, is_whole, more, at = await self._disk.read(window, after)
             if wanted and batches:
-                batches = await asyncio.to_thread(wanted, batches)
+                batches = await in_thread_if_large(sum(map(len, batches)), partial(wanted, batches))
             if batches or more is None:
                 at = at._replace(life=self._life)
                 return Testimony(batches, is_whole and was_there, more and at, at, was_emptied or not is_whole)

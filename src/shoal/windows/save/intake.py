@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
-from collections import defaultdict
+import statistics
+from collections import defaultdict, deque
+from collections.abc import Callable
 
 import numpy as np
 
@@ -25,15 +27,19 @@ from shoal.windows.settings import MOST_SKIPPED, Window
 
 RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
+RECENT_SAVES = 15
 UNTIMELY = "ts is"  # how the reason begins, for a line that is too old or too far ahead
 ERASED = "this user has been erased, and the record is from before then"
 
 
 class Intake:
-    def __init__(self, calendar: Calendar, router: Router, clock: MachineClock) -> None:
+    def __init__(
+        self, calendar: Calendar, router: Router, clock: MachineClock, is_shedding: Callable[[], bool]
+    ) -> None:
         self._calendar, self._router, self._clock = calendar, router, clock
         self._heard, self._sampler = HeardRelays(), Sampler(calendar.settings.window_s)
         self._full_slot = -1
+        self._is_shedding, self._took_s = is_shedding, deque([0.0], maxlen=RECENT_SAVES)
 
     @property
     def is_full_of_backlog(self) -> bool:
@@ -119,7 +125,8 @@ class Intake:
         """Saves each parcel, keyed by piece and slot. Says where the late ones went, and which accounts were refused.
 
         A save that takes longer than a window would always find the first open one closed. So from its second miss on,
-        it aims at the slot in which a save as slow as the last would end.
+        it aims at the slot in which a save as slow as the last would end. A node that sheds work aims so from the
+        start, going by its recent saves, since each miss would add to its load.
         """
         loop, settings, moved = asyncio.get_running_loop(), self._calendar.settings, dict[Window, Window]()
         give_up_at, aim_at, refused = None, 0.0, dict[int, Limit]()
@@ -130,15 +137,18 @@ class Intake:
             )
             closed = self._calendar.page.closed
             if stale := [own for own in pending if own.slot <= closed and moved.get(own, own).slot <= closed]:
+                aim_at = aim_at or self._first_aim()
                 moved |= {own: Window(own.lane, max(closed + 1, settings.slot(aim_at))) for own in stale}
                 continue
             if moved:
                 await self._require_young({(own.slot, moved[own].slot) for own in pending if own in moved})
             sent = pieces.windows(pending, moved, self._calendar.settings)
+            sent_at = loop.time()
             unsaved = await self._router.entering.submit(_regrouped(pending, sent))
+            self._took_s.append(loop.time() - sent_at)
             pending = {own: some for own, some in pending.items() if sent.get(own, own) in unsaved} if unsaved else {}
-            if is_retry and settings.clock is None and "closed" in unsaved.values():
-                aim_at = self._now() + loop.time() - began
+            if settings.clock is None and "closed" in unsaved.values():
+                aim_at = self._now() + loop.time() - began if is_retry else self._first_aim()
             for window, fate in unsaved.items():
                 if isinstance(fate, dict):
                     refused |= fate
@@ -159,6 +169,12 @@ class Intake:
         if aim_at:  # what is acknowledged lies no further ahead than the next slot
             await asyncio.sleep((settings.slot(aim_at) - 1) * settings.window_s - self._now())
         return moved, refused
+
+    def _first_aim(self) -> float:
+        """A window takes records until its grace is over. 0 stands for the first open one."""
+        settings = self._calendar.settings
+        is_slow = settings.clock is None and self._is_shedding()
+        return self._now() + statistics.median(self._took_s) - settings.grace_s if is_slow else 0.0
 
     async def _require_young(self, moves: set[tuple[int, int]]) -> None:
         """Checks each move from slot to slot once it is sure which retention applies: opening a slot settles that."""

@@ -10,12 +10,13 @@ from msgspec.structs import replace
 from shoal.ledger.interface import Ledger
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page
-from shoal.windows.seal.contents import digest_of, pack
+from shoal.windows.seal.contents import digest_of, stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
 
 SEALS = "seal/"
 MOST_LATE_RUNS = 64
+MOST_SMALL_RECORDS = 500  # so few that fetching them is all waiting
 LATE_PARTS_LEVEL = 3  # the format level from which a seal may have parts
 
 
@@ -36,6 +37,11 @@ class Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def copies(self) -> list[Copy]:
         raise NotImplementedError
+
+    @property
+    def is_small(self) -> bool:
+        """Whether fetching it is known to be all waiting."""
+        return False
 
     def retained(self, page: Page) -> list[Copy]:
         """Those of the copies that have not expired by a time which only this entry knows."""
@@ -99,6 +105,10 @@ class Seal(Stored, frozen=True, kw_only=True):
             *(("late", part.digest) for part in parts),
         )
         return [Copy(kind, self.lane, self.slot, digest) for kind, digest in objects if digest]
+
+    @property
+    def is_small(self) -> bool:
+        return self.records <= MOST_SMALL_RECORDS
 
     @property
     def own_records(self) -> int:
@@ -188,7 +198,7 @@ class Seals:
     def of_unopened(self, window: Window) -> Seal:
         """A slot that closed without being opened is empty, and needs no entry."""
         owners = self._calendar.placement(window.slot).owners(window)
-        digest = digest_of(pack(window, (), self._calendar.settings).main)
+        digest = digest_of(stored(window, b""))
         return Seal(lane=window.lane, slot=window.slot, owner=owners[0], holders=owners, records=0, digest=digest)
 
     async def delete_below(self, lane: int, slot: int) -> None:

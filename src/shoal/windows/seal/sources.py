@@ -11,13 +11,12 @@ from shoal.runtime.memory import memory_limit
 from shoal.runtime.tasks import together
 from shoal.windows.rows import joined, rows_of
 from shoal.windows.seal.contents import records_in, stored
-from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.seals import MOST_SMALL_RECORDS, Seal
 from shoal.windows.seal.union import Distinct
 from shoal.windows.settings import Settings, Window
 from shoal.windows.store.objects import Objects
 
 MERGED_SHARE = 1 / 8  # of a node's memory: three times what a lane may save for one slot
-MOST_SMALL_RECORDS = 500  # so few that fetching them is all waiting
 
 
 class StoredObject(NamedTuple):

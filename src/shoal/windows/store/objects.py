@@ -109,6 +109,8 @@ class Objects:
 
     async def locate(self, digest: str, holders: Sequence[str], lane: int | None = None) -> str:
         """A node that has the object."""
+        if self.has(digest):
+            return self._name
 
         async def ask(name: str) -> str:
             if not await self._network.call(name, Holds([digest])):

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence, Set
+from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -22,11 +24,25 @@ EVERY_S = 2.0
 AUDIT_EVERY_S, BUSY_AUDIT_EVERY_S = 30.0, 300.0
 REFRESH_S = 6.0
 MOST_LEFT_TO_REFRESH = 0.05  # of a period
-HOLDS_AT_ONCE = 8
+HOLDS_AT_ONCE, SMALL_AT_ONCE = 8, 32
 SCRUB_BYTES_A_PASS = 4 << 20
 LEAST_SCRUB_BYTES = 64 << 10
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+R = TypeVar("R")
+_Wanted = tuple[Catalog, Stored, list[Copy]]
+
+
+async def _few_at_a_time(work: Callable[[T], Awaitable[R]], items: Iterable[T], at_once: int) -> list[R]:
+    """The answers are in no order."""
+    rest = iter(items)
+
+    async def work_on() -> list[R]:
+        return [await work(item) for item in rest]
+
+    return [answer for some in await together(work_on() for _ in range(at_once)) for answer in some]
 
 
 class Repair:
@@ -97,7 +113,7 @@ class Repair:
         """An audit trusts no memory: it reads the entries again, then each object over the passes that follow."""
         now = asyncio.get_running_loop().time()
         rest_s = BUSY_AUDIT_EVERY_S if self._is_busy() else AUDIT_EVERY_S
-        audit, short, surplus = not self._unchecked and now >= self._audited_at + rest_s, 0, 0
+        audit, surplus = not self._unchecked and now >= self._audited_at + rest_s, 0
         if audit:
             await or_none(self._disk.look_again())
             self._unchecked = list(self._disk.copies()) if self.has_read_all.is_set() else []
@@ -105,16 +121,17 @@ class Repair:
         self._is_out_of_room = False
         await self._scrub()
         step = self._calendar.page.erasure_step
+        wanted = list[_Wanted]()
         for catalog in self.catalogs:
             entries = await self._read_and_drop(catalog, audit or step != self._erasure_step, step)
-            wanted = list[tuple[Stored, list[Copy]]]()
             for item in entries:
                 copies = [copy for copy in item.retained(self._calendar.page) if not catalog.has_expired(copy)]
                 if copies and self._name in self._calendar.placement().crews[item.lane]:
-                    wanted.append((item, copies))
+                    wanted.append((catalog, item, copies))
                 elif any(copy.digest in self._disk.copies() for copy in copies):
                     surplus += not await self._hand_over(catalog, item, copies)
-            short += await self._hold_all(catalog, iter(wanted))
+        fetched = await self._fetch_all(wanted)  # first, since the copies matter more than the ledger's list of them
+        short = (await _few_at_a_time(partial(self._list_as_holder, fetched), wanted, HOLDS_AT_ONCE)).count(False)
         self.copies_short, self._erasure_step = short, step
         unsealed = await self._drop_appends()
         return not (short or surplus or unsealed)
@@ -154,29 +171,37 @@ class Repair:
                     await self._disk.remove(copy.digest)
             return entries
 
-    async def _hold_all(self, catalog: Catalog, wanted: Iterator[tuple[Stored, list[Copy]]]) -> int:
-        """Returns how many are still lacking. One at a time, a busy node would fetch them slower than they are made."""
+    async def _fetch_all(self, wanted: Sequence[_Wanted]) -> set[str]:
+        """Gives the keys of the entries that lacked any. One at a time, a busy node would never catch up."""
+        small, large = list[tuple[Stored, Copy]](), list[tuple[Stored, Copy]]()
+        for _, item, copies in wanted:
+            (small if item.is_small else large).extend(
+                (item, copy) for copy in copies if not self._objects.has(copy.digest)
+            )
 
-        async def hold_some() -> int:
-            return sum([not await self._hold(catalog, item, copies) for item, copies in wanted])
+        async def fetch(lacking: tuple[Stored, Copy]) -> None:
+            item, copy = lacking
+            if not self._is_out_of_room:
+                with contextlib.suppress(RetryLater):
+                    await self._put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
 
-        at_once = 1 if self._disk.is_full() else HOLDS_AT_ONCE
-        return sum(await together(hold_some() for _ in range(at_once)))
+        if self._disk.is_full():
+            await _few_at_a_time(fetch, small + large, 1)
+        else:
+            await together([_few_at_a_time(fetch, small, SMALL_AT_ONCE), _few_at_a_time(fetch, large, HOLDS_AT_ONCE)])
+        return {item.key for item, _ in small + large}
 
-    async def _hold(self, catalog: Catalog, item: Stored, copies: list[Copy]) -> bool:
-        lacking = [copy for copy in copies if not self._objects.has(copy.digest)]
+    async def _list_as_holder(self, fetched: Set[str], wanted: _Wanted) -> bool:
+        """False if this node still lacks any of the copies."""
+        catalog, item, copies = wanted
+        if not all(self._objects.has(copy.digest) for copy in copies):
+            if not self._is_out_of_room:
+                await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
+            return False
         crew = self._calendar.placement().crews[item.lane]
-        if lacking and self._is_out_of_room:
-            return False
-        try:
-            for copy in lacking:
-                await self._put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
-        except RetryLater:
-            await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
-            return False
         gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
         expected = {self._name} if self._is_busy() else set(crew)
-        if lacking or gone or not expected <= set(item.holders):
+        if item.key in fetched or gone or not expected <= set(item.holders):
             # A copy that came after the quorum's is not listed yet, so striking a holder off could leave only one.
             unlisted = [
                 name for name in crew if gone and name not in item.holders and await self._has_all(name, copies)
