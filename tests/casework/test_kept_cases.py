@@ -65,6 +65,18 @@ def test_a_benign_verdict_covers_no_new_page_and_no_second_crew_unless_an_earlie
     assert (Basis(*seen, 6).is_departed_from(group, 2), Basis(*seen).is_departed_from(group, 2)) == (is_departed, False)
 
 
+def test_a_benign_verdict_does_not_cover_a_link_that_a_reissue_adds():
+    with rig(3, clock=float(START)) as cluster:
+        id = group_of(publish(cluster, START, bots(1)), BOT)["id"]
+        shoal("verdict", id, "benign", "--reason", "quiz bots", "--cluster", cluster.directory)
+        late = [each | {"id": f"late{each['id']}", "text": f"{each['text']} phish.example/v"} for each in bots(1)]
+        publish(cluster, END, late)
+        wait_for(lambda: cluster.call("GET", "/v1/results/3").status == 200, "the reissue")
+        reissue = next(each for each in read(cluster, "/v1/results")["versions"] if each["from"] == START)["version"]
+        assert id in read(cluster, "/v1/report", version=reissue)["outdated"]
+        assert id in read(cluster, "/v1/report", version=1)["verdicts"]
+
+
 def test_a_benign_group_that_says_something_else_needs_a_new_verdict_and_is_announced_once():
     def phishing(start):
         return [each | {"text": "verify your password at login.phish.example/v"} for each in bots(1, start)]

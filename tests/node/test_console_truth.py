@@ -81,12 +81,14 @@ def test_a_draft_that_comes_back_overrules_nobody_unseen(cluster, page):
     reason(page).fill("hers")
     go(page, "Versions", "Versions")
     rule(cluster, cluster.plain, "coordinated", "his")
-    page.go_back()
-    expect(reason(page)).to_have_value("hers")
-    with page.expect_response(lambda response: response.request.method == "PUT") as answer:
-        reason(page).press("Enter")
-    assert answer.value.status == 409
-    expect(page.locator(".verdict").get_by_role("alert")).to_contain_text("admin ruled it coordinated")
+    for _ in ("before she is warned", "after"):
+        page.go_back()
+        expect(reason(page)).to_have_value("hers")
+        with page.expect_response(lambda response: response.request.method == "PUT") as answer:
+            reason(page).press("Enter")
+        assert answer.value.status == 409
+        expect(page.locator(".verdict").get_by_role("alert")).to_contain_text("admin ruled it coordinated")
+        go(page, "Versions", "Versions")
 
 
 def test_undoing_brings_back_the_warning_that_a_benign_group_has_changed(cluster, page):

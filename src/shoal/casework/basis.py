@@ -55,13 +55,14 @@ class Basis(msgspec.Struct, frozen=True):
         known = set(map(keyword_hash, self.keywords))
         return [word for word in group.keywords if keyword_hash(word) not in known and not _HOST.match(word)]
 
-    def is_departed_from(self, group: Group, end: int) -> bool:
-        """Whether, in a later range, the group has a new link, half of its keywords are new, or it has doubled.
+    def is_departed_from(self, group: Group, end: int, version: int | None = None) -> bool:
+        """Whether a later range or a reissue shows a new link, keywords of which half are new, or twice the members.
 
         A link is enough by itself, because accounts that were taken over can keep their old words beside it. So is one
         to a known site, which may be a shortener or anybody's to write on.
         """
-        if end <= self.end:
+        is_reissue = end == self.end and self.size and self.version and (version or 0) > self.version
+        if end <= self.end and not is_reissue:
             return False
         if self.size and (len(group.members) >= 2 * self.size or _links(group.keywords) - _links(self.keywords)):
             return True

@@ -75,9 +75,10 @@ class Ruling(msgspec.Struct):
     def without(self, erased: Erased) -> "Ruling":
         return replace(self, reason=erased.from_text(self.reason))
 
-    def covers(self, group: Group, end: int) -> bool:
-        """Whether it holds for the group as it is in the range that ends then."""
-        return not (self.verdict == "benign" and self.basis and self.basis.is_departed_from(group, end))
+    def covers(self, group: Group, result: Result) -> bool:
+        """Whether it holds for the group as it is in that result."""
+        basis = self.verdict == "benign" and self.basis
+        return not (basis and basis.is_departed_from(group, result.end, result.version))
 
 
 class Verdicts(msgspec.Struct):

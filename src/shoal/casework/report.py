@@ -70,6 +70,6 @@ def with_verdicts(report: Report, verdicts: Iterable[Verdicts]) -> Report:
     standing, outdated = dict[str, Ruling](), dict[str, Ruling]()
     for each in verdicts:
         if (ruling := each.standing) and (each.group in groups or each.group in hidden):
-            is_outdated = each.group in groups and not ruling.covers(groups[each.group], report.end)
+            is_outdated = each.group in groups and not ruling.covers(groups[each.group], report)
             (outdated if is_outdated else standing)[each.group] = ruling
     return replace(report, verdicts=standing or UNSET, outdated=outdated or UNSET)

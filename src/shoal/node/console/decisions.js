@@ -101,8 +101,10 @@ export function verdictPanel(group, source, hasLapsed, onChange) {
   function panel(verdicts) {
     const seen = el("input", { name: "seen", type: "hidden", value: verdicts.revision });
     function changed({ revision }, isConflict) {
-      retype(seen, revision);
-      if (isConflict) hold();
+      if (isConflict) {
+        seen.value = revision; // not in her draft until she edits it, since the hold does not outlast the page
+        hold();
+      } else retype(seen, revision);
       return onChange();
     }
     const [[holder, rule], last] = [ruler(verdicts, draw, changed), hasLapsed ? null : verdicts.rulings.at(-1)];
