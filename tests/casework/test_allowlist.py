@@ -1,7 +1,7 @@
 """The allowlist hides the people who were listed, and not whoever has their names."""
 
 from shoal.identity.names import former_holder
-from tests.erasure.test_finding import BOT, acting, publish, rename
+from tests.erasure.test_finding import BOT, acting, much_later, publish, rename, rule, until_noted
 from tests.support.cluster import rig, shoal_json
 from tests.support.scripted import END, START
 from tests.support.shift import read
@@ -27,3 +27,20 @@ def test_a_listed_bot_stays_hidden_when_it_is_renamed_and_whoever_takes_its_name
         assert (second := allow()) != first and hidden(2) == [BOT]
         cluster.close_through(END + 1050)
         assert allow() == second
+
+
+def test_those_who_take_freed_names_long_afterwards_are_neither_hidden_nor_ruled_on():
+    """One bot renames and comes back, so its name has not changed hands."""
+    with rig(1, clock=START, retain_s=1800) as cluster:
+        rule(cluster, first := publish(cluster, START, acting(START)))
+        freed = [name for name in first["groups"][0]["members"] if name != BOT]
+        cluster.request("PATCH", "/v1/allowlist", json={"add": [BOT, freed[0]], "reason": "ours"})
+        there_and_back = rename(END + 9, BOT, "away") + rename(END + 50, "away", BOT)
+        publish(cluster, END, there_and_back + [{"ts": END + 9, "user": name, "same_as": name} for name in freed])
+        until_noted(cluster, *freed)
+        much_later(cluster, START + 7200)
+        publish(cluster, later := START + 9000, acting(later))
+        for report in (read(cluster, "/v1/report"), read(cluster, "/v1/report", **{"from": later, "to": later + 900})):
+            assert (report["groups"][0]["members"], report.get("verdicts")) == (freed, None)
+        cluster.request("PATCH", "/v1/allowlist", json={"add": [freed[0]], "reason": "ours too"})
+        assert read(cluster, "/v1/report")["groups"][0]["members"] == freed[1:]

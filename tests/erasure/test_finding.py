@@ -10,9 +10,11 @@ import zstandard
 from shoal.erasure.holders import NameHolders, Utterance
 from shoal.erasure.mentions import Mention, Mentioned, Mentions, Place
 from shoal.erasure.people import People
+from shoal.ledger.sqlite.database import entries_at_rest
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.records.lifetime import Lifetime
-from shoal.records.record import Alias
+from shoal.records.record import Alias, stable_hash
+from shoal.refresh.archive.freed import FREED
 from shoal.windows.seal.contents import digest_of
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.etcd import closing
@@ -216,16 +218,31 @@ def test_a_stand_in_can_be_erased_like_any_name():
         assert [(each["id"], each["user"]) for each in cluster.messages(START, END)] == [("his", "carl")]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no retained alias and no result shows that the name was freed"
-)
+def until_noted(cluster, *names):
+    """Which the cluster has a whole retention for, unless a test moves its clock."""
+
+    def noted():
+        return json.loads(entries_at_rest(cluster.directory / "ledger.db", [FREED]).get(FREED, '{"names": {}}'))[
+            "names"
+        ]
+
+    wait_for(lambda: set(noted()) == {str(stable_hash(name)) for name in names}, "the freeings to be noted")
+
+
 def test_an_earlier_holder_stays_in_older_results_although_the_freeing_has_expired():
     with rig(1, clock=START, lanes=3, retain_s=1800) as cluster:
+        where = "--cluster", cluster.directory
         first = publish(cluster, START, acting(START, user="guest"))
         publish(cluster, END, [{"ts": END + 1, "user": "guest", "same_as": "guest"}])
-        much_later(cluster, START + 7200, "guest")
-        shoal("erase", "guest", "--cluster", cluster.directory)
-        assert cluster.call("GET", "/v1/results/1").json()["groups"] == first["groups"]
+        until_noted(cluster, "guest")
+        speakers = much_later(cluster, START + 7200, "guest")
+        assert "2 people have had that name" in shoal("erase", "guest", *where, status=1).stderr
+        shoal("erase", "guest", "--at", START + 8200, *where)
+        assert (speakers(), cluster.call("GET", "/v1/results/1").json()["groups"]) == (set(), first["groups"])
+        shoal("erase", "guest", *where)
+        assert files_with(cluster.directory, "guest") == []
+        publish(cluster, START + 9000, [])
+        until_noted(cluster)
 
 
 def test_no_time_is_listed_for_a_nick_if_it_would_mean_the_account_of_that_name():

@@ -1,4 +1,5 @@
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -261,6 +262,7 @@ async def test_a_skipped_version_is_merged_back_however_many_were_skipped_after_
     first = shift.memory
     archive = Archive("n0", SimpleNamespace(page=SimpleNamespace(is_erasing=False)), None, None, None, None)
     archive._memory_in, archive._held, archive.ruled.read, archive.restored.note = memory_in, held, nothing, nothing
+    archive.freeings = AsyncMock(return_value={})
     shift.stored, shift.version = msgspec.json.encode(await archive.memory(Head(version=20), None)), 20
     assert shift.publish(21, people(0, 10), words="c d")[0][0] == id and shift.memory.unread
     stored |= {1: replace(first, groups=[replace(first.groups[0], id="g-first")]), 21: shift.memory}

@@ -4,8 +4,10 @@ import asyncio
 import math
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Sequence, Set
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from shoal.casework.excerpts import Excerpt, Excerpts, ReadNames
 from shoal.casework.nicks import Nicks
@@ -75,6 +77,14 @@ class _Saved(NamedTuple):
         holders = self._holders(lent.values())
         return {self._person(holders[lent[each]] if each in lent else each, holders) for each in moments}
 
+    def changes_of_hands(self, name: str) -> list[float]:
+        """The name's freeings, but for those after which its holder took it back."""
+        history = [each for each in self.known.of_names({name: 0}) if each.ts < math.inf]
+        holders = self.known.people([each for each in history if each.same_as != name], Team.solo())
+        away = [(self.known.tenure(who)[1], alias.ts) for alias, who in holders.items() if who.name == name]
+        freeings = (each.ts for each in history if each.same_as == name)
+        return [ts for ts in freeings if not any(left <= ts <= back for left, back in away)]
+
     def _holders(self, wanted: Iterable[Alias]) -> dict[Alias, Holder]:
         return self.known.people([*wanted, *self.known.retakings(self.scope.end)], Team.solo())
 
@@ -114,6 +124,15 @@ class Names:
         saved = await self._saved(names)
         return {name: each.since for name in names for each in saved.at([(name, now)]) if each.name == name}
 
+    async def changes_of_hands(self, names: set[str], since: int) -> dict[str, list[float]]:
+        """The retained ones, for each of the names that has an alias in a closed window from `since` on."""
+        page = await self._calendar.refresh()
+        earlier = list(page.opened_in(0, page.settings.slot(since)))
+        closed = replace(all_retained(page), open=OpenSlots((), page.roster))
+        excerpts = await self._read(names, closed, unread=earlier)
+        saved = await self._saved(changed := {alias.user for excerpt in excerpts for alias in excerpt.aliases})
+        return await asyncio.to_thread(lambda: {name: saved.changes_of_hands(name) for name in changed})
+
     async def _saved(self, names: Set[str]) -> _Saved:
         scope = all_retained(page := await self._calendar.refresh())
         aliases, asked, further = list[Alias](), set[str](), set(names)
@@ -137,7 +156,9 @@ class Names:
         messages = await self._messages(names, scope)
         return await asyncio.to_thread(Spoken.of, scope.since, ((each.user, each.ts) for each in messages))
 
-    async def _read(self, names: set[str], scope: Scope, *, with_messages: bool = False) -> list[Excerpt]:
+    async def _read(
+        self, names: set[str], scope: Scope, *, with_messages: bool = False, unread: Sequence[int] = ()
+    ) -> list[Excerpt]:
         by_lane = self._calendar.settings.names_by_lane(names, self._calendar.page.alias_floor)
-        calls = (ReadNames(lane, scope, [], some, with_messages) for lane, some in by_lane.items())
+        calls = (ReadNames(lane, scope, [*unread], some, with_messages) for lane, some in by_lane.items())
         return await together(map(self._excerpts.ask_crew, calls))

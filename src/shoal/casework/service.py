@@ -14,6 +14,7 @@ from shoal.casework.case_store import CaseCatalog, CaseStore
 from shoal.casework.decisions import AllowlistChange, ChangedAllowlist, Decisions
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
+from shoal.casework.freeings import FreeingsKeeper
 from shoal.casework.history import History, Matches
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.keeping import Keeping
@@ -23,6 +24,7 @@ from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search, Term
 from shoal.casework.sightings import Sightings
 from shoal.identity.names import as_shown, founding_name
+from shoal.records.record import stable_hash
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
@@ -44,6 +46,7 @@ class Casework:
         self._names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
+        self._freeings = FreeingsKeeper(keeper.calendar, keeper.ledger, refresher.archive, self._names, self.decisions)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
         self._case_search = CaseSearch(store)
         self.keeping = Keeping(
@@ -60,7 +63,8 @@ class Casework:
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         keep_up = self.keeping.keep_up(self._name, self._wall)
-        return [self.sightings.keep_writing(), self._search.keep_ready(), self.nicks.keep_ready(), keep_up]
+        ready = self._search.keep_ready(), self.nicks.keep_ready()
+        return [self.sightings.keep_writing(), *ready, keep_up, self._freeings.keep_up(self._name)]
 
     def forget(self, held: Container[str]) -> None:
         """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""
@@ -143,7 +147,10 @@ class Casework:
         """A name may be listed before it is ever in a group, so one that hides nobody is noted, and not refused."""
         times, adding, now = (await self.decisions.allowlist()).times, set(map(as_shown, asked.add)), self._now()
         held_since = await self._names.held_since(again, now) if (again := adding & times.keys()) else {}
-        passed_on = {name for name, since in held_since.items() if since > times[name]}
+        freed = await self._refresher.archive.freeings() if again else {}
+        passed_on = {
+            name for name, since in held_since.items() if max([since, *freed.get(stable_hash(name), ())]) > times[name]
+        }
         allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on)
         notes = dict.fromkeys(set(map(as_shown, asked.remove)) - times.keys(), "was not on the allowlist")
         notes |= await self._hiding_nobody(adding) if adding else {}

@@ -83,7 +83,8 @@ class Finder:
         """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
         mentions = await read_mentions(self._archive, self._casework.cases)
         freeings = mentions.freeings(retained_since(self._calendar)[1])
-        search = _Search(Survey(self._calendar, self._casework.excerpts, self._archive.head, freeings), mentions)
+        head, noted = self._archive.head, await self._archive.freeings()
+        search = _Search(Survey(self._calendar, self._casework.excerpts, head, freeings, noted), mentions)
         who, spared = await self._meant(asked, search)
         people, aliases_since = await search.all_of(who), search.survey.aliases_since
         if asked.at is None and (doubt := await asyncio.to_thread(people.doubt, who, asked.name)):
@@ -143,7 +144,9 @@ class Finder:
         """Looks again. A range that ends after the erasure may have what they have said since."""
         erasure = found.erasure
         await self._calendar.refresh()
-        await (survey := Survey(self._calendar, self._casework.excerpts, self._archive.head, ())).including(found.names)
+        await (survey := Survey(self._calendar, self._casework.excerpts, self._archive.head, (), {})).including(
+            found.names
+        )
         if any(erasure.sighted(*each.hashed) for each in survey.said):
             return "some of their messages"
         if any(map(erasure.made, survey.aliases)):

@@ -10,9 +10,10 @@ from shoal.erasure.holders import Identity, NameHolders, Utterance
 from shoal.erasure.timing import TrueTiming
 from shoal.identity.aliases import contested
 from shoal.identity.clocks import carried_on
-from shoal.records.record import Alias, Stamp
+from shoal.records.record import Alias, Stamp, stable_hash
 from shoal.records.reported import plain
 from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.freed import Freeings
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 
@@ -23,11 +24,13 @@ MOST_ROUNDS = 12  # each asks every lane for one more link of a chain; after the
 class Survey:
     """Every message from `since` on is retained, and every alias from `aliases_since` on.
 
-    `freeings` are those that are known in some other way, from before the aliases that are retained. `aliases`
-    and `said` are what has been read of the names that were asked about.
+    Older `freeings` are known from results, or were `noted` in the ledger. `aliases` and `said` are what has been read
+    of the names that were asked about.
     """
 
-    def __init__(self, calendar: Calendar, excerpts: Excerpts, head: Head, freeings: Iterable[Alias]) -> None:
+    def __init__(
+        self, calendar: Calendar, excerpts: Excerpts, head: Head, freeings: Iterable[Alias], noted: Freeings
+    ) -> None:
         self._calendar, self._excerpts, self._scope = calendar, excerpts, all_retained(page := calendar.page)
         self.since, self.aliases_since = retained_since(calendar)
         self.aliases, self._touching = set[Alias](), defaultdict[str, set[Alias]](set)
@@ -35,6 +38,7 @@ class Survey:
         self._alias_floor, self._records, self._stamps = page.alias_floor, set[bytes](), set[Stamp]()
         voted_to = head.reviewed if head.has_voted else 0
         self._timing = TrueTiming(carried_on(head.clocks, head.done), voted_to, page.timing.horizon_s)
+        self._noted = noted
         self.learn(freeings)
 
     def learn(self, aliases: Iterable[Alias]) -> None:
@@ -47,6 +51,8 @@ class Survey:
         further = names - self._asked
         while further:
             await self._read_aliases(further)
+            noted = (Alias(name, ts, name) for name in further for ts in self._noted.get(stable_hash(name), ()))
+            self.learn(each for each in noted if each.ts < self.aliases_since)
             self._asked |= further
             found = {alias for name in further for alias in self._touching.get(name, ())}
             is_read = self._rounds > MOST_ROUNDS  # then it costs nothing to follow the chains backwards too

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from shoal.identity.relays import listable
 from shoal.refresh.archive.continuity import Continuity, notes_on
+from shoal.refresh.archive.freed import Freeings, add_freeings
 from shoal.refresh.archive.tracking import Appearance, Known, bounded, recognise, reunited, track
 from shoal.refresh.result import CoveredRelays, Result
 from shoal.windows.settings import Settings
@@ -15,12 +16,14 @@ from shoal.windows.settings import Settings
 class Memory(msgspec.Struct, frozen=True):
     """`relays` has the start of the last slot in which each known relay was heard.
 
-    `unread` are earlier versions whose own memory could not be read, and is still to be added.
+    `unread` are earlier versions whose own memory could not be read, and is still to be added. `freeings` come from
+    the ledger, and are not passed on.
     """
 
     relays: dict[str, int] = {}
     groups: list[Known] = []
     unread: list[int] = []
+    freeings: Freeings = {}
 
     def joined_by(self, earlier: "Memory", version: int) -> tuple["Memory", dict[str, str]]:
         """With what one of the `unread` versions passed on, and the id that this restores for each stop-gap id."""
@@ -44,6 +47,7 @@ class Memory(msgspec.Struct, frozen=True):
 
     def apply_to(self, result: Result) -> None:
         """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
+        add_freeings(result, self.freeings)
         # Some rooms may hold only part of a group. That part gets an id of its own, so no verdict passes between them.
         people = Continuity(result)
         groups = [each.without_strangers(people).as_called(people) for each in self.groups]

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from shoal.ledger.interface import Entry, Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.erasing import known_without
+from shoal.refresh.archive.freed import Freeings, read_freed
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
@@ -147,7 +148,9 @@ class Archive:
         The ids that this restores are noted in the ledger first, so that no group is shown without its verdict.
         """
         erasing = self._erasing()
-        (version, memory), ruled = await asyncio.gather(self._newest_memory(head, most_tried), self.ruled.read())
+        (version, memory), ruled, freeings = await asyncio.gather(
+            self._newest_memory(head, most_tried), self.ruled.read(), self.freeings()
+        )
         restored, unreadable = dict[str, str](), set[int]()
         while lacked := sorted(set(memory.unread) - unreadable, reverse=True):
             if len(lacked) > FEW_VERSIONS:  # one call to each holder costs less than trying them all
@@ -170,13 +173,18 @@ class Archive:
         groups = [*memory.groups, *(each for each in ruled if each.id not in remembered)]
         if erasing:
             groups = await asyncio.to_thread(lambda: [known_without(each, erasing) for each in groups])
-        return replace(memory, groups=groups, unread=unread)
+        return replace(memory, groups=groups, unread=unread, freeings=freeings)
+
+    async def freeings(self) -> Freeings:
+        return (await read_freed(self._ledger))[0].names
 
     async def memory_around(self, memory: Memory, head: Head, end: int) -> Memory:
-        """For a range that is not the newest. A memory keeps only each group's latest appearances, so the range's own
-        version is asked who the groups were then.
+        """For the range that ends then. A memory keeps only each group's latest appearances, so unless that is the
+        newest range, its own version is asked who the groups were.
         """
-        end = self._calendar.settings.end_after(end - 1)
+        read_from = self._calendar.settings.alias_life.oldest_at(end)  # of later freeings, the range knows better
+        expired = {name: [ts for ts in times if ts < read_from] for name, times in memory.freeings.items()}
+        memory, end = replace(memory, freeings=expired), self._calendar.settings.end_after(end - 1)
         version = (await self.newest_versions(end, end)).get(end) if end < head.done else None
         if not (version and (then := await self._memory_in(version))):
             return memory

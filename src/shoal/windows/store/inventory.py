@@ -3,11 +3,12 @@
 from collections.abc import Sequence
 
 from shoal.runtime.tasks import together
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.seals import Seals, Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.catalog import Catalog, SealCatalog
-from shoal.windows.store.interface import Disk
+from shoal.windows.store.interface import Copy, Disk
+from shoal.windows.store.lost import LOST
 
 
 class Inventory:
@@ -53,10 +54,15 @@ class Inventory:
 
     def _digests(self, catalog: Catalog, items: Sequence[Stored]) -> set[str]:
         page = self._calendar.page
-        return {copy.digest for item in items for copy in item.retained(page) if not catalog.has_expired(copy)}
+        return {copy.digest for item in items for copy in wanted_copies(item, catalog, page)}
 
     def _not_held(self, digests: set[str]) -> int:
         return len(digests.difference(self._disk.copies()) | (digests & self._disk.unreadable()))
+
+
+def wanted_copies(item: Stored, catalog: Catalog, page: Page) -> list[Copy]:
+    """What a restore gave up for lost can never come, so nobody waits for it."""
+    return [copy for copy in item.retained(page) if copy.digest != LOST and not catalog.has_expired(copy)]
 
 
 def lanes_kept(name: str, calendar: Calendar, disk: Disk, catalog: Catalog) -> list[int]:
