@@ -1,11 +1,17 @@
 """Erasing in the middle of a rolling upgrade from release 0.3.0."""
 
+import asyncio
 import os
 import signal
 import subprocess
 
 import psutil
+import pytest
 
+from shoal.client.cluster import Cluster
+from shoal.client.erasing import erase
+from shoal.node.upgrade import Upgrade
+from shoal.runtime.errors import CommandError
 from tests.support.cluster import SHOAL, call, json_lines, up, wait_for
 from tests.support.release import RELEASE_0_3, release_environment, require_release
 from tests.support.scripted import START, sighting
@@ -27,6 +33,12 @@ def test_an_upgraded_node_erases_nobody_while_another_runs_the_last_release(tmp_
         def all_are_up():
             return all(each["level"] for each in call(node["url"], "GET", "/v1/upgrade", token=token).json()["nodes"])
 
+        async def erase_through(url):
+            async with Cluster.connect([url], token) as cluster:
+                while not all(each.level for each in (await cluster.get("/v1/upgrade", Upgrade)).nodes):
+                    await asyncio.sleep(0.1)
+                await erase(cluster, "ann", None)
+
         os.kill(node["pid"], signal.SIGKILL)
         wait_for(lambda: not psutil.pid_exists(node["pid"]), "the old node to stop")
         with subprocess.Popen([*SHOAL, "node", "--config", node["argv"][-1]]) as upgraded:
@@ -36,6 +48,8 @@ def test_an_upgraded_node_erases_nobody_while_another_runs_the_last_release(tmp_
                 wait_for(all_are_up, "its links")
                 answer = wait_for(lambda: post("/v1/erasures", {"name": "ann"}), "an answer")
                 assert (answer.status, b"runs release 0.3.0" in answer.body) == (409, True)
+                with pytest.raises(CommandError, match=r"runs release 0\.3\.0"):
+                    asyncio.run(erase_through(manifest["nodes"][1]["url"]))
                 assert wait_for(lambda: post("/v1/records", line), "an answer").status == 200
             finally:
                 upgraded.terminate()

@@ -219,6 +219,17 @@ def test_a_group_is_followed_through_renames_and_not_taken_for_those_who_take_it
     assert [each for each, _ in shift.publish(1, names)] == [id]
 
 
+def test_a_skipped_version_gives_its_id_to_its_renamed_members_and_not_to_those_who_took_their_names():
+    shift, names = Shift(), people(0, 10)
+    [(id, _)] = shift.publish(1, names)
+    first, shift.stored = shift.memory, msgspec.json.encode(Memory(unread=[1]))
+    (renamed, _), (strangers, _) = shift.publish(
+        2, formerly(names, 1000), [*names, "one more"], held_since=dict.fromkeys(names, 1000)
+    )
+    assert len({id, renamed, strangers}) == 3
+    assert shift.memory.joined_by(first, 1)[1] == {renamed: id}
+
+
 def test_a_name_that_changes_hands_within_a_group_has_left_and_joined():
     shift = Shift()
     [(id, _)] = shift.publish(1, people(0, 10))

@@ -2,9 +2,10 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from shoal.detector.findings import Group
 from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
 from shoal.records.record import fold
 from shoal.refresh.result import Result
@@ -35,11 +36,15 @@ def notes_on(result: Result) -> dict[str, NameNote]:
 class Continuity:
     """Somebody who had a name at some moment is the member who held it from before that moment until after it."""
 
-    def __init__(self, result: Result) -> None:
-        self._since, self._holders = result.held_since, defaultdict[str, list[str]](list)
-        self._members, self._end = {name for group in result.groups for name in group.members}, result.end
+    def __init__(self, groups: Iterable[Group], held_since: Mapping[str, float], end: int) -> None:
+        self._since, self._holders = held_since, defaultdict[str, list[str]](list)
+        self._members, self._end = {name for group in groups for name in group.members}, end
         for member in sorted({*filter(_may_be_former, self._members), *self._since}):
             self._holders[founding_name(member)].append(member)
+
+    @classmethod
+    def of(cls, result: Result) -> "Continuity":
+        return cls(result.groups, result.held_since, result.end)
 
     def doubtful(self, names: Iterable[str]) -> list[str]:
         """Those of an earlier range's names that the result may not use for the same people."""

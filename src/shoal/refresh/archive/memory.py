@@ -49,7 +49,7 @@ class Memory(msgspec.Struct, frozen=True):
         """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
         add_freeings(result, self.freeings)
         # Some rooms may hold only part of a group. That part gets an id of its own, so no verdict passes between them.
-        people = Continuity(result)
+        people = Continuity.of(result)
         groups = [each.without_strangers(people).as_called(people) for each in self.groups]
         recognise(groups, result.groups, result.end, least_likeness=1 if result.rooms else 0)
         known = listable(self.relays)
@@ -69,7 +69,7 @@ class Memory(msgspec.Struct, frozen=True):
             relays |= {relay: max(slot.start, relays.get(relay, 0)) for relay in heard}
         relays = {relay: relays[relay] for relay in listable(relays)}
 
-        people, notes = Continuity(result), notes_on(result)
+        people, notes = Continuity.of(result), notes_on(result)
         known, result.tracking = {each.id: each.without_strangers(people) for each in self.groups}, {}
         period_s = result.end - settings.end_by(result.end - 1)
         for group in result.groups:

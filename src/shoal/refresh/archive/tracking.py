@@ -1,6 +1,6 @@
 """Recognises groups from one result to the next, so that each keeps its id."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache, partial
 from itertools import chain
@@ -213,6 +213,20 @@ def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Tra
     )
 
 
+def _as_first_seen(newcomers: Iterable[Known], known: Sequence[Known], end: int) -> dict[str, str]:
+    """The id that each would have got when it first appeared, if these had been known then."""
+    ids, by_end = dict[str, str](), defaultdict[int, list[Known]](list)
+    for each in newcomers:
+        by_end[min(each.appearances).end].append(each)
+    for first, some in sorted(by_end.items()):
+        groups, given = [each.as_group(min(each.appearances)) for each in some], set(ids.values())
+        held_since = {name: note.since for each in some for name, note in each.notes.items() if 0 < note.since < first}
+        people = Continuity(groups, held_since, first)
+        recognise([each.as_called(people) for each in known if each.id not in given], groups, end)
+        ids |= {each.id: group.id for each, group in zip(some, groups, strict=True)}
+    return ids
+
+
 def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> tuple[list[Known], dict[str, str]]:
     """Adds what a version knew to what has been learnt without it. A group that was taken for new gets its id back.
 
@@ -220,17 +234,17 @@ def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> tu
     """
     since = {each.id: sorted(one for one in each.appearances if one.version > version) for each in ours}
     known = {each.id: each for each in theirs}
-    newcomers = {each.id: each.as_group(min(each.appearances)) for each in ours if each.id not in known}
+    newcomers = [each for each in ours if each.id not in known]
     resting = [each for each in theirs if not since.get(each.id)]
-    recognise(resting, list(newcomers.values()), max((each.last_seen for each in theirs), default=0))
+    ids = _as_first_seen(newcomers, resting, max((each.last_seen for each in theirs), default=0))
     for each in ours:
-        true_id = newcomers[each.id].id if each.id in newcomers else each.id
+        true_id = ids.get(each.id, each.id)
         if true_id not in known:
             known[true_id] = each
             continue
         for appearance in since[each.id]:
             known[true_id] = known[true_id].seen(each.as_group(appearance), appearance, each.notes)
-    return list(known.values()), {id: group.id for id, group in newcomers.items() if group.id != id}
+    return list(known.values()), {id: true_id for id, true_id in ids.items() if true_id != id}
 
 
 def published_meanwhile(ruled: Sequence[Known], known: Sequence[Known], since_version: int) -> dict[str, str]:
@@ -240,12 +254,9 @@ def published_meanwhile(ruled: Sequence[Known], known: Sequence[Known], since_ve
     pairs = list[tuple[str, str]]()
     for orphan in orphans:
         born = (each for each in known if orphan.last_seen <= each.first_seen == min(each.appearances).end)
-        newcomers = {
-            each.id: each for each in born if min(each.appearances).version > max(since_version, orphan.ids_from or 0)
-        }
-        groups = [each.as_group(min(each.appearances)) for each in newcomers.values()]
-        recognise([orphan], groups, orphan.last_seen)
-        pairs += [(orphan.id, id) for id, group in zip(newcomers, groups, strict=True) if group.id == orphan.id]
+        newcomers = [each for each in born if min(each.appearances).version > max(since_version, orphan.ids_from or 0)]
+        found = _as_first_seen(newcomers, [orphan], orphan.last_seen)
+        pairs += [(orphan.id, id) for id in found if found[id] == orphan.id]
     return dict(pairs)
 
 
