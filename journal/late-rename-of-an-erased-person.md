@@ -8,5 +8,9 @@
 are still saved, as the stand-in's. Widening the erasure itself was rejected: any relay could then destroy anybody's
 messages, by an alias to an erased name.
 
+Refusing later requests too was rejected as well. A sender has several requests under way, so her line under the new name cannot be told from
+the next holder's line that has overtaken the freeing, and a refused line is gone for good. Instead, erasing her again by her own name now
+finds the stand-in.
+
 **Test.** `test_a_late_rename_gives_their_backlog_to_nobody_else` in `tests/erasure/test_finding.py`, and an expected
 failure after it for the later request.

@@ -168,13 +168,14 @@ def after_late_renames():
         cluster.save([*rename(START + 100, "zebulon", "guest"), *rename(START + 200, "guest", "quill"), *said])
         cluster.save([sighting("later", START + 300, "quill")])
         cluster.close_through(END)
-        return {each["id"]: each["user"] for each in cluster.messages(START, END)}, files_with(
-            cluster.directory, "zebulon"
-        )
+        users = {each["id"]: each["user"] for each in cluster.messages(START, END)}
+        traces = files_with(cluster.directory, "zebulon")
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        return users, traces, {each["id"] for each in cluster.messages(START, END)}
 
 
 def test_a_late_rename_gives_their_backlog_to_nobody_else(after_late_renames):
-    users, traces = after_late_renames
+    users, traces, _ = after_late_renames
     assert (users | {"later": "(erased 1)"}, traces) == (
         {"bob's": "bob", "stranger's": "guest", "later": "(erased 1)"},
         [],
@@ -185,6 +186,10 @@ def test_a_late_rename_gives_their_backlog_to_nobody_else(after_late_renames):
 @pytest.mark.xfail(strict=True, reason="only the request that has a late rename is refused the records under it")
 def test_a_later_request_under_a_late_rename_is_refused(after_late_renames):
     assert "later" not in after_late_renames[0]
+
+
+def test_erasing_them_again_takes_what_has_come_under_a_late_rename(after_late_renames):
+    assert after_late_renames[2] == {"bob's", "stranger's"}
 
 
 def test_a_result_that_was_stored_and_never_published_goes_too():

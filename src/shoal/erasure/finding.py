@@ -1,6 +1,7 @@
 """Works out whom a name means, and all that is theirs. It changes nothing."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -121,9 +122,20 @@ class Finder:
 
         if len(meant := set(candidates) if at is None else meant_at(at)) == 1:
             return meant.pop(), spared
+        if not candidates and at is None and (stand_in := await self._stand_in_of(name, search)):
+            return stand_in, spared
         if not candidates:
             return people.holders.at(name, FAR if at is None else at), spared
         raise InDoubt(await asyncio.to_thread(_listing, candidates, people, meant_at, is_time_wrong=not meant))
+
+    async def _stand_in_of(self, name: str, search: _Search) -> Identity | None:
+        """Whoever has taken an erased person's place, if messages have come for them since."""
+        for erasure in self._calendar.erased.each:
+            if stable_hash(name) in erasure.own:
+                holders = await search.survey.all_of(who := Identity(name := erasure.stand_in, -math.inf, math.inf))
+                if holders.said_by(who):
+                    return who
+        return None
 
     def earlier_erasure(self, asked: Request, after: int) -> Erasure | None:
         """One that this request would only repeat, as any since number `after` with the same words would.

@@ -97,6 +97,10 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
         return STEPS * self.number
 
     @property
+    def stand_in(self) -> str:
+        return f"(erased {self.number})"
+
+    @property
     def names(self) -> list[int]:
         return [*self.own, *self.shared]
 
@@ -138,7 +142,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
         """
         user = stable_hash(alias.user)
         is_needed = self.made(alias) and user not in self.own and (self.held(user, alias.ts) or self.is_news(alias))
-        return Alias(alias.user, alias.ts, f"(erased {self.number})") if is_needed else None
+        return Alias(alias.user, alias.ts, self.stand_in) if is_needed else None
 
     def is_member(self, member: str, end: float) -> bool:
         """Whether this is what a result that ends then calls them."""
