@@ -92,6 +92,8 @@ def test_with_most_of_a_crew_down_it_saves_the_rest_and_the_restore_shows_what_i
         assert {window["state"] for window in result["coverage"]["windows"]} == {"sealed", "missing"}
         assert 0 < result["messages"] < len(records)
         assert shoal_json("erase", "user7", "--cluster", new.directory)["erasure"] == 1, "what is lost holds none up"
+        wait_for(lambda: "copies_short" not in {each["cause"] for each in new.status()["troubles"]}, "repair")
+        shoal("backup", "--messages", "--out", tmp_path / "again", "--cluster", new.directory)
 
 
 def test_open_windows_of_a_replay_come_back_as_down_and_more_nodes_get_lanes(tmp_path):

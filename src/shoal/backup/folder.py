@@ -21,6 +21,7 @@ from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.interface import Copy
+from shoal.windows.store.lost import LOST
 
 FILE_NAME = "backup.json.zst"
 DRAFT = ".draft"
@@ -58,6 +59,12 @@ class Backup(msgspec.Struct, kw_only=True):
     @property
     def copies(self) -> set[Copy]:
         return {copy for each in self.snapshot.holdings for copy in each.copies}
+
+    @property
+    def still_to_come(self) -> int:
+        """How many of the lacked objects an update may get. An earlier restore has given up the rest."""
+        given_up = {c for each in self.snapshot.holdings for c in each.copies if each.holders and c.digest == LOST}
+        return len(self.lacked - given_up)
 
     @property
     def lacked(self) -> set[Copy]:

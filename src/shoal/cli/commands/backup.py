@@ -33,6 +33,6 @@ def run(arguments: argparse.Namespace) -> int:
     note("The folder holds tokens and users' text. Keep it as secret as the cluster's own.")
     if with_messages and (page := backup.page).clock is not None and any(page.opened_in(page.closed + 1, sys.maxsize)):
         note("It lacks the messages in open windows. To have those too, move the replay clock on and run --update.")
-    if backup.lacking:
-        note(f"No node could give {counted(len(backup.lacking), 'object')}. See `shoal status`, then run --update.")
-    return int(bool(backup.lacking))
+    if lacking := backup.still_to_come:
+        note(f"No node could give {counted(lacking, 'object')}. See `shoal status`, then run --update.")
+    return int(bool(lacking))

@@ -17,7 +17,7 @@ from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.seals import Seals, Stored, change_holders
 from shoal.windows.store.catalog import Catalog, SealCatalog
 from shoal.windows.store.interface import Copy, Disk
-from shoal.windows.store.inventory import lanes_kept
+from shoal.windows.store.inventory import lanes_kept, wanted_copies
 from shoal.windows.store.objects import Holds, Objects
 
 EVERY_S = 2.0
@@ -125,7 +125,7 @@ class Repair:
         for catalog in self.catalogs:
             entries = await self._read_and_drop(catalog, audit or step != self._erasure_step, step)
             for item in entries:
-                copies = [copy for copy in item.retained(self._calendar.page) if not catalog.has_expired(copy)]
+                copies = wanted_copies(item, catalog, self._calendar.page)
                 if copies and self._name in self._calendar.placement().crews[item.lane]:
                     wanted.append((catalog, item, copies))
                 elif any(copy.digest in self._disk.copies() for copy in copies):
