@@ -17,7 +17,7 @@ def old_key(each):
     return stable_hash("\0".join((each.user, each.id, each.room, each.text[:12])))
 
 
-def found(sightings, seats=1, key=stamp_key):
+def found(sightings, seats=1, key=stamp_key, known=()):
     """From (message's number, relay, ts, text)."""
 
     def work(team):
@@ -26,7 +26,7 @@ def found(sightings, seats=1, key=stamp_key):
         ]
         stamps = [Stamp(key(each), relay, each.ts, stable_hash(each.user)) for each, relay in own]
         ballots = vote.ballots([Stubs.of([encode(each) for each, _ in own])], stamps, ((10, 900),))
-        return vote.outvoted(hear([], ballots, [0], team).ballots, stamps, ((10, 900),), 0, team)
+        return vote.outvoted(hear([], ballots, [0], team).ballots, stamps, ((10, 900),), 0, team, known)
 
     return run_team(seats, work)[0]
 
@@ -77,6 +77,14 @@ def test_edits_whose_right_copies_are_still_to_come_neither_widen_an_error_nor_s
     plain = [(n, relay, ts, "hi") for n in (100, 101) for relay, ts in (("a", 500), ("b", 500), ("c", 470))]
     edits = [e for n in range(6, 50) for e in ((n, "a", 890, "hi"), (n, "b", 890, "hi"), (n, "c", 860 + n // 2, "hi?"))]
     assert found(plain + edits, seats=3) == found(plain)
+
+
+@pytest.mark.parametrize("text", [LONG, LONG[:20]])
+def test_one_message_is_enough_to_show_an_error_that_is_known_of_its_relay(text):
+    once = [(1, "a", 500, LONG), (1, "b", 500, LONG), (1, "c", 440, text)]
+    earlier = WrongClock("c", -60, -60, 0, 5, alters=True)
+    assert errors_of(once, known=(earlier,)) == {"c": [-60]}
+    assert errors_of(once, known=(WrongClock("c", -90, -90, 0, 5, True), WrongClock("d", -60, -60, 0, 5, True))) == {}
 
 
 def test_findings_only_grow_and_say_what_they_gained():

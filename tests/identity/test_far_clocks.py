@@ -95,3 +95,18 @@ def test_its_renames_apply_in_no_range_before_their_time():
         assert set(bot_names(0)) < {each["user"] for each in cluster.messages(between, between + 900)}
         asked = {"from": between, "to": between + 900, "group": answer["groups"][0]["id"]}
         assert read(cluster, "/v1/evidence", **asked)["messages"] == 90
+
+
+def test_a_quiet_relay_is_outvoted_though_no_range_holds_two_of_its_messages():
+    times, errors = [NOON + 400 + 2700 * n for n in range(3)], {"a": 0, "b": 0, "zone": -5 * 3600}
+    with rig(3, clock=float(START)) as cluster:
+        for number, ts in enumerate(times):
+            cluster.close_through(ts - 400)
+            cluster.save(sighting(number, ts + error, relay=relay) for relay, error in errors.items())
+            cluster.close_through(ts + 500)
+            wait_for(lambda ts=ts: ts - 400 + errors["zone"] in newest(cluster), "the wrong copy's range")
+
+        def counting():
+            return {start: each["messages"] for start, each in newest(cluster).items() if each["messages"]}
+
+        wait_for(lambda: counting() == {ts - 400: 1 for ts in times}, "each message to count once")

@@ -360,6 +360,16 @@ def test_a_wrong_clock_drops_no_rename_that_really_happened_again(seats, error):
     assert rows(count(messages, away + guests, seats, clocks=[error])) == rows(count(messages, away + guests, seats))
 
 
+@pytest.mark.parametrize("seats", [1, 5])
+@pytest.mark.parametrize(
+    ("first", "given_at"), [((199.9, LONG[:19]), 200.0), ((199.9, LONG[:19]), 200.1), ((195.3, LONG), 200.1)]
+)
+def test_a_copy_gives_way_to_one_under_a_name_that_is_given_just_after_the_range(first, given_at, seats):
+    messages = [said("u", first[0], text=first[1]), said("guest", 200.3, text=LONG), said("guest", 150.0, "n")]
+    aliases = [Alias("guest", 140.0, "guest"), *renames(given_at, "u", "guest")]
+    assert [row[:2] for row in rows(count(messages, aliases, seats, clocks=[-5]))] == [("guest", "n")]
+
+
 def test_a_far_clocks_rename_splits_nobody():
     aliases, messages = renames(20_150, "a", "b") + renames(150, "a", "b"), [said("a", 140.0, "1"), said("a", 160.0)]
     found = rows(count(messages, aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)))

@@ -231,15 +231,19 @@ class Aliases:
         """The alias that gives the name to another at this time. A freeing just then is taken not to have happened."""
         if self._freed_again and (holder := Holder(name, ts)) in self._freed_again:
             return self._freed_again[holder]
-        history, freed_at = self._by_name.get(name, []), self._freed_at.get(name, [math.inf])
-        is_freed_then = freed_at[bisect_left(freed_at, ts)] == ts
-        begun = (bisect_left if is_freed_then else bisect_right)(history, ts, key=_time_of)
+        freed_at = self._freed_at.get(name, [math.inf])
+        return self._lending(name, ts, is_before=freed_at[bisect_left(freed_at, ts)] == ts)
+
+    def _lending(self, name: str, ts: float, is_before: bool = True) -> Alias | None:
+        """If it `is_before`, the aliases of this very time are still to come, as they are at a range's end."""
+        history = self._by_name.get(name, [])
+        begun = (bisect_left if is_before else bisect_right)(history, ts, key=_time_of)
         latest = history[begun - 1] if begun else None
         return latest if latest and not _frees(latest) and ts < self._life.end_of(latest.ts) else None
 
     def retakings(self, end: float) -> list[Alias]:
         """The aliases by which a name that was freed may be back with a former holder at `end`."""
-        return [alias for name in self._freed_at if (alias := self.in_force(name, end))]
+        return [alias for name in self._freed_at if (alias := self._lending(name, end))]
 
     def shown(self, holder: Holder, people: Mapping[Alias, Holder], end: float) -> str:
         """What a range that ends at `end` calls the holder of one of this seat's names. `people` has the `retakings`.
@@ -250,7 +254,7 @@ class Aliases:
         if name not in self._freed_at:
             return name
         until, present = self.tenure(holder)[1], math.inf
-        if (last := self.in_force(name, end)) and people[last].name == name:
+        if (last := self._lending(name, end)) and people[last].name == name:
             present = self.tenure(people[last])[1]
         if until == present:
             return name
@@ -262,7 +266,7 @@ class Aliases:
         for person in people if self._freed_at else ():
             if (freed_at := self._freed_at.get(name := founding_name(person))) is None:
                 continue
-            if person == name and (last := self.in_force(name, end)) and holders[last].name == name:
+            if person == name and (last := self._lending(name, end)) and holders[last].name == name:
                 since[person] = max(self.tenure(holders[last])[0], 0.0)
             elif place := bisect_left(freed_at, held_until(person) or math.inf):
                 since[person] = freed_at[place - 1]

@@ -92,7 +92,8 @@ def counted(
         earliest = Lifetime.of(alias_life).oldest_at(nearby.since)
         until = nearby.aliases_until
         known = without_mistimed([each for each in aliases if earliest <= each.ts < until], nearby.clocks, until, team)
-        known = [alias for alias in known if alias.ts < question.end]  # later ones only show that these are mistimed
+        # A later giving says whose the later copies are. A later freeing would change what the range calls people.
+        known = [alias for alias in known if alias.ts < question.end or alias.user != alias.same_as]
         _find_times_said(seat, {alias.user for alias in known}, nearby)
         resolver = Aliases(known, alias_life, _spoken(seat, contested(known), nearby.since, question.end))
         holders = _put_under_people(seat, resolver, question.end, team)

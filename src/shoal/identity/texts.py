@@ -1,15 +1,14 @@
 """Which texts read the same, and which a relay may have made out of another."""
 
-import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 from shoal.records.keywords import keywords
 from shoal.records.record import Message
+from shoal.records.seen import as_seen
 
 MOST_LONGER = 8  # texts tried as the whole of one that may be cut, so that one id on everything stays cheap
-_UNSEEN = re.compile(r"\x03[0-9]{0,2}(,[0-9]{1,2})?|\x04[0-9a-fA-F]{6}|\x1b\[[0-9;]*m|[\x00-\x08\x0e-\x1f]")
 _CUT_MARKS = " .…\ufffd[]()"  # the replacement character is what a cut inside a character leaves
 
 
@@ -33,17 +32,13 @@ def _as_read(text: str) -> str:
 
     It is not normalised as a name is: that would make `10²` and `102` one text, and is quadratic in stacked marks.
     """
-    seen = _seen(text)
+    seen = as_seen(text)
     return "\0".join((seen.casefold(), *keywords(seen)))
-
-
-def _seen(text: str) -> str:
-    return " ".join(_UNSEEN.sub("", text).split())
 
 
 def cut_from(sightings: Sequence[Message]) -> Iterator[tuple[int, int]]:
     """The places of each text and of a longer one that it starts, the shortest first."""
-    seen = [_seen(each.text).rstrip(_CUT_MARKS) for each in sightings]
+    seen = [as_seen(each.text).rstrip(_CUT_MARKS) for each in sightings]
     ordered = sorted((seen[place].casefold(), each.text, place) for place, each in enumerate(sightings))
     for at, (text, _, place) in enumerate(ordered):
         for longer, _, other in ordered[at + 1 : at + 1 + MOST_LONGER]:

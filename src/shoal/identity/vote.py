@@ -14,7 +14,7 @@ from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import runs
 from shoal.collectives.team import Team
 from shoal.identity import texts
-from shoal.identity.clocks import AGREE_S, Spans, WrongClock, spanning
+from shoal.identity.clocks import AGREE_S, Clocks, Spans, WrongClock, of_each_relay, spanning
 from shoal.records.record import Message, Stamp, decode_message, stable_hashes
 from shoal.records.stamps import TEXT_BITS, Witnesses
 from shoal.records.stubs import Stubs
@@ -108,9 +108,11 @@ def joined(parts: list[bytes]) -> bytes:
 _unpacked = msgspec.msgpack.Decoder(list[Ballot]).decode
 
 
-def outvoted(everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: int, team: Team) -> list[WrongClock]:
+def outvoted(
+    everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: int, team: Team, known: Clocks = ()
+) -> list[WrongClock]:
     """The findings from the team's `joined` ballots. A collective operation, which seldom needs a hop."""
-    return _findings(everyones, margin_s, lambda relays: team.agree(_in_time(relays, stamps, spans), _united))
+    return _findings(everyones, margin_s, known, lambda relays: team.agree(in_time(relays, stamps, spans), _united))
 
 
 class ReadersVote:
@@ -124,16 +126,19 @@ class ReadersVote:
         if disputed := _disputed(stamps):
             self._ballots = joined([self._ballots, packed(ballots(parts(), disputed, self._spans))])
         if unsure := {each.relay for each in stamps} - self._in_time:
-            self._in_time.update(_in_time(unsure, stamps, self._spans))
+            self._in_time.update(in_time(unsure, stamps, self._spans))
 
-    def outvoted(self, margin_s: int) -> list[WrongClock]:
-        return _findings(self._ballots, margin_s, lambda _: self._in_time)
+    def outvoted(self, margin_s: int, known: Clocks) -> list[WrongClock]:
+        return _findings(self._ballots, margin_s, known, lambda _: self._in_time)
 
 
-def _findings(everyones: bytes, margin_s: int, in_time_of: Callable[[set[str]], Collection[str]]) -> list[WrongClock]:
+def _findings(
+    everyones: bytes, margin_s: int, known: Clocks, in_time_of: Callable[[set[str]], Collection[str]]
+) -> list[WrongClock]:
     """`in_time_of` gives those of some relays that are in time with another.
 
-    Only a sample shows when a clock was wrong, so a finding reaches `margin_s` further each way.
+    Only a sample shows when a clock was wrong, so a finding reaches `margin_s` further each way. One message is
+    enough to show an error that is `known` of its relay from other times, unless it is a lag, which moves no message.
 
     An altered text at another time may be one side of an edit. So it shows that a relay alters texts only if it has
     that relay's known error, and it alone outvotes only a relay that is in time with nobody, by its commonest error.
@@ -141,7 +146,14 @@ def _findings(everyones: bytes, margin_s: int, in_time_of: Callable[[set[str]], 
     cast, altered = _unpacked(everyones), defaultdict[str, list[Ballot]](list)
     for each in (each for each in cast if each.altered):
         altered[each.clock.relay].append(each)
-    found, errors = [e.clock for e in cast if e.same >= LEAST_MESSAGES], Counter(e.clock.relay for e in cast if e.same)
+    before = of_each_relay(tuple(each for each in known if not 0 < each.least < margin_s))
+    found, errors = list[WrongClock](), Counter(each.clock.relay for each in cast if each.same)
+    for clock, same, _ in cast:
+        near = [each for each in before.get(clock.relay, ()) if each.is_near(clock)]
+        if same >= LEAST_MESSAGES or (same and near):
+            found.append(clock)
+        elif any(each.alters and each.least - 1 <= clock.least <= each.most + 1 for each in near):
+            found.append(replace(clock, alters=True))
     unsteady = {relay for relay in errors if errors[relay] >= LEAST_ERRORS}.difference(each.relay for each in found)
     found += [each.clock for each in cast if each.same and each.clock.relay in unsteady]
     found = [_with_altered(each, altered.get(each.relay, ())) for each in found]
@@ -149,8 +161,8 @@ def _findings(everyones: bytes, margin_s: int, in_time_of: Callable[[set[str]], 
     if doubtful := [
         clock for each in commonest if (clock := _with_altered(each.clock, altered[each.clock.relay])).alters
     ]:
-        in_time = in_time_of({each.relay for each in doubtful})
-        found += [each for each in doubtful if each.relay not in in_time]
+        right = in_time_of({each.relay for each in doubtful})
+        found += [each for each in doubtful if each.relay not in right]
     ahead_s = max(margin_s, LEAST_AHEAD_S)
     return [replace(each, since=max(each.since - margin_s, 0), until=each.until + ahead_s) for each in found]
 
@@ -163,7 +175,7 @@ def _with_altered(clock: WrongClock, altered: Iterable[Ballot]) -> WrongClock:
     return replace(clock, since=whole.since, until=whole.until, alters=True)
 
 
-def _in_time(relays: set[str], stamps: Sequence[Stamp], spans: Spans) -> list[str]:
+def in_time(relays: set[str], stamps: Sequence[Stamp], spans: Spans) -> list[str]:
     """Those of the relays that gave some message the time that another relay did."""
     by_message = defaultdict[int, list[Stamp]](list)
     for each in stamps:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from shoal.arrays.counts import counts_of
 from shoal.records.parse import Parsed
 from shoal.records.record import MESSAGE_PREFIXES, Message, Stamp, decode_message, mixed, stable_hash
+from shoal.records.seen import as_seen
 
 STAMPED_A_SECOND = 32  # sightings; about 1% of a node's planned load
 LEAST_STAMPED = 256  # in a slot, however short
@@ -21,9 +22,9 @@ _OLD_KEYED_CHARACTERS = 12
 
 
 def stamp_key(message: Message) -> int:
-    """The upper bits are the same for all texts under one name, id and room. The lower ones are of the whole text."""
+    """The upper bits are the same for all texts under one name, id and room. The lower ones are of the text as read."""
     under_id = stable_hash(f"{message.user}\0{message.id}\0{message.room}")
-    return under_id >> TEXT_BITS << TEXT_BITS | stable_hash(message.text) >> (64 - TEXT_BITS)
+    return under_id >> TEXT_BITS << TEXT_BITS | stable_hash(as_seen(message.text).casefold()) >> (64 - TEXT_BITS)
 
 
 def _old_key(message: Message) -> int:

@@ -137,7 +137,8 @@ async def lines(
         async for each in in_turn():
             memory.need(memory_for(*each) + kept)
             await _in_thread(partial(vote_on, tally, *each))
-        around = around._replace(clocks=adopted(scope.clocks, tally.outvoted(settings.at(scope.end).horizon_s))[0])
+        found = tally.outvoted(settings.at(scope.end).horizon_s, scope.clocks)
+        around = around._replace(clocks=adopted(scope.clocks, found)[0])
     async for each in in_turn():
         memory.need(memory_for(*each) + kept)
         yield await _in_thread(partial(of_lane, *each))

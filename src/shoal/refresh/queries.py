@@ -7,6 +7,7 @@ from shoal.identity.clocks import carried_on
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead.far_clocks import are_capped
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
 from shoal.refresh.result import Result
@@ -69,6 +70,7 @@ class Queries:
         head = await self._archive.fresh_head()
         (await self._archive.memory_around(await self._archive.memory(head), head, end)).apply_to(result)
         result.ids_from = head.version
+        coverage.clocks_capped |= are_capped(head.far_clocks)
         return result
 
     async def scope(self, start: int, end: int) -> Scope:

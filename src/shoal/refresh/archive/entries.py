@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.clocks import Clocks
+from shoal.identity.clocks import Clocks, WrongClock
 from shoal.windows.seal.seals import Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
@@ -37,6 +37,11 @@ class FarClock(msgspec.Struct, frozen=True, order=True):
     error: int
     first: int
     last: int
+
+    @property
+    def is_repeated(self) -> bool:
+        """One odd message can look like a far clock."""
+        return self.first < self.last
 
     @property
     def seen_at(self) -> int:
@@ -110,7 +115,8 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def outvoted_far(self) -> list[FarClock]:
         """One odd message can make a far clock, so only those that a range's vote has borne out."""
-        return [far for far in self.far_clocks if any(each.relay == far.relay for each in self.clocks)]
+        errors = ((far, WrongClock(far.relay, far.error, far.error)) for far in self.far_clocks)
+        return [far for far, error in errors if any(map(error.is_near, self.clocks))]
 
     def failure_of(self, end: int) -> Failure | None:
         return next((failure for failure in self.failed if failure.end == end), None)

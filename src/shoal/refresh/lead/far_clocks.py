@@ -8,19 +8,22 @@ else a range should look for copies. The analysis then takes its own vote, and a
 import asyncio
 import contextlib
 import sys
+from bisect import bisect_left
 from collections.abc import Hashable, Iterable, Sequence
 from functools import partial
-from itertools import groupby
+from itertools import accumulate, groupby
 from operator import attrgetter
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from shoal.arrays import Array
-from shoal.identity.clocks import AGREE_S
-from shoal.identity.vote import mistimed
+from shoal.identity.clocks import AGREE_S, FOREVER, Clocks, WrongClock
+from shoal.identity.vote import in_time, mistimed
 from shoal.records.record import Stamp
+from shoal.records.stamps import TEXT_BITS
 from shoal.refresh.archive.entries import FarClock
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import first_answer, or_none, together
@@ -34,9 +37,11 @@ from shoal.windows.store.objects import Objects
 
 WATCHED_LANES = 12  # at Lanternet's load, each has a stamp from most relays in each slot
 STAMPS_KEPT = 256  # of each object: those with the lowest hashes, so that different objects keep the same messages
-MOST_CLOCKS = 16
+MOST_ERRORS = 40  # more than the world has zones. Each may have a range read as many messages again
+ROOM_BYTES = 32 << 10  # in the head, for some 400 relays with those errors
 READING_S = 2.0  # a node that has just started reads this long in each review, the newest windows first
 PATIENCE_S = 2 * READING_S
+_TEXT_BITS = np.uint64(TEXT_BITS)
 
 
 class CompareClocks(Call[list[FarClock]]):
@@ -62,24 +67,46 @@ class _Sample(NamedTuple):
 
 
 def combined(clocks: Iterable[FarClock]) -> tuple[FarClock, ...]:
-    """One for each relay and error, the most recently seen first, but each error once before any repeats."""
+    """One for each relay and error: those seen twice first, and then the most recent, but each error before repeats."""
     kept = list[FarClock]()
     for each in sorted(clocks):
         if kept and kept[-1].relay == each.relay and each.error - kept[-1].error <= 2 * AGREE_S:
             kept[-1] = replace(kept[-1], first=min(kept[-1].first, each.first), last=max(kept[-1].last, each.last))
         else:
             kept.append(each)
-    kept.sort(key=lambda each: -each.seen_at)
+    kept.sort(key=lambda each: (not each.is_repeated, -each.seen_at))
     # Where to look follows from the error alone, so many relays in one wrong zone must not crowd out another zone.
     first_with = {each.error: each for each in reversed(kept)}
-    return tuple(sorted(kept, key=lambda each: each != first_with[each.error])[:MOST_CLOCKS])
+    errors = list(dict.fromkeys(each.error for each in kept))[:MOST_ERRORS]
+    kept = [each for each in kept if each.error in errors]
+    kept.sort(key=lambda each: each != first_with[each.error])
+    return tuple(kept[: bisect_left(list(accumulate(map(_size, kept))), ROOM_BYTES) + 1])
+
+
+def _size(clock: FarClock) -> int:
+    return len(msgspec.json.encode(clock))
+
+
+def are_capped(clocks: Sequence[FarClock]) -> bool:
+    """Whether others may have found no room."""
+    return sum(map(_size, clocks)) >= ROOM_BYTES or len({each.error for each in clocks}) == MOST_ERRORS
+
+
+def suspects(clocks: Sequence[FarClock]) -> Clocks:
+    """Those that two messages have shown, which may lie too far apart for any range to hold both."""
+    return tuple(WrongClock(each.relay, each.error, each.error) for each in clocks if each.is_repeated)
 
 
 def _voted(new: Sequence[_Sample], retained: Sequence[_Sample], least_error_s: int) -> list[FarClock]:
     message, relay, ts = map(np.concatenate, zip(*retained, strict=True))
-    rows = np.isin(message, np.concatenate([each.message for each in new]))
+    rows = np.isin(message >> _TEXT_BITS, np.concatenate([each.message for each in new]) >> _TEXT_BITS)
     stamps = sorted(map(Stamp, message[rows].tolist(), relay[rows].tolist(), ts[rows].tolist()))
-    wrong = (each for _, some in groupby(stamps, attrgetter("message")) for each in mistimed(some))
+    wrong = [each for _, some in groupby(stamps, attrgetter("message")) for each in mistimed(some)]
+    # Another text under the same id may be an edit, so it tells only on a relay that is in time with nobody.
+    altered = [each for _, some in groupby(stamps, lambda each: each.message >> TEXT_BITS) for each in mistimed(some)]
+    if doubtful := {relay for relay, error, _ in altered if abs(error) >= least_error_s}:
+        doubtful.difference_update(in_time(doubtful, stamps, ((0, FOREVER),)))
+        wrong += [each for each in altered if each[0] in doubtful]
     far = (FarClock(relay, error, int(at), int(at)) for relay, error, at in wrong if abs(error) >= least_error_s)
     return list(combined(far))
 
@@ -89,8 +116,6 @@ async def shown_by(seals: Sequence[Seal], page: Page, layout: Placement, network
     settings = page.settings
     horizon = page.timing.horizon_s // settings.window_s
     far_late = {seal.lane for seal in seals if seal.late and seal.late_runs[0].start <= seal.slot - horizon}
-    if settings.clock is None and not far_late:  # a fast clock's lines are refused, and a slow one's come late
-        return ()
     # A small relay's users may be in only a few lanes.
     lanes = sorted({seal.lane for seal in seals if seal.records}, key=lambda lane: (lane not in far_late, lane))
 

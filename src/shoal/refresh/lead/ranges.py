@@ -12,6 +12,7 @@ from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import schedule
 from shoal.refresh.lead.failures import CannotAnalyse, LeadErrors, uncounted, with_failure
+from shoal.refresh.lead.far_clocks import are_capped, suspects
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
@@ -85,13 +86,15 @@ class Ranges:
     def _job(self, head: Head, end: int, read_through: int, kind: JobKind, unless: str | None = None) -> Job:
         start = self._calendar.settings.start_of(end)
         elsewhere = look_elsewhere(start, end, read_through, head.far_clocks, self._calendar.page)
-        return Job(Question(start, end), read_through, kind, unless, elsewhere=elsewhere, clocks=head.clocks)
+        job = Job(Question(start, end), read_through, kind, unless, elsewhere=elsewhere, clocks=head.clocks)
+        return replace(job, suspects=suspects(head.far_clocks))
 
     async def _examine(self, job: Job) -> Result | None:
         started = asyncio.get_running_loop().time()
         if result := await self._run_job(job):
             doubt_gaps(self._liveness, result.coverage, started)
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)
+            result.coverage.clocks_capped |= are_capped(self._archive.head.far_clocks)
         return result
 
     async def _publish_if_better(

@@ -11,7 +11,7 @@ from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, FarClock, 
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
 from shoal.refresh.lead.far_clocks import combined, shown_by
-from shoal.refresh.work.reading import look_back
+from shoal.refresh.work.reading import look_back, true_slots
 from shoal.runtime.network import Messenger
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar, Page
@@ -58,6 +58,8 @@ class Review:
         far_clocks = await shown_by(seals, page, self._calendar.placement(), self._network)
         horizon_s = settings.longest_horizon_s
         still_wrong = (each for each in head.far_clocks if settings.slot(each.last + horizon_s) >= page.floor)
+        relays = {each.relay for each in far_clocks}
+        borne_out = [each for each in head.far_clocks if each.relay in relays and not each.is_repeated]
         head = replace(
             head,
             unsealed=tuple(unsealed[:MOST_UNSEALED]),
@@ -69,7 +71,8 @@ class Review:
             clocks=tuple(each for each in head.clocks if settings.slot(each.until) >= page.alias_floor),
         )
         # Only the ranges that hold a far clock's copies can outvote it, and the others need that for its aliases.
-        touched = [*await self._mistimed_by(far_clocks, head, settings), *await self._touched_by(seals, head, page)]
+        touched = await self._mistimed_by([*far_clocks, *borne_out], seals, head, settings)
+        touched += await self._touched_by(seals, head, page)
         if not head.has_voted:
             touched += reversed(await self._archive.newest_versions(page.floor * settings.window_s, head.done))
         queue = await self._queue(head, page, touched)
@@ -140,14 +143,24 @@ class Review:
         lasting = [end for end in published if settings.slot(end - 2 * settings.at(end).horizon_s) >= safe_from]
         return sorted({*filter(is_touched, published), *_owed(late, lasting, head.done, settings)}, reverse=True)
 
-    async def _mistimed_by(self, clocks: tuple[FarClock, ...], head: Head, settings: Settings) -> list[int]:
-        """The published ranges that may have counted these clocks' copies, newest first."""
-        if not clocks:
+    async def _mistimed_by(self, shown: list[FarClock], seals: list[Seal], head: Head, settings: Settings) -> list[int]:
+        """The published ranges that may have counted a far clock's copies, newest first.
+
+        The seals have `shown` that clock, or may hold the right copies, whether or not any of those was sampled.
+        """
+        if not (clocks := [*shown, *head.far_clocks]):
             return []
-        longest_s = settings.longest_horizon_s
-        ends = await self._archive.newest_versions(min(each.first for each in clocks) - longest_s, head.done)
-        ranges = ((settings.start_of(end), end) for end in reversed(ends))
-        return [end for start, end in ranges if any(each.touches(start, end, end - start) for each in clocks)]
+        runs = {run for seal in seals if seal.records for run in (*seal.late_runs, range(seal.slot, seal.slot + 1))}
+        news = {slot for run in runs for slot in run}
+
+        def is_mistimed(start: int, end: int) -> bool:
+            touching = [each for each in clocks if each.touches(start, end, end - start)]
+            sought = (true_slots(start, end, each.error, settings) for each in touching)
+            return any(each in shown for each in touching) or not all(map(news.isdisjoint, sought))
+
+        earliest = min(each.first for each in clocks) - settings.longest_horizon_s
+        ends = await self._archive.newest_versions(earliest, head.done)
+        return [end for end in reversed(ends) if is_mistimed(settings.start_of(end), end)]
 
     async def newest(self, end: int) -> Pointer | None:
         version = (await self._archive.newest_versions(end, end)).get(end)

@@ -11,7 +11,7 @@ from shoal import __version__
 from shoal.collectives.team import Team
 from shoal.detector.long_range import detect_in_range
 from shoal.identity import vote
-from shoal.identity.clocks import adopted
+from shoal.identity.clocks import Clocks, adopted
 from shoal.identity.names import nicks_of
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
@@ -29,7 +29,7 @@ from shoal.windows.settings import Settings
 class Holdings:
     """What a seat read from its lanes, and which windows that was.
 
-    If it `votes`, the result adds to the findings on clocks in `nearby`.
+    If it `votes`, the result adds to the findings on clocks in `nearby`. One message bears out any of `suspects`.
     """
 
     tables: Sequence[Table]
@@ -40,6 +40,7 @@ class Holdings:
     windows: Sequence[CoveredWindow] = ()
     alias_gaps: Sequence[AliasGap] = ()
     votes: bool = True
+    suspects: Clocks = ()
 
 
 def examine(
@@ -57,7 +58,8 @@ def examine(
             [*map(Stubs.of_table, holdings.tables), *nearby.stubs],
         )
         hearing = hear(holdings.heard, vote.ballots(parts, stamps, nearby.spans), starts, team)
-        found = vote.outvoted(hearing.ballots, stamps, nearby.spans, settings.at(question.end).horizon_s, team)
+        margin_s, known = settings.at(question.end).horizon_s, (*nearby.clocks, *holdings.suspects)
+        found = vote.outvoted(hearing.ballots, stamps, nearby.spans, margin_s, team, known)
         clocks, clocks_capped = adopted(nearby.clocks, found)
     if clocks != nearby.clocks:
         nearby, unless = nearby._replace(clocks=clocks), None  # only a result can take them to the lead

@@ -23,7 +23,10 @@ JobKind = Literal["refresh", "reissue", "query"]
 
 
 class Job(msgspec.Struct, frozen=True):
-    """`unless` is the signature of a result that need not be made again. The last five are as in `Scope`."""
+    """`unless` is the signature of a result that need not be made again. The next five are as in `Scope`.
+
+    `suspects` are the far clocks that the lead has seen twice, and that only a range's vote can make findings of.
+    """
 
     question: Question
     read_through: int
@@ -34,6 +37,7 @@ class Job(msgspec.Struct, frozen=True):
     elsewhere: Spans = ()
     clocks: Clocks = ()
     voted_to: int = FOREVER
+    suspects: Clocks = ()
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""

@@ -38,6 +38,7 @@ RETRY_PAUSE_S = 0.25
 WARM_UP_S = 6.0
 MOST_AT_ONCE = 16
 LISTED_FOR_S = 3_600
+FAR_SLACK_S = math.ceil(4 * AGREE_S)
 
 
 class Scope(msgspec.Struct, frozen=True):
@@ -82,10 +83,15 @@ def look_ahead(end: int, read_through: int, settings: Settings) -> int:
     return max(end, min(end + settings.at(end).horizon_s, read_through))
 
 
+def true_slots(start: int, end: int, error: int, settings: Settings) -> range:
+    """Where the right copies are of what a clock with this error has put in a range."""
+    return settings.slots(start - error - FAR_SLACK_S, end - error + FAR_SLACK_S)
+
+
 def look_elsewhere(
     start: int, end: int, read_through: int, clocks: Sequence[FarClock], page: Page, open_slots: Collection[int] = ()
 ) -> Spans:
-    """Where the true copies are of what these far clocks put in a range: whole slots, which it would not look at.
+    """Where the true copies are of what these far clocks put in a range: whole slots, which it would not read in full.
 
     An alias that a slow one put anywhere earlier applies too. Aliases are read up to the last of these slots,
     which therefore reaches its true copy.
@@ -93,14 +99,14 @@ def look_elsewhere(
     settings = page.settings
     errors = [each.error for each in clocks if each.touches(start, end, settings.at(end).horizon_s)]
     errors = [one for at, one in enumerate(errors) if all(abs(one - other) > AGREE_S for other in errors[:at])]
-    slack_s, since = math.ceil(4 * AGREE_S), look_back(start, end, settings)
-    spans = (settings.slots(start - error - slack_s, end - error + slack_s) for error in errors)
+    spans, since = (true_slots(start, end, error, settings) for error in errors), look_back(start, end, settings)
     readable = range(max(page.floor, settings.first_alias_slot(since)), settings.slot(read_through))
-    usual = settings.slots(since, look_ahead(end, read_through, settings))
+    until = look_ahead(end, read_through, settings)
+    usual = range(-(-since // settings.window_s), settings.slot(until))  # a query may take only part of a slot
     found = {slot for span in spans for slot in span if slot in readable or slot in open_slots}
     horizon_s = settings.at(end).horizon_s
     true_ends = (min(end, each.last + horizon_s) - each.error for each in clocks if each.first - horizon_s < end)
-    if (last := settings.slot(max(true_ends, default=0) + slack_s)) >= usual.stop:
+    if (last := settings.slot(max(true_ends, default=0) + FAR_SLACK_S)) >= usual.stop:
         found.add(max([min(last, readable.stop - 1), *(slot for slot in open_slots if slot <= last)]))
     slots = sorted(found.difference(usual))
     runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))

@@ -39,6 +39,7 @@ def sit(
         windows=own.windows,
         alias_gaps=own.alias_gaps,
         votes=votes,
+        suspects=job.suspects,
     )
     result = examine(holdings, job.question, settings, team, job.unless)
     if job.kind == "refresh":  # it read drafts, and the root must hear from every seat that they were sealed
