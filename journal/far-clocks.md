@@ -17,8 +17,7 @@ reported twice, and nothing named the relay.
 | **Find the error in the lead's review, and tell ranges where else to look** | Built. |
 
 A clock's error belongs to the relay, so a few lanes are enough to find it. Each of twelve, those with very late records first, keeps the 256 lowest stamps of every retained
-object in memory, about 3.5 MB for a day. On the wall clock they are asked only when some record has come a horizon late, so steady
-traffic pays nothing.
+object in memory, about 3.5 MB for a day. They are asked [in every review](far-clock-was-not-looked-for.md).
 
 What they find is only a hint, which the head keeps. A range that the error touches also reads the windows that it points to, lists them,
 and takes its own vote over all that it read. Status names a relay only once [such a vote is stored](clocks-are-found-once.md).
@@ -29,7 +28,5 @@ it. A wrong hint can cost reading, but cannot outvote a relay.
 
 While the relay stays wrong, each period also reissues the range that its copies fall in, and checks the two beside it.
 
-- A node that has just started reads for only 2 s in each review, newest first. It compares the same slots again whenever it is next asked, until it has read all.
-  If the wrong copies come only once, hours after the right ones and just after a restart, it may miss them.
-- The range that holds one of the relay's aliases finds the right one, and drops it. The ranges between the two still apply it.
+- A node that has just started reads for only 2 s in each review, newest first. It compares the same slots again in each review, until it has read all.
 - A fast clock's copies count in their range's first version, until the review. Only a replay accepts them at all.

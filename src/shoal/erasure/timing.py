@@ -24,7 +24,7 @@ class TrueTiming(NamedTuple):
 
     def after_vote(self, records: Sequence[bytes], stamps: Sequence[Stamp]) -> "TrueTiming":
         (vote := ReadersVote(((self.voted_to, FOREVER),))).add(lambda: [Stubs.of(list(records))], stamps)
-        return self._replace(clocks=adopted(self.clocks, vote.outvoted(self.horizon_s))[0])
+        return self._replace(clocks=adopted(self.clocks, vote.outvoted(self.horizon_s, self.clocks))[0])
 
     def aliases(self, saved: Collection[Alias], until: int) -> list[Alias]:
         return without_mistimed(list(saved), self.clocks, until, Team.solo())
