@@ -8,10 +8,17 @@ import msgspec
 import zstandard
 
 from shoal.records.record import Alias, Message, decode, encode
+from shoal.records.reported import plain, relays_of, with_relays
 from shoal.refresh.archive.entries import Head, Published
 from shoal.refresh.result import Result
 from shoal.windows.seal.contents import unpack
 from tests.simulation.timetable import Timetable
+
+
+def as_sent(aliases):
+    """The records that sealed aliases stand for: each one, and a note for each of its relays."""
+    notes = (with_relays(each, f"{relay}\0") for each in aliases for relay in relays_of(each))
+    return map(encode, (*plain(aliases), *notes))
 
 
 class History:
@@ -34,7 +41,7 @@ class History:
         if window not in self._contents:
             parts = [unpack(self.blobs[copy.digest]) for copy in self.seals[window].copies]
             self._contents[window] = {
-                record for part in parts for record in (*part.messages, *map(encode, part.aliases))
+                record for part in parts for record in (*part.messages, *as_sent(part.aliases))
             }
         return self._contents[window]
 

@@ -14,6 +14,7 @@ from shoal.windows.seal.contents import unpack
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.settings import Settings
 from shoal.windows.store.objects import Objects
+from tests.simulation.history import as_sent
 
 _append, _put = CrewMember.append, Objects._put
 
@@ -47,7 +48,7 @@ async def _confirm_what_is_held(self, call):
             and blob == self._disk._world.promises.history.blobs[copy.digest]
         ):
             contents = unpack(blob)
-            held.update(contents.messages, map(encode, contents.aliases + contents.heard))
+            held.update(contents.messages, as_sent(contents.aliases), map(encode, contents.heard))
     return self._calendar.page.epoch if held.issuperset(split(unlisted(call.batch))) else None
 
 
