@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.identity.test_people import LONG, count, path, rows, said
+from tests.identity.test_people import LONG, count, path, renames, rows, said
 
 
 @pytest.mark.xfail(
@@ -15,6 +15,19 @@ def test_an_unstamped_copy_keeps_its_time_beside_a_fast_one_when_another_relay_i
 @pytest.mark.xfail(strict=True, reason="without a stamp, the first text looks like a slow relay's cut copy")
 def test_an_unstamped_edit_counts_when_it_follows_by_the_error_of_a_relay_that_cuts():
     assert len(rows(count([said("a", 110.0, text=LONG[:19]), said("a", 150.0, text=LONG)], [], clocks=[-40]))) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="without stamps, it looks like a right relay's edit")
+def test_an_unstamped_cut_copy_counts_once_beside_only_a_fast_relays_whole_one():
+    assert len(rows(count([said("a", 110.0, text=LONG[:19]), said("a", 150.0, text=LONG)], [], clocks=[-9, 31]))) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, reason="aliases from before level 4 name no relay, so the second trip looks like copies"
+)
+def test_older_renames_that_really_recur_after_just_a_wrong_clocks_error_both_apply():
+    trips = [alias for ts in (110, 150) for alias in renames(ts, "a", "b") + renames(ts + 10, "b", "a")]
+    assert len({row[0] for row in rows(count([said("a", 105.0), said("b", 155.0, "n")], trips, clocks=[40]))}) == 1
 
 
 @pytest.mark.xfail(strict=True, reason="only messages in the look-back can show whether the middle name had a holder")

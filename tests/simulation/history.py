@@ -40,9 +40,7 @@ class History:
         """A sealed window's messages and aliases, encoded."""
         if window not in self._contents:
             parts = [unpack(self.blobs[copy.digest]) for copy in self.seals[window].copies]
-            self._contents[window] = {
-                record for part in parts for record in (*part.messages, *as_sent(part.aliases))
-            }
+            self._contents[window] = {record for part in parts for record in (*part.messages, *as_sent(part.aliases))}
         return self._contents[window]
 
     def was_up_between(self, start, end):
