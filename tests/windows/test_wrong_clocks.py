@@ -53,7 +53,7 @@ def test_a_machine_that_boots_first_with_a_fast_clock_closes_nothing(hosts, fast
         for machine in machines:
             world.start(machine)
         await asyncio.sleep(30)
-        assert world.promises.history.page.closed_through < world.wall() + 30 * (fast == len(hosts))
+        assert world.promises.history.page.closed_through < world.wall()
         for machine in machines:
             machine.skew_s = 0.0
         await asyncio.sleep(35)
@@ -61,7 +61,7 @@ def test_a_machine_that_boots_first_with_a_fast_clock_closes_nothing(hosts, fast
         assert all(outage.end < world.wall() for outage in world.promises.history.page.outages)
 
     world, machines = world_of(hosts)
-    if fast == len(hosts):  # the only machine closes one period ahead, and lists that time as an outage
+    if fast == len(hosts):  # the only machine lists its leap as an outage, until its clock is corrected
         world.promises.history.was_up_between = lambda *_: 0
     world.run(script)
 
@@ -244,6 +244,48 @@ def test_the_only_machine_lists_its_long_stop_and_no_more_while_it_is_sent_only_
         assert (outage.start, outage.end) == pytest.approx((stopped_at, stopped_at + 2000), abs=5)
 
     world, machines = world_of("aaa")
+    world.run(script)
+
+
+@pytest.mark.parametrize("restarts", [0, 1, 3], ids=["a step", "a step and one restart", "a boot"])
+@pytest.mark.parametrize("wrong_by_s", [3 * DAY, 250, -3600])
+def test_the_only_machine_goes_by_a_right_feed_that_posts_to_one_node(restarts, wrong_by_s):
+    async def script(world):
+        history = world.promises.history
+        await asyncio.sleep(35)
+        for machine in machines:
+            machine.skew_s = wrong_by_s
+        for machine in machines[3 - restarts :]:
+            world.stop(machine)
+            world.start(machine)
+        for _ in range(80):
+            await asyncio.sleep(5)
+            receipt = await send(world, machines[0], world.wall())
+            assert not receipt.rejected if receipt else wrong_by_s < 0
+            assert history.page.closed_through < world.wall()
+        assert wrong_by_s < 0 or history.page.closed_through > world.wall() - 20
+
+    world, machines = world_of("aaa", retain_s=300)
+    world.promises.history.was_up_between = lambda *_: 0
+    world.run(script)
+
+
+@pytest.mark.parametrize("hosts", ["abc", "aaa"])
+@pytest.mark.parametrize("wrong_by_s", [-40, 40])
+def test_two_clocks_that_disagree_invent_no_outage(hosts, wrong_by_s):
+    async def script(world):
+        await asyncio.sleep(35)
+        machines[0].skew_s = wrong_by_s
+        world.stop(machines[2])
+        await asyncio.sleep(10)
+        world.stop(machines[0])
+        world.start(machines[0])
+        await asyncio.sleep(100)
+        world.start(machines[2])
+        await asyncio.sleep(30)
+        assert not world.promises.history.page.outages
+
+    world, machines = world_of(hosts)
     world.run(script)
 
 

@@ -8,12 +8,15 @@ Closing a slot, and with it expiry, and refusing a line for good must never rest
 | One machine of several     | The last sure time, plus the time since       | Yes         | After a while     |
 | The only one, with no leap | The median of its nodes' clocks               | Yes         | Yes               |
 | The only one, which leapt  | The last sure time, plus the time since       | Yes         | No                |
-| The only one, begun leapt  | The end of the period that records have shown | Yes         | No                |
+| The only one, begun leapt  | The last time that is shown, plus that since  | Yes         | No                |
 | Nobody                     | Its own clock                                 | No          | No                |
 
 A leap is a distance both from the last sure time and from the calendar. At a start, a long outage looks just the same.
-A leap is believed once a relay's record bears it out, or once the cluster has been idle for long enough. Both can
-be wrong, so for one retention the only machine's messages do not age by a leap: see `Page.aged_to`.
+So in doubt the time is one that must have come, since the calendar or a record has shown it.
+
+A leap is believed once a relay's record bears it out. One that may be an outage is also believed once the whole
+cluster has been idle for long enough. Both can be wrong, so for one retention the only machine's messages do not age
+by a leap: see `Page.aged_to`.
 """
 
 import asyncio
@@ -34,8 +37,6 @@ from shoal.windows.calendar import LEAST_LEAP_S, Calendar
 PROBATION_S = 600.0  # before records count for a step that no outage explains, since their feed may share the clock
 OTHER_MACHINES_S = 30.0  # how long a starting node waits to hear a second machine
 FOUNDING_PATIENCE_S = 2.0
-SETTLING_S = 20.0  # for a clock that is wrong at boot to be corrected, before periods are closed ahead of any proof
-TURNS_S = 2.0  # by then every node has had its turn to close a slot
 AGREEING_S = 5.0
 MOST_GAP_S = 3600.0  # between the records of one backlog
 AHEAD_S = 15.0  # the calendar may be ahead by less than this with no harm
@@ -68,6 +69,7 @@ class MachineClock:
         self._sure_offset: float | None = None
         self._asleep_s, self._proven_offset = _asleep_s(), calendar.page.closed_through - self._started
         page = calendar.page
+        self._last_opened = page.opened[-1:]
         if page.clock is None:
             slots = page.opened_in(page.closed + 1, sys.maxsize)
             self._prove((slot * page.settings.window_s for slot in slots), wall())
@@ -93,7 +95,7 @@ class MachineClock:
             self._asleep_s, self._sure_offset = asleep_s, None
         clocks, machines = self._clocks(steady)
         low, high = statistics.median_low(clocks), statistics.median_high(clocks)
-        if machines > 1:
+        if machines > 1 or (high - low > AGREEING_S and self._goes_on(high, steady)):
             return self._of_several(low, high, steady)
         if not self._has_enough_company(len(clocks), steady):
             return Time(low, page.closed_through, high, False, False)
@@ -105,7 +107,7 @@ class MachineClock:
             self._sure_offset = low - steady
         if self._is_only_machine:
             self._sure_at = steady
-            return Time(low, low, high, True, True)
+            return Time(low, low, high, True, page.is_unused or page.closed_through <= high + AHEAD_S)
         now = steady + self._sure_offset
         return Time(now, page.closed_through, max(high, now), True, steady - self._sure_at >= PROBATION_S)
 
@@ -128,25 +130,30 @@ class MachineClock:
         now = low
         if high - low <= AGREEING_S:
             self._sure_offset, self._sure_at = low - steady, steady
-        elif self._sure_offset is not None and abs(high - steady - self._sure_offset) <= AGREEING_S:
+        elif self._goes_on(high, steady):
             now = high
         return Time(now, low, high, True, True)
 
+    def _goes_on(self, now: float, steady: float) -> bool:
+        return self._sure_offset is not None and abs(now - steady - self._sure_offset) <= AGREEING_S
+
     def _has_idled_through(self, leap_s: float, steady: float) -> bool:
-        """A leap that would expire everything waits until all would have expired anyway."""
-        retain_s = self._calendar.page.timing.retain_s
-        is_plain_stop = self._sure_offset is None and self._is_only_machine and abs(leap_s) < retain_s
-        wait_s = min(max(abs(leap_s), PROBATION_S), retain_s, PROBATION_S if is_plain_stop else retain_s)
+        """A record opens a slot whichever node takes it. A longer leap waits until all would have expired anyway."""
+        if self._sure_offset is not None or leap_s < 0:
+            return False
+        page = self._calendar.page
+        if page.opened[-1:] != self._last_opened or page.span(page.closed + 1):
+            self._last_opened, self._used_at = page.opened[-1:], steady
+        retain_s = page.timing.retain_s
+        is_plain_stop = self._is_only_machine and leap_s < retain_s
+        wait_s = min(PROBATION_S if is_plain_stop else max(leap_s, PROBATION_S), retain_s)
         return steady - max(self._sure_at, self._used_at) >= wait_s
 
     def _held(self, leapt_to: float, steady: float) -> float | None:
-        """The time to go by during a leap, if any. Whatever has been saved gets its result, and nothing more closes."""
+        """The time to go by during a leap, if any."""
         if self._sure_offset is not None:
             return steady + self._sure_offset
-        if not self._is_only_machine or steady - self._started < SETTLING_S:
-            return None
-        settings = self._calendar.settings
-        return min(leapt_to, settings.end_after(steady + self._proven_offset) + settings.grace_s + TURNS_S)
+        return min(leapt_to, steady + self._proven_offset) if self._is_only_machine else None
 
     def read_with(self, ts: NDArray[np.float64]) -> Time:
         """The same, for lines with these times. The relays' clocks are a second opinion on a leap."""

@@ -17,20 +17,27 @@ HEARTBEAT_KEY = "heartbeat"
 BEAT_EVERY_S = 3.0
 DOWN_AFTER_S = 10.0
 STAND_INS, STAND_IN_DELAY_S = 8, 0.5  # each of the first nodes looks well within DOWN_AFTER_S, and the rest seldom
+SET_BACK_AFTER_S = 5.0  # a beat that is ahead is replaced only once its writer has stopped
 _RETRY_S = 0.5
 
 
-def _noting_outage(last_beat: float | None, now: float, page: Page, has_one_clock: bool = False) -> Page:
-    """A slot's closing is a sign of life too, so no closed slot is ever found to have been down afterwards."""
-    if has_one_clock and last_beat is not None and last_beat > now + DOWN_AFTER_S:  # its clock was fast
-        return page.with_no_outage_after(int(now))
+def _noting_outage(
+    last_beat: float | None, now: float, page: Page, has_one_clock: bool = False, looked_at: float = -math.inf
+) -> Page:
+    """A slot's closing is a sign of life too, so no closed slot is ever found to have been down afterwards.
+
+    So is this node's last look, whatever time another node has written since. A beat from the future says nothing.
+    """
+    if last_beat is not None and last_beat > now + DOWN_AFTER_S:
+        was_fast = has_one_clock and last_beat > now + page.least_leap_s
+        page, last_beat = page.with_no_outage_after(int(now)) if was_fast else page, None
     settings = page.settings
     closed_through = page.closed_through
     if last_beat is None:  # the cluster is new, or of a release with no heartbeat, so only an overdue slot tells
         start, least_s = closed_through + settings.window_s, DOWN_AFTER_S + settings.grace_s
     else:
         start, least_s = int(max(last_beat, closed_through)), DOWN_AFTER_S
-    if now - start <= least_s:
+    if now - (start := int(max(start, looked_at))) <= least_s:
         return page
     return replace(page.with_outage(Outage(start, int(now))), had_one_clock=has_one_clock)
 
@@ -39,6 +46,8 @@ class OutageWatch:
     def __init__(self, name: str, calendar: Calendar, ledger: Ledger, now: Callable[[], float | None]) -> None:
         """`now` is None while this node is not sure of the time."""
         self._alive_at = -math.inf  # no outage before this time is unlisted
+        self._looked_at = -math.inf
+        self._revision, self._changed_at = 0, 0.0  # the heartbeat's, and the loop's time when that was first seen
         self._name, self._calendar, self._ledger, self._now = name, calendar, ledger, now
         self._beating = Once[None, None]()
         self._saving_since, self._saved_at, self._noted_at = math.inf, -math.inf, -math.inf
@@ -79,14 +88,19 @@ class OutageWatch:
         if (now := self._now()) is None:
             return
         last = entry and msgspec.json.decode(entry.value, type=float)
-        noting = partial(_noting_outage, last, now, has_one_clock=self._calendar.placement().machine_count == 1)
+        revision, steady = entry.revision if entry else 0, asyncio.get_running_loop().time()
+        if revision != self._revision:
+            self._revision, self._changed_at = revision, steady
+        has_one_clock = self._calendar.placement().machine_count == 1
+        noting = partial(_noting_outage, last, now, has_one_clock=has_one_clock, looked_at=self._looked_at)
         was_up = last is not None and last < now and self._has_saved_through(last, now)
         if not was_up and noting(self._calendar.page) != self._calendar.page:
             await self._calendar.update(noting)
-        if last is None or abs(now - last) >= BEAT_EVERY_S - STAND_IN_DELAY_S / 2:
-            await self._ledger.swap(HEARTBEAT_KEY, entry.revision if entry else 0, msgspec.json.encode(now))
+        is_stale = steady - self._changed_at > SET_BACK_AFTER_S
+        if last is None or is_stale or now - last >= BEAT_EVERY_S - STAND_IN_DELAY_S / 2:
+            await self._ledger.swap(HEARTBEAT_KEY, revision, msgspec.json.encode(now))
             last = now
-        self._alive_at = last
+        self._alive_at, self._looked_at = last, now
 
     def _pause_s(self) -> float:
         order = self._calendar.page.best_first(self._calendar.placement().names)
