@@ -20,8 +20,10 @@ one stray line carry the calendar two days ahead. So in a leap past `--retain`, 
 
 `tests/windows/test_wrong_clocks.py` shows all of these.
 
-It costs time. A cluster on one machine that was stopped for over ten minutes has results for what it holds after
-20 s, but reaches the present only at its first live record, or after ten idle minutes. If it was stopped for longer than
+Some of these rules were [made stricter later](idle-nodes-believed-a-leap.md).
+
+It costs time. A cluster on one machine that was stopped for over ten minutes
+reaches the present only at its first live record, or after ten idle minutes. If it was stopped for longer than
 `--retain`, it idles for that long instead. A true step of its clock is followed after ten minutes. If
 that one machine starts with a fast clock and its feeds stamp records by the same clock, nothing contradicts it, and
 [only expiry is held back](fast-start-expired-the-only-machine.md).
