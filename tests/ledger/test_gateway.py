@@ -84,3 +84,13 @@ async def test_members_that_are_all_slow_are_not_all_asked(monkeypatch):
             for _ in range(20):
                 await gateway.read({"key": b"k"})
     assert len(asked) < 30
+
+
+async def test_one_stale_read_is_asked_again_and_is_not_taken_for_an_old_ledger():
+    revisions = iter([5])
+
+    async def member(_request):
+        return web.json_response({"header": {"revision": str(next(revisions, 7))}})
+
+    async with RawTestServer(member) as server, closing(Gateway([str(server.make_url(""))], None, Guard(7))) as gateway:
+        assert [(await gateway.read({"key": b"k"})).header.revision for _ in range(2)] == [7, 7]

@@ -23,6 +23,7 @@ from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS
+from shoal.runtime.syncing import make_folder
 from shoal.runtime.tasks import first_done, first_value
 
 POLL_S = 0.1
@@ -42,7 +43,7 @@ def run_member(config: EtcdConfig, trust_disk: bool) -> bool:
     raise_open_file_limit()
     for variable in [name for name in os.environ if name.startswith("ETCD_")]:  # etcd reads these as flags
         del os.environ[variable]
-    Path(config.dir).mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folder(Path(config.dir))
     with contextlib.ExitStack() as stack:
         stack.enter_context(sole_use(Path(config.dir), CommandError(f"the member in {config.dir} is already running")))
         children = Children()

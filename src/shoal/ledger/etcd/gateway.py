@@ -37,6 +37,7 @@ HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"
 
 Json = dict[str, Any]
 PROOF: Json = {"key": b"/", "count_only": True}  # the cheapest read that needs a quorum
+DELETE, NOTHING = "kv/deleterange", {"key": b"/"}  # no entry has that key
 
 
 class KeyValue(msgspec.Struct):
@@ -248,6 +249,10 @@ class Gateway:
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise LedgerUnavailable(f"{member}: {str(error) or 'no answer in time'}") from error
         self._took_s.append(time.monotonic() - sent_at)
+        if answer.header.revision < floor and path != DELETE:  # only an answer through the log proves a loss
+            await self._post(member, DELETE, NOTHING)
+            self._guard.floor()
+            raise LedgerUnavailable(f"{member} gave a stale answer")
         self._guard.check(floor, answer.header.revision)
         return answer
 
