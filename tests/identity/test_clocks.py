@@ -54,6 +54,11 @@ def test_a_clock_is_wrong_only_against_a_majority(times, errors):
     assert errors_of(sightings[: len(sightings) // 2]) == {}, "one odd message decides nothing"
 
 
+def test_a_relay_is_outvoted_though_a_node_of_another_release_stamped_its_copies():
+    sightings = [(n, relay, ts, "hi") for n in (1, 2) for relay, ts in (("a", 100), ("b", 100), ("c", 40))]
+    assert errors_of(sightings, key=lambda each: (old_key if each.ts == 40 else stamp_key)(each)) == {"c": [-60]}
+
+
 def test_every_error_is_kept_however_the_stamps_are_split():
     offsets = [(n, relay, error) for n in range(3, 200) for relay, error in {"a": 0, "b": 0, "c": 0, "d": n}.items()]
     sightings = [(n, relay, 500 + error, "hi") for n, relay, error in [*offsets, (3, "e", -20), (4, "e", -20)]]

@@ -2,6 +2,11 @@
 
 import pytest
 
+from shoal.identity.clocks import WrongClock
+from shoal.identity.same_message import CopyRules
+from shoal.records.record import Stamp
+from shoal.records.stamps import Witnesses
+from tests.identity.test_clocks import old_key
 from tests.identity.test_people import LONG, count, path, renames, rows, said
 
 
@@ -28,6 +33,15 @@ def test_an_unstamped_cut_copy_counts_once_beside_only_a_fast_relays_whole_one()
 def test_older_renames_that_really_recur_after_just_a_wrong_clocks_error_both_apply():
     trips = [alias for ts in (110, 150) for alias in renames(ts, "a", "b") + renames(ts + 10, "b", "a")]
     assert len({row[0] for row in rows(count([said("a", 105.0), said("b", 155.0, "n")], trips, clocks=[40]))}) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.3.0 gave a text and its edit one key")
+def test_older_stamps_show_a_slow_relays_cut_copy_of_an_edit_in_the_second_of_the_first_text():
+    seen = [("a", 110.2, LONG[:25] + "!"), ("slow", 110.7, LONG[:30]), ("a", 150.7, LONG)]
+    messages = [(relay, said("u", ts, text=text)) for relay, ts, text in seen]
+    stamps = [Stamp(old_key(each), relay, each.ts) for relay, each in messages]
+    rules = CopyRules((WrongClock("slow", -40, -40, alters=True),), Witnesses(lambda: stamps))
+    assert len(rules.messages([each for _, each in messages])) == 2
 
 
 @pytest.mark.xfail(strict=True, reason="only messages in the look-back can show whether the middle name had a holder")

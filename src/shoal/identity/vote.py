@@ -16,7 +16,7 @@ from shoal.collectives.team import Team
 from shoal.identity import texts
 from shoal.identity.clocks import AGREE_S, Clocks, Spans, WrongClock, of_each_relay, spanning
 from shoal.records.record import Message, Stamp, decode_message, stable_hashes
-from shoal.records.stamps import TEXT_BITS, Witnesses
+from shoal.records.stamps import TEXT_BITS, Witnesses, are_old
 from shoal.records.stubs import Stubs
 
 LEAST_MESSAGES = 2  # one odd message decides nothing
@@ -48,9 +48,16 @@ def ballots(parts: Sequence[Stubs], stamps: Sequence[Stamp], spans: Spans) -> li
 
 
 def _disputed(stamps: Sequence[Stamp]) -> list[Stamp]:
-    """Those under an id whose times disagree. There are usually few, so this spares a loop in Python."""
-    keys = np.fromiter(map(attrgetter("message"), stamps), np.uint64, len(stamps)) >> np.uint64(TEXT_BITS)
+    """Those under an id whose times disagree. There are usually few, so this spares a loop in Python.
+
+    Two releases give one message unlike keys, so where a name has stamps of both, they are all taken together.
+    """
+    keys = np.fromiter(map(attrgetter("message"), stamps), np.uint64, len(stamps))
     ts = np.fromiter(map(attrgetter("ts"), stamps), np.float64, len(stamps))
+    is_old, keys = are_old(keys), keys >> np.uint64(TEXT_BITS)
+    if is_old.any():
+        names = np.fromiter(map(attrgetter("name_hash"), stamps), np.uint64, len(stamps))
+        keys = np.where(np.isin(names, np.intersect1d(names[is_old], names[~is_old])), names, keys)
     order, keys = in_order(keys)
     starts, lengths = runs(keys)
     spread = np.maximum.reduceat(ts[order], starts) - np.minimum.reduceat(ts[order], starts)

@@ -17,6 +17,7 @@ LEAST_STAMPED = 256  # in a slot, however short
 BUSY_SHARE = 1 / 16  # just past those, and falling from there
 LEAST_SHARE = 1 / 1024  # at full load, some 370 stamps for each relay in each slot
 TEXT_BITS = 24
+MARK_BITS, MARK = 8, 0x5A  # the lowest of those. An older key has them only by chance
 MOST_SLOTS = 10_000
 _OLD_KEYED_CHARACTERS = 12
 
@@ -24,7 +25,13 @@ _OLD_KEYED_CHARACTERS = 12
 def stamp_key(message: Message) -> int:
     """The upper bits are the same for all texts under one name, id and room. The lower ones are of the text as read."""
     under_id = stable_hash(f"{message.user}\0{message.id}\0{message.room}")
-    return under_id >> TEXT_BITS << TEXT_BITS | stable_hash(as_seen(message.text).casefold()) >> (64 - TEXT_BITS)
+    text = stable_hash(as_seen(message.text).casefold()) >> (64 - TEXT_BITS + MARK_BITS)
+    return under_id >> TEXT_BITS << TEXT_BITS | text << MARK_BITS | MARK
+
+
+def are_old(keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    """Whether each is surely from a release up to 0.3.0."""
+    return np.asarray(keys % np.uint64(1 << MARK_BITS) != MARK)
 
 
 def _old_key(message: Message) -> int:

@@ -1,0 +1,16 @@
+# A cut copy counted twice while releases were mixed
+
+**Found by** the tester of upgrades, a model. It was 1 message of 946, and that run was not kept. Drawn networks in which some relays' stamps have the keys
+of 0.3.0 show two causes that fit it. They were not shown on a running cluster.
+
+**First cause.** The vote looks only at stamps under one key whose times disagree. The two releases give one message unlike keys, so a wrong relay that sent to a node
+of one release was not compared with relays that sent to the other.
+
+**Fix.** A new key ends in a mark. Where a name has stamps with and without it, the vote takes all of that name's stamps together.
+`test_a_relay_is_outvoted_though_a_node_of_another_release_stamped_its_copies` shows it.
+
+**Second cause, still open.** An old key has only a text's first 12 characters. If a slow relay's copy of an edit lands in the second of the first text, each seems to have been sent by both relays,
+and the cut copy is not blamed on the slow one. I tried giving such a stamp to the text with its exact time, and otherwise to none. With only old keys, 9 of 16 networks were then still wrong
+where 11 had been, and some messages that had been right were not, so I took it out. Those networks put many edits at just the relay's error. The fault ends when the old stamps expire.
+
+**Cost.** The text has 16 bits of the key, where it had 24.
