@@ -19,3 +19,6 @@ whose every line was edited. Two shared lines at the start, such as a banner, lo
 
 **What cannot be fixed.** A log that is cut down to its last line, and one that is emptied and then gets that line once more, are
 the same bytes. The second is assumed. The doubt is always about lines of one time, and an expected failure shows it.
+
+**Two more of the kind.** The tester of clients found that a copy which had just been compressed was not seen, so the feed now looks again before it
+judges. It also found that a new log which began with all of a short renamed one took over its cursor, and lost those lines. It is now read from its start.

@@ -479,3 +479,40 @@ def test_little_of_a_short_copy_is_sent_again_and_none_counts_twice(log, reader,
     assert len(set(ids := reader.ids())) == 3001 and len(ids) < 3001 + 10 + 5 * gap
     reader.restart()
     assert reader.ids() == ids
+
+
+def test_repeats_count_apart_though_the_rotated_file_is_compressed_between_two_scans(log, reader, monkeypatch):
+    monkeypatch.setattr(follow, "SCAN_S", 1000)
+    repeated = lines_of(*({"ts": START + 500, "user": f"bot{n}", "text": "buy"} for n in range(5)))
+    log.path.write_text(without_ids(range(200)) + repeated)
+    reader.restart()
+    reader.ids()
+    rotated = log.rename()
+    log.path.touch()
+    reader.ids()
+    pack(rotated, ".gz")
+    log.path.write_text(repeated)
+    assert len(set(reader.ids())) == 210
+
+
+@pytest.mark.parametrize(("numbers", "count"), [([0] * 20, 41), (range(20), 21)])
+def test_a_new_log_that_begins_with_all_of_the_renamed_one_repeats_only_a_flood(log, reader, numbers, count):
+    log.path.write_text(without_ids(numbers))
+    reader.ids()
+    log.rename()
+    log.path.write_text(without_ids([*numbers, 99]))
+    assert len(set(reader.ids())) == count
+
+
+@pytest.mark.parametrize("start", [b"", b"\x50\x2a\x4d\x18\x04\0\0\0size"])
+def test_a_rotated_file_of_many_zstd_frames_is_read_whole(log, reader, start):
+    log.write(100)
+    reader.ids()
+    reader.stop()
+    log.write(100)
+    text = log.path.read_bytes()
+    frames = (zstandard.compress(text[at : at + 3000]) for at in range(0, len(text), 3000))
+    log.path.with_name("chat.jsonl.1.zst").write_bytes(start + b"".join(frames))
+    log.path.unlink()
+    reader.restart()
+    assert reader.ids() == log.written

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from shoal import analyze
 from shoal.records.parse import parse
 from shoal.records.pool import pooled
 from shoal.records.readers.files import BadFile, Inputs
@@ -222,3 +223,10 @@ def test_an_older_hidden_copy_of_an_export_that_starts_with_its_newest_is_not_co
     rows = [{"user": "U1", "ts": TS - n, "text": f"line {n}"} for n in range(5)]
     write(tmp_path, {"#a.json": rows, ".saved/#a-checkpoint.json": rows[2:]})
     assert len(read([tmp_path])[0]) == 5
+
+
+def test_a_file_that_is_named_twice_counts_once(tmp_path):
+    rows = [{"id": f"m{n}", "ts": TS + n // 10, "room": "a", "user": f"u{n}", "text": "hi"} for n in range(3000)]
+    del rows[100]["id"]
+    (path := tmp_path / "a.jsonl").write_text(json_lines(rows))
+    assert analyze([tmp_path, path]).messages == 3000

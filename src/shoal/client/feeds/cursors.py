@@ -23,11 +23,19 @@ OLD_BYTES = 1 << 20  # of a log that is not to be sent, this much is marked
 COPY_SLACK_S = 2.0  # a copy may be closed a little after its last byte was read
 UNFINISHED = (EOFError, zlib.error, lzma.LZMAError, zstandard.ZstdError, gzip.BadGzipFile)
 
+
+def _unzstd(file: IO[bytes]) -> IO[bytes]:
+    return zstandard.ZstdDecompressor().stream_reader(file, read_across_frames=True, closefd=False)
+
+
 _UNPACKERS: dict[bytes, Callable[..., Any]] = {
     b"\x1f\x8b": gzip.open,
     b"BZh": bz2.open,
     b"\xfd7zXZ": lzma.open,
-    b"\x28\xb5\x2f\xfd": lambda file: zstandard.open(file, closefd=False),
+    b"\x28\xb5\x2f\xfd": _unzstd,
+    **{
+        bytes([0x50 + kind]) + b"\x2a\x4d\x18": _unzstd for kind in range(16)
+    },  # pzstd's skippable frame
 }
 # Some of these cannot be unpacked, and are here so that such a file is named.
 PACKED_SUFFIXES = (

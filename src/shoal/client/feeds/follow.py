@@ -186,7 +186,7 @@ class LogFollower:
 
     def _find_cursor(self, file: LogFile, ended: bool) -> Cursor | None:
         """None for a file with nothing new: a copy of less than was read, or one that may still be being copied."""
-        if cursor := self._cursor_in(file):
+        if (cursor := self._cursor_in(file)) and not (file is self._live and self._is_of_short_renamed_log(cursor)):
             return cursor
         if file is self._live:
             return Cursor()
@@ -202,6 +202,11 @@ class LogFollower:
             return max(map(file.cursor_after_match, longer), key=attrgetter("offset"))
         begun = [replace(cursor, old=False) for cursor in old if cursor.offset and file.continues(cursor)]
         return max(begun, key=attrgetter("offset"), default=Cursor())
+
+    def _is_of_short_renamed_log(self, cursor: Cursor) -> bool:
+        """A new log can begin with all of a short one, as in a flood. Its lines then show whether it is a copy."""
+        renamed = (each for each in self._files.values() if each is not self._live and each.live_at > -math.inf)
+        return cursor.offset < CHUNK_BYTES and any(each.cursor is cursor and each.stat().st_nlink for each in renamed)
 
     def _read(self, file: LogFile, ended: bool) -> bool:
         try:
@@ -256,6 +261,7 @@ class LogFollower:
         if file.may_repeat:
             self._repeats.start_again()
         elif not cursor.offset and not last.old:
+            self._scan(any_name=True)  # the copy may have been compressed since the last one
             others = (each for each in self._files.values() if each is not file and each.stat().st_nlink)
             with contextlib.suppress(OSError, *UNFINISHED):
                 self._seems_edited = not self._is_held(last, others) or file.repeats_start_of(last)

@@ -59,15 +59,12 @@ class Inputs:
         names = {"-": "standard input", **(names or {})}
         self._remarks, self._size_bytes = Remarks(on_note), size_bytes
         self._on_unread, self._unread = on_unread, list[BadFile]()
-        self._overlaps = FileOverlaps() if len(set(paths)) > 1 else None
-        self.converters = list[tuple[str, Converter]]()
-        unread = set(paths)
-        for path in paths:
-            overlaps = self._overlaps if path in unread else None  # a file that is named twice adds nothing
-            unread.discard(path)
-            self.converters.append(
-                (path, Converter(names.get(path, path), layout, size_bytes, self._remarks, overlaps))
-            )
+        paths = list(dict.fromkeys(paths))  # a file that is named twice adds nothing
+        self._overlaps = FileOverlaps() if len(paths) > 1 else None
+        self.converters = [
+            (path, Converter(names.get(path, path), layout, size_bytes, self._remarks, self._overlaps))
+            for path in paths
+        ]
 
     def __iter__(self) -> Generator[Chunk, None, None]:
         yield from self.own_chunks()
