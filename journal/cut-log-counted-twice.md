@@ -7,7 +7,8 @@ copy kept beside it, and 250 were counted. A flood that went on after a log was 
 
 **Fix.** The rows decide. Equal rows have equal times, so those that a rotation parts all have the time of the rotation. If one relay's
 recurring rows have two times, the log was rewritten, and the counts start again. If no copy is kept, or the two files start
-alike, a recurring row that had been written just once shows that too, unless it was the last. Otherwise the counts go on. Starting again
+alike, two recurring rows that had each been written just once show that too. One would not do, since a flood often
+has a single line before the rotation. Otherwise the counts go on. Starting again
 holds for that file alone.
 
 The tester of clients, a model, found more of the kind. An edited rotated file counted twice, because only the last file was compared. So did a log

@@ -516,3 +516,12 @@ def test_a_rotated_file_of_many_zstd_frames_is_read_whole(log, reader, start):
     log.path.unlink()
     reader.restart()
     assert reader.ids() == log.written
+
+
+def test_a_flood_goes_on_into_a_shorter_log_with_the_same_long_header(log, reader, monkeypatch):
+    monkeypatch.setattr(follow, "SETTLED_S", -1)
+    header = lines_of({"settings": "x" * 5000})
+    for numbers in ([*range(100), 99], [99, 100]):
+        log.path.write_text(header + without_ids(numbers))
+        os.utime(log.rename(), (START + len(os.listdir(log.path.parent)),) * 2)
+    assert len(set(reader.ids())) == 103

@@ -33,9 +33,7 @@ _UNPACKERS: dict[bytes, Callable[..., Any]] = {
     b"BZh": bz2.open,
     b"\xfd7zXZ": lzma.open,
     b"\x28\xb5\x2f\xfd": _unzstd,
-    **{
-        bytes([0x50 + kind]) + b"\x2a\x4d\x18": _unzstd for kind in range(16)
-    },  # pzstd's skippable frame
+    **{bytes([0x50 + kind]) + b"\x2a\x4d\x18": _unzstd for kind in range(16)},  # pzstd's skippable frame
 }
 # Some of these cannot be unpacked, and are here so that such a file is named.
 PACKED_SUFFIXES = (

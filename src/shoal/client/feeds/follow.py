@@ -250,7 +250,7 @@ class LogFollower:
         lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
         cursor.move(len(read), body.count(b"\n"), tail)
         self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
-        chunks = self._converted(Chunk(str(file.path), body, lines))
+        chunks = self._converted(file, Chunk(str(file.path), body, lines))
         self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
         self._spool.add(chunks, msgspec.json.encode(self._cursors), self._repeats.changes())
 
@@ -258,19 +258,18 @@ class LogFollower:
         """A new file seems to be the last one edited if it starts alike, or if no copy of that one is kept."""
         self._repeats.next_file()
         self._seems_edited = False
-        if file.may_repeat:
-            self._repeats.start_again()
-        elif not cursor.offset and not last.old:
+        if not cursor.offset and not last.old:
             self._scan(any_name=True)  # the copy may have been compressed since the last one
             others = (each for each in self._files.values() if each is not file and each.stat().st_nlink)
             with contextlib.suppress(OSError, *UNFINISHED):
                 self._seems_edited = not self._is_held(last, others) or file.repeats_start_of(last)
 
-    def _converted(self, chunk: Chunk) -> list[Chunk]:
-        """Lines that show the log to have been cut or edited are given their ids anew."""
+    def _converted(self, file: LogFile, chunk: Chunk) -> list[Chunk]:
+        """Lines that show the log to have been copied, cut or edited are given their ids anew."""
         chunks = list(self._json_lines.converted(chunk, last=True))
         recurrence = self._repeats.recurrence
-        if recurrence.span_times or (self._seems_edited and recurrence.has_single_row):
+        is_copy = file.may_repeat and bool(recurrence.times) and not recurrence.has_new_row
+        if is_copy or recurrence.span_times or (self._seems_edited and recurrence.single_rows > 1):
             self._repeats.start_again()
             return list(self._json_lines.converted(chunk, last=True))
         return chunks

@@ -19,12 +19,13 @@ class Recurrence:
     """What is known of this file's rows that an earlier file had too.
 
     Equal rows have equal times, so those that a rotation parts are all of the moment of the rotation. A file whose
-    recurring rows `span_times` was therefore rewritten. One that `has_single_row`, which had been written just once and
-    was not the last, may have been.
+    recurring rows `span_times` was therefore rewritten. One with several `single_rows`, which had been written just
+    once, may have been.
     """
 
     span_times: bool = False
-    has_single_row: bool = False
+    single_rows: int = 0
+    has_new_row: bool = False
     times: dict[str, float] = field(default_factory=dict)  # by witness, since one relay may lag behind another
 
 
@@ -34,7 +35,6 @@ class Repeats:
         self._earlier: dict[int, int] = {}
         self._former: dict[int, int] = {}  # of the files before this one
         self._goes_on = True  # from those
-        self._last_key = self._last_former_key = 0
         self._changes: array[int] | None = None
         self.recurrence = Recurrence()
 
@@ -44,7 +44,7 @@ class Repeats:
         repeats, pairs = cls(), array("Q", changes)
         for key, count in zip(pairs[::2], pairs[1::2], strict=True):
             if count:
-                repeats._earlier[key], repeats._last_key = count, key
+                repeats._earlier[key] = count
             elif key == _NEXT_FILE:
                 repeats.next_file()
             else:
@@ -54,13 +54,14 @@ class Repeats:
 
     def count(self, digest: int, witness: str, ts: float) -> int:
         """The row's number among its equals, from 1. Each witness, such as a relay, has its own copy of them all."""
-        self._last_key = key = xxhash.xxh3_64_intdigest(witness.encode(), digest)
+        key = xxhash.xxh3_64_intdigest(witness.encode(), digest)
         if len(self._counts) >= REPEATS_WITHIN:
             self._former, self._earlier, self._counts = {}, self._counts, {}
         before = self._counts.get(key) or self._earlier.get(key, 0)
         if not before and self._goes_on and (before := self._former.get(key, 0)):
             self.recurrence.span_times |= self.recurrence.times.setdefault(witness, ts) != ts
-            self.recurrence.has_single_row |= before == 1 and key != self._last_former_key
+            self.recurrence.single_rows += before == 1
+        self.recurrence.has_new_row |= not before
         self._counts[key] = before + 1
         self._note(key, before + 1)
         return before + 1
@@ -71,7 +72,6 @@ class Repeats:
             self._former[key] = max(count, self._former.pop(key, 0))
         if len(self._former) > 2 * REPEATS_WITHIN:
             self._former = dict(islice(self._former.items(), len(self._former) - REPEATS_WITHIN, None))
-        self._last_former_key = self._last_key
         self._begin(_NEXT_FILE)
 
     def start_again(self) -> None:
@@ -84,9 +84,9 @@ class Repeats:
         return changes.tobytes() if changes else b""
 
     def _begin(self, how: int) -> None:
-        self._counts, self._earlier, self._goes_on, self.recurrence = {}, {}, how == _NEXT_FILE, Recurrence()
-        if self._last_key:  # a log with ids needs no changes kept
+        if self._former or self._earlier or self._counts:  # a log with ids needs no changes kept
             self._note(how, 0)
+        self._counts, self._earlier, self._goes_on, self.recurrence = {}, {}, how == _NEXT_FILE, Recurrence()
 
     def _note(self, key: int, count: int) -> None:
         if self._changes is not None:
