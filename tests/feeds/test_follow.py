@@ -525,3 +525,8 @@ def test_a_flood_goes_on_into_a_shorter_log_with_the_same_long_header(log, reade
         log.path.write_text(header + without_ids(numbers))
         os.utime(log.rename(), (START + len(os.listdir(log.path.parent)),) * 2)
     assert len(set(reader.ids())) == 103
+
+
+def test_a_byte_order_mark_costs_no_line(log, reader):
+    log.path.write_text(without_ids(range(3)), encoding="utf-8-sig")
+    assert len(set(reader.ids())) == 3

@@ -1,5 +1,6 @@
 """JSON Lines from other programs. Lines that are Shoal's own are passed on untouched, with any replies inside them."""
 
+import codecs
 import re
 from collections.abc import Iterator
 from dataclasses import replace
@@ -45,6 +46,7 @@ class JsonLines:
 
     def _rows(self, number: int, line: bytes, is_sound: bool) -> list[Row]:
         """A line may be a page of messages. One that is no object is left for the parser to name its fault."""
+        line = line.removeprefix(codecs.BOM_UTF8)  # as the parser does on any line
         if is_sound:
             replies = self._objects.replies_in(decoded(line)) if _MAY_NEST.search(line) else []
             return [(number, line + b"\n"), *self._objects.numbered(number, replies)]
