@@ -6,15 +6,16 @@ import os
 import resource
 import select
 import socket
+import ssl
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import psutil
 import pytest
 
-from shoal.node.http import rooms
+from shoal.node.http import connections, rooms
 from tests.node.test_bodies import begin, begin_post
 from tests.support.cluster import json_lines, rig, wait_for
 from tests.support.scripted import END, START, chatter, sighting
@@ -74,6 +75,31 @@ def test_connections_that_are_never_idle_make_way_for_a_new_one(tmp_path, monkey
         newcomer = clients.enter_context(begin(cluster, "GET /v1/status", token))
         wait_for(is_answered, "an answer on the new connection", patience_s=30)
         assert status_of(newcomer) == 200
+
+
+def test_a_crowd_of_refused_bodies_is_read_a_few_at_a_time_and_answered_only_then(tmp_path, monkeypatch):
+    crowded = """
+import shoal.node.http.connections as c, shoal.node.http.web as web
+c.CROWD, c.DRAINS_AT_ONCE, c.DRAIN_S, c.LONGEST_DRAIN_WAIT_S, web.STALL_S = 0, 1, 600, 600, 600
+"""
+    with node_with(crowded, tmp_path, monkeypatch) as (cluster, clients), ThreadPoolExecutor(3) as threads:
+        size = 100 * MIB  # more than the system's buffers hold
+        senders = [clients.enter_context(begin_post(cluster, f"Content-Length: {size + 1}")) for _ in range(3)]
+        clients.callback(lambda: [each.shutdown(socket.SHUT_RDWR) for each in sending.values()])
+        sending = {threads.submit(each.sendall, bytes(size)): each for each in senders}
+        with clients:
+            while sending:
+                (sent,), _ = wait(sending, timeout=120, return_when=FIRST_COMPLETED)
+                assert cluster.call("GET", "/v1/status").status == 200
+                assert not select.select(list(sending.values()), [], [], 0)[0]
+                (sender := sending.pop(sent)).sendall(b" ")
+                assert status_of(sender) == 413
+
+
+def test_connections_are_no_more_than_the_memory_has_buffers_for(monkeypatch):
+    monkeypatch.setattr(connections, "memory_limit", lambda: 2 << 30)
+    monkeypatch.setattr(connections, "open_file_limit", lambda: 1 << 20)
+    assert [connections.Connections(tls)._most for tls in (ssl.create_default_context(), None)] == [1024, 4096]
 
 
 def test_a_connection_that_never_asks_anything_is_closed(tmp_path, monkeypatch):

@@ -13,8 +13,9 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
-from shoal.node.http.web import STALL_S, Handler, unsent_bytes
+from shoal.node.http.web import READ_BUFFER_BYTES, STALL_S, Handler, Refusal, next_piece, unsent_bytes
 from shoal.runtime.children import open_file_limit
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.tasks import spawn
 
 LISTEN_BACKLOG = 2048
@@ -23,6 +24,9 @@ KEEP_ALIVE_S = 120.0  # after an answer. Before its first request, a connection 
 LEAST_IDLE_S = 2.0  # when room is needed. A request that is on its way has been read by then
 SWEEP_EVERY_S, FULL_PAUSE_S = 5.0, 0.1
 MOST_CONNECTIONS = 1 << 15  # or half of the files that the node may open. More wait in the system's backlog
+BUFFERS_BYTES, TLS_BUFFERS_BYTES = 256 << 10, 1 << 20  # that one can fill. All may take half of the memory
+CROWD = 64  # connections. With fewer, their refused bodies can all be read at once
+DRAINS_AT_ONCE, DRAIN_S, LONGEST_DRAIN_WAIT_S = 4, 1.0, 15.0
 
 
 @dataclass
@@ -36,7 +40,9 @@ class _Connection:
 class Connections:
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         self._tls, self._open = tls, dict[web.RequestHandler, _Connection]()
-        self._most = min(open_file_limit() // 2, MOST_CONNECTIONS)
+        with_memory = memory_limit() // 2 // (TLS_BUFFERS_BYTES if tls else BUFFERS_BYTES)
+        self._most = min(open_file_limit() // 2, with_memory, MOST_CONNECTIONS)
+        self._draining = asyncio.Semaphore(DRAINS_AT_ONCE)
 
     @web.middleware
     async def in_use(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -44,12 +50,25 @@ class Connections:
             connection.idle_since = None
         try:
             response = await handler(request)
+            if len(self._open) > CROWD and not response.prepared and not request.content.is_eof():
+                await self._drain_in_turn(request)
             if len(self._open) >= self._most and not response.prepared:
                 response.force_close()  # so that those in constant use take turns with those that wait
             return response
         finally:
             if connection:
                 connection.idle_since, connection.patience_s = time.monotonic(), KEEP_ALIVE_S
+
+    async def _drain_in_turn(self, request: web.Request) -> None:
+        """A refused body must still be read, which costs nearly what saving it would. Its sender is answered then.
+
+        If all were read at once, each turn of the loop would take seconds, and the node would seem dead. This way a
+        sender who never slows down is slowed by TCP. The rest of a body that comes slowly is read after the answer.
+        """
+        with contextlib.suppress(TimeoutError, Refusal):
+            async with asyncio.timeout(LONGEST_DRAIN_WAIT_S), self._draining, asyncio.timeout(DRAIN_S):
+                while await next_piece(request):
+                    await asyncio.sleep(0)
 
     @contextlib.contextmanager
     def listening(self, server: Callable[[], web.RequestHandler], host: str, port: int) -> Iterator[None]:
@@ -86,7 +105,9 @@ class Connections:
 
         async def connect() -> None:
             with contextlib.suppress(OSError):  # a reset, or a handshake that failed
-                await loop.connect_accepted_socket(lambda: handler, accepted, ssl=self._tls)
+                transport, _ = await loop.connect_accepted_socket(lambda: handler, accepted, ssl=self._tls)
+                if set_limits := getattr(transport, "set_read_buffer_limits", None):  # only TLS has this buffer
+                    set_limits(READ_BUFFER_BYTES)
 
         self._open[handler] = _Connection(spawn(connect()), time.monotonic(), STALL_S)
 

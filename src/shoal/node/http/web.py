@@ -39,6 +39,7 @@ MOST_JSON_BYTES = 1 << 20
 STALL_S = 20.0
 LEAST_BYTES_A_SECOND = 4 << 10  # of a body, after its first minute
 READER_STALL_S, WRITE_BYTES = 60.0, 64 << 10
+READ_BUFFER_BYTES = 32 << 10  # a body that nobody is reading is left to TCP once twice this has come
 SHUTDOWN_S = 0.2
 LONGEST_URL_BYTES = 64 << 10  # a report of a query names its rooms there
 
@@ -63,7 +64,7 @@ class HttpProtocol(web.RequestHandler):
         """aiohttp's own unzipping takes a body that is cut short for a whole one, and goes on with a refused one."""
         loop = asyncio.get_running_loop()
         options: dict[str, Any] = {"access_log": None, "auto_decompress": False, "max_line_size": LONGEST_URL_BYTES}
-        super().__init__(server, loop=loop, logger=log, **options)
+        super().__init__(server, loop=loop, logger=log, read_bufsize=READ_BUFFER_BYTES, **options)
 
     def handle_error(
         self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
