@@ -6,6 +6,7 @@ import pytest
 
 from shoal.records.record import Message, encode
 from shoal.refresh.work import tables
+from shoal.runtime import memory
 from shoal.runtime.tasks import Signal
 from shoal.windows.calendar import Page
 from shoal.windows.seal.contents import Contents, pack, records_in
@@ -22,12 +23,12 @@ async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
         return Source(0, slot, slot, slot, 400, (StoredObject(str(slot), ("n0",)),))
 
     monkeypatch.setattr(tables, "MOST_QUERY_RECORDS", 1000)
-    load = (memory := tables.QueryMemory()).bounding(loaded)
+    load = (held := tables.QueryMemory()).bounding(loaded)
     assert [(await load(seal(slot))).slot for slot in (1, 2, 2)] == [1, 2, 2]  # a second try is not more data
     late = Contents(encode(Message("ann", "1", 1.0, "", "")) * 150, [], [], [])
-    memory.add_open([late])
+    held.add_open([late])
     with pytest.raises(tables.TooLarge, match="shorter range"):
-        memory.add_open([late, late])
+        held.add_open([late, late])
     with pytest.raises(tables.TooLarge):
         await load(seal(3))
     with pytest.raises(tables.TooLarge):
@@ -112,3 +113,16 @@ async def test_only_a_small_sources_objects_are_fetched_at_once(records, at_once
     source = Source(0, 5, 0, 0, records, tuple(StoredObject(name, ()) for name in "cba"))
     assert records_in(await source.fetch(SimpleNamespace(fetch=fetch))) == b"".join(sorted(said.values()))
     assert max(most) == at_once
+
+
+@pytest.mark.parametrize(("nodes_here", "is_kept"), [(1, True), (24, False)])
+async def test_the_nodes_of_one_machine_share_its_memory_for_their_tables(monkeypatch, nodes_here, is_kept):
+    settings = Settings(lanes=1)
+    page = Page(settings=settings, first=0, closed=0, floor=0, clock=None)
+    sealed = pack(Window(0, 0), [encode(Message("ann", "1", 1.0, "", ""))], settings).main
+    objects, planner = SimpleNamespace(fetch=lambda *_: asyncio.sleep(0, sealed)), SimpleNamespace(own_cores=lambda: 1)
+    calendar, source = SimpleNamespace(page=page, settings=settings), Source(0, 0, 0, 0, 1, (StoredObject("0", ()),))
+    made = tables.Tables(calendar, objects, None, None, planner, None, lambda: nodes_here)
+    monkeypatch.setattr(memory, "_machine_bytes", lambda: 10 * len(sealed))
+    await made.load(source)
+    assert bool(made.if_ready(source)) == is_kept

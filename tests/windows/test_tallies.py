@@ -9,6 +9,7 @@ from shoal.native import blobs
 from shoal.records.parse import parse
 from shoal.records.record import Alias, Message, encode
 from shoal.records.reported import notes_on, relays_of
+from shoal.runtime import memory as memory_module
 from shoal.windows.calendar import Page
 from shoal.windows.save import tallies
 from shoal.windows.save.quota import name_bytes
@@ -30,12 +31,17 @@ def said(slot, names, each=1, size=100, tag=""):
 def owner(monkeypatch):
     """Saves records on a node with so much memory, and gives how many were new and the limits that were met."""
 
-    def start(memory, known=(), now=(0,), stored=(0,)):
+    def start(memory, known=(), now=(0,), stored=(0,), nodes_here=1):
         monkeypatch.setattr(tallies, "memory_limit", lambda: memory)
         page = replace(Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None), level=3)
         calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""})
         kept = tallies.SlotTallies(
-            calendar, SimpleNamespace(known=dict(enumerate(known))), None, lambda: now[0], lambda _: stored[0]
+            calendar,
+            SimpleNamespace(known=dict(enumerate(known))),
+            None,
+            lambda: now[0],
+            lambda _: stored[0],
+            nodes_here=lambda: nodes_here,
         )
 
         async def save(window, records, succeeds=True):
@@ -167,3 +173,10 @@ async def test_a_name_stays_over_its_quota_when_the_owner_changes(owner):
 async def test_twenty_relays_whose_stamps_are_seconds_apart_do_not_fill_the_lane(owner):
     save, names = owner(64 << 20), [f"u{n}" for n in range(100)]
     assert [await save(FIRST, restamped(names, 10, 90_000.0 + relay)) for relay in range(20)] == [(1000, set())] * 20
+
+
+@pytest.mark.parametrize(("nodes_here", "saved_again"), [(1, 0), (24, 20_000)])
+async def test_the_nodes_of_one_machine_share_its_memory_for_known_copies(owner, monkeypatch, nodes_here, saved_again):
+    monkeypatch.setattr(memory_module, "_machine_bytes", lambda: 100 << 20)
+    save, records = owner(1 << 30, nodes_here=nodes_here), said(600, [f"user{n}" for n in range(2000)], 10, 10)
+    assert [(await save(FIRST, records))[0] for _ in range(2)] == [20_000, saved_again]

@@ -63,7 +63,9 @@ class Refresher(Results):
         releases = Releases(name, calendar, network)
         super().__init__(keeper, Attempts(name, calendar, network, planner, releases).run)
         self.pool = Pool(forker, planner.own_cores)
-        self.tables = Tables(calendar, objects, keeper.seals, keeper.sealer, planner, self.pool)
+        self.tables = Tables(
+            calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
+        )
         precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
         self.handlers |= releases.handlers
         self.handlers |= Worker(

@@ -17,11 +17,20 @@ M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8  # from glibc's mal
 
 
 @functools.cache
+def _machine_bytes() -> int:
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+
+
+def share_of_machine(nodes_here: int) -> int:
+    """Caches grow until they are full, so the nodes of one machine must not each size theirs for all of it."""
+    return _machine_bytes() // max(nodes_here, 1)
+
+
+@functools.cache
 def memory_limit() -> int:
     """In bytes: the least of the machine's memory, its container's and this process's own limits."""
     own = (resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA))
-    machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min([machine, *cgroups.memory_limits(), *(each for each in own if each != resource.RLIM_INFINITY)])
+    return min([_machine_bytes(), *cgroups.memory_limits(), *(each for each in own if each != resource.RLIM_INFINITY)])
 
 
 def keep_freed_memory(most_bytes: int = MOST_KEPT_FREE_BYTES) -> None:

@@ -56,6 +56,7 @@ class Keeper:
         self.seals = Seals(ledger, calendar)
         self.member = CrewMember(me.name, calendar, ledger, network, disk, self.seals, life=wall())
         self.caught_up = asyncio.Event()
+        self.nodes_here = 1  # on this node's host
         self.is_refreshing = False  # while this node works on a period's first result, which other work gives way to
         self.is_shedding = False  # while that result is late, and this node is short of CPU
         self.objects = Objects(me.name, calendar, network, disk)
@@ -71,6 +72,7 @@ class Keeper:
             self.liveness.now,
             self.sealer.late_bytes_stored,
             lambda: self.is_shedding,
+            lambda: self.nodes_here,
         )
         self.owner = Owner(calendar, network, tallies, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
@@ -163,7 +165,8 @@ class Keeper:
         """The nodes of one host are taken to share a disk. If they do not, each only refuses records sooner."""
         host = urlsplit(self.me.url).hostname
         while True:
-            self.disk.share_among(sum(urlsplit(url).hostname == host for url in self.calendar.urls.values()))
+            self.nodes_here = sum(urlsplit(url).hostname == host for url in self.calendar.urls.values())
+            self.disk.share_among(self.nodes_here)
             await self.calendar.until(partial(lambda seen, page: page.roster != seen, self.calendar.page.roster))
 
     async def lack(self) -> Lack:

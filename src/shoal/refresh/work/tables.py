@@ -14,7 +14,7 @@ from shoal.refresh.work.reading import look_back_retained
 from shoal.refresh.work.region import Planner
 from shoal.runtime.children import open_file_limit
 from shoal.runtime.mapped import MemoryFile
-from shoal.runtime.memory import memory_limit
+from shoal.runtime.memory import memory_limit, share_of_machine
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.pool import Pool
 from shoal.runtime.tasks import Once, spawn, together
@@ -98,11 +98,18 @@ class Tables:
     """
 
     def __init__(
-        self, calendar: Calendar, objects: Objects, seals: Seals, sealer: Sealer, planner: Planner, pool: Pool
+        self,
+        calendar: Calendar,
+        objects: Objects,
+        seals: Seals,
+        sealer: Sealer,
+        planner: Planner,
+        pool: Pool,
+        nodes_here: Callable[[], int] = lambda: 1,
     ) -> None:
         self._calendar, self._objects, self._seals = calendar, objects, seals
         self._sealer, self._planner = sealer, planner
-        self._pool = pool
+        self._pool, self._nodes_here = pool, nodes_here
         self._ready: dict[Hashable, _Kept] = {}
         self._making = Once[tuple[Hashable, int, bool], Prepared]()
         self._room = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(self._planner.own_cores()))
@@ -160,7 +167,8 @@ class Tables:
         is_outdated = place in self._ready and self._ready[place].source.slot > source.slot
         if source.within is None and source.last >= self._oldest_kept() and not is_outdated:
             self._ready.pop(place, None)
-            if sum(kept.nbytes for kept in self._ready.values()) + (nbytes := prepared.nbytes) <= MOST_KEPT_BYTES:
+            most_bytes = min(MOST_KEPT_BYTES, share_of_machine(self._nodes_here()) // 2)
+            if sum(kept.nbytes for kept in self._ready.values()) + (nbytes := prepared.nbytes) <= most_bytes:
                 self._ready[place] = _Kept(source, prepared, nbytes)
 
     def forget_all_but(self, digests: Set[str]) -> None:

@@ -12,7 +12,7 @@ import numpy as np
 
 from shoal.native import blobs
 from shoal.native.copies import RecordSet
-from shoal.runtime.memory import memory_limit
+from shoal.runtime.memory import memory_limit, share_of_machine
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
 from shoal.windows.rows import by_slot
@@ -106,7 +106,9 @@ class SlotTallies:
         now: Callable[[], float],
         late_bytes_stored: Callable[[Window], int],
         is_shedding: Callable[[], bool] = lambda: False,
+        nodes_here: Callable[[], int] = lambda: 1,
     ) -> None:
+        self._nodes_here = nodes_here
         self._now, self._late_bytes_stored, self._is_shedding = now, late_bytes_stored, is_shedding
         self._calendar, self._seals, self._objects = calendar, seals, objects
         self._windows = defaultdict[Window, _OpenWindow](_OpenWindow)
@@ -171,7 +173,7 @@ class SlotTallies:
     def _forget(self) -> None:
         """Closed windows go. Then the oldest slots do, so that a backlog which is sent again still finds the rest."""
         share = MEMORY_SHARE if self._calendar.settings.clock is None else REPLAY_MEMORY_SHARE
-        closed, most = self._calendar.page.closed, self._memory * share
+        closed, most = self._calendar.page.closed, min(self._memory, share_of_machine(self._nodes_here())) * share
         if closed == self._closed and self._bytes <= most:
             return
         for window in [window for window in self._windows if window.slot <= closed]:
