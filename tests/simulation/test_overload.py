@@ -202,6 +202,25 @@ def test_repair_catches_up_when_every_call_is_slow():
     perform(script)
 
 
+def test_repair_that_began_on_a_full_disk_speeds_up_as_soon_as_there_is_room():
+    async def script(world, clients):
+        machine = await full_for_a_minute(world, clients)
+        await asyncio.sleep(10)
+        objects = machine.node.keeper.objects
+        assert (await machine.node.keeper.lack()).copies > 80
+
+        async def fetch(*what, fetch=objects.fetch):
+            machine.full = 0
+            await asyncio.sleep(1)
+            return await fetch(*what)
+
+        objects.fetch = fetch
+        await asyncio.sleep(30)
+        assert (await machine.node.keeper.lack()).copies == 0
+
+    perform(script)
+
+
 def test_repair_on_a_full_disk_does_not_fetch_all_that_it_lacks_in_each_pass():
     async def script(world, clients):
         machine = await full_for_a_minute(world, clients)
@@ -298,10 +317,12 @@ def test_a_cluster_that_sheds_work_throws_away_no_reissue_that_it_has_begun(monk
 
     async def script(world, clients):
         async with shedding(world, clients, 7):
-            await clients.send(world.ready()[0], [clients.line(clients.now() - age_s) for age_s in range(10, 60, 6)])
-            world.poison = lambda *_: asyncio.sleep(4)
+            late = [clients.line(clients.now() - age_s) for age_s in range(10, 60, 6)]
+            ids = {json.loads(line)["id"] for line in late}
+            await clients.send(world.ready()[0], late)
+            world.poison = lambda _, labels: asyncio.sleep(0 if ids.isdisjoint(labels) else 5)
             monkeypatch.setattr(Ranges, "reissue", reissue)
-            await send_for(world, clients, 40)
+            await send_for(world, clients, 60)
             assert len(done) >= 4 and len(cut_short) <= 1
 
     perform(script)

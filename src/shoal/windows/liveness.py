@@ -10,7 +10,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from shoal.runtime.network import Call, Handlers, Messenger
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import PASSING, Once, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.clock import MachineClock
@@ -188,7 +188,14 @@ class Liveness:
             settings = self._calendar.settings
             ahead_s = OPEN_AHEAD_S if self._is_flowing and self._is_shedding() else 0
             coming = range(settings.slot(now) + 1, settings.slot(now + ahead_s) + 1)
-            await self._calendar.update(lambda page: page.closing_at(now).opening(coming), is_first=is_first)
+
+            def closed(page: Page) -> Page:
+                page = page.closing_at(now)
+                with contextlib.suppress(RetryLater):  # a calendar that can open no more slots must still close them
+                    return page.opening(coming) if coming else page
+                return page
+
+            await self._calendar.update(closed, is_first=is_first)
 
     @property
     def _is_flowing(self) -> bool:

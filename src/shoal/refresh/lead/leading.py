@@ -134,6 +134,7 @@ class Lead:
         if self._duty(self._archive.head) != duty or self._duty(head := await self._archive.fresh_head()) != duty:
             return None
         must_ask = head.claimed_for == duty or head.claimed_for > head.done or self._must_reissue(head)
+        must_ask = must_ask or self._must_finish(head)
         is_led = must_ask and await or_none(self._network.call(head.lead, IsLeading(head.term)))
         if is_led or not self._liveness.has_company:
             await asyncio.sleep(TURN_S)
@@ -170,9 +171,10 @@ class Lead:
             if head.reviewed < head.done:
                 head = await self._let_go(await self._archive.advance(head, await self._review.after_refresh(head)))
             elif head.stale:
-                meanwhile = self._refresh_until if must_reissue else None
+                self._gives_way = not (must_reissue or self._must_finish(head))
+                meanwhile = None if self._gives_way else self._refresh_until
                 head = await self._let_go(await self._ranges.reissue(head, head.stale[0], meanwhile))
-                must_reissue = self._keeps_reissuing(head)
+                must_reissue = False
             else:
                 head = await self._await_recovery(head)
 
@@ -187,15 +189,12 @@ class Lead:
                 await first_done(asyncio.wait([examining]), self._any_change())
         return head
 
-    def _keeps_reissuing(self, head: Head) -> bool:
-        """A cluster that is short of CPU cannot afford to throw away one that it has begun."""
-        has_more = bool(head.stale) or head.reviewed < head.done
-        return has_more and self._is_shedding() and head.lead not in self._calendar.page.avoided
+    def _must_finish(self, head: Head) -> bool:
+        """A cluster that is short of CPU cannot afford to throw away a reissue that it has begun."""
+        return bool(head.stale) and self._is_shedding() and head.lead not in self._calendar.page.avoided
 
     def _must_reissue(self, head: Head) -> bool:
         """When one was cut short or all are starved, and for a failed range, which keeps the cluster unhealthy."""
-        if self._keeps_reissuing(head):
-            return True
         is_retrying = any(failure.end in head.stale[:1] for failure in head.failed)
         return is_retrying or self._next_reissue.was_cut_short(head) or retention.is_starved(head, self._calendar.page)
 

@@ -4,9 +4,9 @@
 |-------|-----------------------------------------|-------------------------------------------------------------|
 | 1     | Live records, and a period's result     |                                                             |
 | 2     | Backlog                                 | It is slowed by back-pressure, and more so during a refresh |
-| 3     | Reissues, queries and repair            | Their processes have a lower priority, and queries wait     |
+| 3     | Reissues, queries and repair            | Their processes have a lower priority, and wait             |
 
-The last never stops for good: it keeps a quarter of a contested core, and a query waits only so long in all.
+The last never stops for good: it keeps a quarter of a contested core, and an analysis waits only so long in all.
 Where that is not enough for the result to be on time, `refresh/overload.py` sheds more.
 """
 
@@ -48,7 +48,7 @@ class Precedence:
             self._announce()
 
     async def give_way(self, hold: Callable[[bool], None]) -> None:
-        """Holds a query whenever a refresh runs, until it has waited long enough."""
+        """Holds a query or a reissue whenever a refresh runs, until it has waited long enough."""
         loop, left_s = asyncio.get_running_loop(), LONGEST_WAIT_S
         while left_s > 0:
             hold(is_held := self.is_refreshing)

@@ -112,7 +112,8 @@ class Worker:
         lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         with self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
             others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
-            holds = [spawn(self._precedence.give_way(box.hold)) for box in boxes.values() if plan.job.kind == "query"]
+            giving_way = () if plan.job.kind == "refresh" else boxes.values()
+            holds = [spawn(self._precedence.give_way(box.hold)) for box in giving_way]
             try:
                 own = self._fill(plan, seat, boxes, lost), self._overrun(plan, boxes.values()), _lose_mail(lost)
                 return await first_value(*own, *others)

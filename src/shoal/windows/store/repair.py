@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence, Set
 from functools import partial
 from typing import TypeVar
@@ -15,6 +16,7 @@ from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import PASSING, first_done, or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.seals import Seals, Stored, change_holders
+from shoal.windows.settings import Window
 from shoal.windows.store.catalog import Catalog, SealCatalog
 from shoal.windows.store.interface import Copy, Disk
 from shoal.windows.store.inventory import lanes_kept, wanted_copies
@@ -173,7 +175,7 @@ class Repair:
 
     async def _fetch_all(self, wanted: Sequence[_Wanted]) -> set[str]:
         """Gives the keys of the entries that lacked any. One at a time, a busy node would never catch up."""
-        small, large = list[tuple[Stored, Copy]](), list[tuple[Stored, Copy]]()
+        small, large = deque[tuple[Stored, Copy]](), deque[tuple[Stored, Copy]]()
         for _, item, copies in wanted:
             (small if item.is_small else large).extend(
                 (item, copy) for copy in copies if not self._objects.has(copy.digest)
@@ -185,11 +187,11 @@ class Repair:
                 with contextlib.suppress(RetryLater):
                     await self._put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
 
-        if self._disk.is_full():
-            await _few_at_a_time(fetch, small + large, 1)
-        else:
-            await together([_few_at_a_time(fetch, small, SMALL_AT_ONCE), _few_at_a_time(fetch, large, HOLDS_AT_ONCE)])
-        return {item.key for item, _ in small + large}
+        keys = {item.key for item, _ in (*small, *large)}
+        while (some := small or large) and self._disk.is_full() and not self._is_out_of_room:
+            await fetch(some.popleft())  # it may be in vain, so only one at a time until room has been made
+        await together([_few_at_a_time(fetch, small, SMALL_AT_ONCE), _few_at_a_time(fetch, large, HOLDS_AT_ONCE)])
+        return keys
 
     async def _list_as_holder(self, fetched: Set[str], wanted: _Wanted) -> bool:
         """False if this node still lacks any of the copies."""
@@ -254,10 +256,13 @@ class Repair:
     async def _drop_appends(self) -> int:
         """A window's appends go once it is sealed, or even its aliases have expired. Returns how many are overdue."""
         page, unsealed = self._calendar.page, 0
+        done = list[Window]()
         for window in self._disk.windows():
             if window.slot < page.alias_floor or window in self._seals.known:
-                with contextlib.suppress(RetryLater):
-                    await self._disk.discard(window)
+                done.append(window)
             else:
                 unsealed += window.slot <= page.closed
+        with contextlib.suppress(RetryLater):  # a disk with no room to drop the smallest has none for the others
+            for window in sorted(done, key=self._disk.size):
+                await self._disk.discard(window)
         return unsealed
