@@ -6,6 +6,7 @@ import re
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from shoal.access.audit import Event, _cut
 from shoal.casework.sightings import Sightings, _frames
@@ -68,6 +69,17 @@ def test_a_seat_that_reads_their_messages_without_their_aliases_counts_them_for_
     table = erased.from_table(Table.of(list(map(encode, [*messages, later]))))
     read = list(map(table.message, range(len(table))))
     assert people_of(left + read, 9000) == {"bob": {"m1", "m20"}, "guest": {"m400"}, "ann": {"m600"}}
+
+
+def test_an_earlier_holders_messages_that_had_expired_stay_in_a_restored_backup():
+    aliases = [Alias("guest", 50.0, "guest"), Alias("desk", 60.0, "guest")]
+    holders = NameHolders(aliases, [Utterance("desk", 200.0, "", "m")], Lifetime(9000), 100)
+    erasure = replace(holders.erasure_of(holders.at("desk", 200), set(), 1, 500), since=100)
+    said = [
+        Message(name, "m", ts, "", "")
+        for name, ts in (("guest", 40.0), ("desk", 55.0), ("guest", 55.0), ("desk", 70.0))
+    ]
+    assert Erased([erasure]).from_blob(b"".join(map(encode, said))) == b"".join(map(encode, said[:2]))
 
 
 def test_their_stamps_go_and_later_records_stay():

@@ -193,6 +193,7 @@ class NameHolders:
             messages=len({each.id for each in said}),
             own=frozenset(map(stable_hash, own)),
             left={stable_hash(name): ts for name in own if (ts := self._left(name, who))},
+            taken={stable_hash(name): held[0][0] for name in own if (held := self._held(name, who))},
             shared={stable_hash(name): self._held(name, who) for name in names - own},
             aliases=frozenset((stable_hash(each.user), each.ts, stable_hash(each.same_as)) for each in of_shared),
             founder=stable_hash(who.name),

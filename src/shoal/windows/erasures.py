@@ -59,7 +59,8 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     one had other aliases than are known now. The `unlisted` words are nobody else's name, and those that are
     `still_listed` may mean somebody else on the allowlist. Every message from `since` on was still retained, and
     `asked` is a hash of the request. A copy goes with its message, though a rename lies between their times: those in
-    `also` are theirs, and those in `but` are not. Release 0.3.0 neither writes nor reads these eight.
+    `also` are theirs, and those in `but` are not. Own names were `taken` at these times, and a backup
+    may still have an earlier holder's messages. Release 0.3.0 neither writes nor reads these nine.
     """
 
     format: int = 1
@@ -81,6 +82,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     still_listed: frozenset[int] = frozenset()
     since: float = 0.0
     asked: int = 0
+    taken: dict[int, float] = {}
     also: frozenset[Sighting] = frozenset()
     but: frozenset[Sighting] = frozenset()
 
@@ -112,6 +114,8 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
         return is_theirs and ts < self.until
 
     def sighted(self, name: int, ts: float, id: int) -> bool:
+        if ts < min(self.taken.get(name, -FAR), self.since):
+            return False
         return (name, ts, id) not in self.but if self.held(name, ts) else (name, ts, id) in self.also
 
     def made(self, alias: Alias) -> bool:
