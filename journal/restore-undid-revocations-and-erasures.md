@@ -12,9 +12,6 @@ The restored ledger gets the erasures' entries, and the cluster takes each throu
 Repeating the request was rejected: it may give a name that the person took only after the backup. A new authority for each
 restore would need no record of certificates, but every client's folder would stop working.
 
-An erasure takes all of a name that nobody else is known to have had. A backup may still have an earlier holder whose messages had
-expired by then, so an erasure now also notes when each such name was taken.
-
 If the cluster, the operator's folder and the backup's records are all lost, nothing shows that anything was withdrawn.
 
 **Cost.** Each of those commands makes one more call, which the audit log shows.

@@ -8,11 +8,15 @@ import time
 import msgspec
 import pytest
 from msgspec.structs import replace
+from yarl import URL
 
 from shoal.backup import entries, taking
 from shoal.backup.folder import BackupFolder
+from shoal.backup.restoring import _host_of_member
 from shoal.central.pooling import objects_behind
 from shoal.client.cluster import Cluster
+from shoal.deploy.founding import _place_etcd
+from shoal.deploy.hosts import Host
 from shoal.refresh.result import Result
 from shoal.runtime.errors import CommandError
 from shoal.windows import calendar
@@ -120,6 +124,11 @@ def test_without_messages_no_record_of_a_published_period_is_taken(tmp_path, set
     with restored(tmp_path / "backup", tmp_path / "new") as new:
         receipt = new.save([sighting("late", END + 899), sighting("live", END + 901)])
         assert [each["line"] for each in receipt["rejected"]] == [1]
+        assert all(each["from"] >= END + 900 for each in new.status()["outages"])
+        assert "no longer retained" in shoal("verify", "--cluster", new.directory, status=1).stderr
+        new.close_through(END + 1800)
+        windows = new.latest(lambda result: result["to"] == END + 1800)["coverage"]["windows"]
+        assert {each["state"] for each in windows if each["start"] < END + 900} <= {"down"}
 
 
 def test_no_version_number_is_used_twice_and_the_gap_stops_nothing(tmp_path):
@@ -220,3 +229,10 @@ def test_verify_asks_those_who_hold_a_window_now():
         for window in result["coverage"]["windows"]:
             window["holders"] = ["gone"]
         assert asyncio.run(holders(msgspec.convert(result, Result))) == {"n0"}
+
+
+def test_a_host_that_runs_only_etcd_keeps_its_ports():
+    hosts = [Host(f"127.0.0.{n}", 8000) for n in (1, 2, 3)]
+    placed = _place_etcd([*hosts[:2], Host("127.0.0.9", 9000)], hosts)
+    again = _place_etcd([_host_of_member(URL(each.member.client_url), hosts) for each in placed], hosts)
+    assert again == placed

@@ -192,6 +192,22 @@ def test_erasing_them_again_takes_what_has_come_under_a_late_rename(after_late_r
     assert after_late_renames[2] == {"bob's", "stranger's"}
 
 
+def test_her_other_names_erase_none_of_their_other_holders_and_shut_out_no_earlier_one():
+    with rig(1, clock=START, lanes=3) as cluster:
+        where, nick = ("--cluster", cluster.directory), {"nick": "Alex"}
+        cluster.save([sighting("bob's", START + 100, "guest"), *rename(START + 300, "guest", "bob")])
+        cluster.save([sighting("cy's", START + 1, "cy") | nick, sighting("hers", START + 50, "ann") | nick])
+        cluster.save([*rename(START + 600, "ann", "guest"), *rename(START + 700, "guest", "desk")])
+        shoal("erase", "ann", *where)
+        for name in ("guest", "Alex"):
+            assert "somebody who has been erased had that name" in shoal("erase", name, *where, status=1).stderr
+        late = [sighting("dan's", START + 100, "desk"), *rename(START + 200, "desk", "dan")]
+        assert not cluster.save([*late, sighting("dan's too", START + 250, "dan")])["rejected"]
+        cluster.close_through(END)
+        users = {each["id"]: each["user"] for each in cluster.messages(START, END)}
+        assert set(users) == {"bob's", "cy's", "dan's", "dan's too"} and users["dan's"] == users["dan's too"]
+
+
 def test_a_result_that_was_stored_and_never_published_goes_too():
     with rig(3, clock=START, lanes=3) as cluster:
         publish(cluster, START, acting(START, user="zebulon"))
@@ -244,7 +260,7 @@ def test_an_earlier_holder_stays_in_older_results_although_the_freeing_has_expir
         assert "2 people have had that name" in shoal("erase", "guest", *where, status=1).stderr
         shoal("erase", "guest", "--at", START + 8200, *where)
         assert (speakers(), cluster.call("GET", "/v1/results/1").json()["groups"]) == (set(), first["groups"])
-        shoal("erase", "guest", *where)
+        shoal("erase", "guest", "--at", START + 450, *where)
         assert files_with(cluster.directory, "guest") == []
         publish(cluster, START + 9000, [])
         until_noted(cluster)

@@ -6,7 +6,6 @@ import re
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from shoal.access.audit import Event, _cut
 from shoal.casework.sightings import Sightings, _frames
@@ -71,10 +70,11 @@ def test_a_seat_that_reads_their_messages_without_their_aliases_counts_them_for_
     assert people_of(left + read, 9000) == {"bob": {"m1", "m20"}, "guest": {"m400"}, "ann": {"m600"}}
 
 
-def test_an_earlier_holders_messages_that_had_expired_stay_in_a_restored_backup():
+def test_a_name_is_not_theirs_before_they_took_it_even_if_no_other_holder_is_known():
+    """His lines may be behind a split, or have expired and be in a backup."""
     aliases = [Alias("guest", 50.0, "guest"), Alias("desk", 60.0, "guest")]
     holders = NameHolders(aliases, [Utterance("desk", 200.0, "", "m")], Lifetime(9000), 100)
-    erasure = replace(holders.erasure_of(holders.at("desk", 200), set(), 1, 500), since=100)
+    erasure = holders.erasure_of(holders.at("desk", 200), set(), 1, 500)
     said = [
         Message(name, "m", ts, "", "")
         for name, ts in (("guest", 40.0), ("desk", 55.0), ("guest", 55.0), ("desk", 70.0))

@@ -19,6 +19,7 @@ from shoal.windows.settings import Member
 from shoal.windows.store.lost import LOST
 
 SEED_LEVEL = 3  # release 0.2.0 can start from no seed, and refuses a configuration that has one
+UNKEPT_LEVEL = 4  # release 0.3.0 knows only outages
 NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
 
 
@@ -95,6 +96,11 @@ def _page(backup: Backup) -> Page:
     outages, lost = page.outages, list(page.opened_in(max(kept_through + 1, page.floor), sys.maxsize))
     if lost:
         start, end = lost[0] * settings.window_s, max(int(backup.snapshot.now) + 1, (lost[-1] + 1) * settings.window_s)
+        if start < head.done and page.level >= UNKEPT_LEVEL:
+            page, start = (
+                replace(page, unkept=Outage(min(start, page.unkept.start if page.unkept else start), head.done)),
+                head.done,
+            )
         start = min([start, *(each.start for each in outages if each.end >= start)])
         outages = (*(each for each in outages if each.end < start), Outage(start, end))
     kept = (span for span in page.opened if span.first <= kept_through) if backup.has_messages else ()

@@ -61,7 +61,7 @@ def restore_on_hosts(
     known = Withdrawals.in_ledger((backup := latest.backup).snapshot.entries)
     if DEPLOYMENT_FILE in backup.files:
         old = msgspec.json.decode(backup.files[DEPLOYMENT_FILE], type=Deployment)
-        were = [Host(URL(member.client_url).host or "") for member in old.etcd]
+        were = [_host_of_member(URL(member.client_url), hosts) for member in old.etcd]
         is_same = list(hosts) == old_hosts(backup) and len(set(were)) == len(were)
         members, data = members or (were if is_same else []), data or old.data
     with drafting(directory) as draft:
@@ -73,6 +73,12 @@ def restore_on_hosts(
         _write_seeds(latest, folder, nodes, seeds)
     keep_in(folder.path, Withdrawals(tokens=known.tokens, certificates=frozenset(issued_in(directory))))
     return etcd
+
+
+def _host_of_member(url: URL, hosts: Sequence[Host]) -> Host:
+    """A member that has a machine to itself took the first port above the one that it was given."""
+    is_alone = all(host.address != url.host for host in hosts)
+    return Host(url.host or "", url.port - 1 if is_alone and url.port else None)
 
 
 def _authority(backup: Backup, draft: Path) -> Authority:

@@ -41,9 +41,13 @@ async def saved_data(cluster: Cluster, version: int | None, folder: Path) -> tup
     settings = (await cluster.get("/v1/status", Timetable)).settings
     newest = result.end if version is None else (await cluster.get("/v1/results/latest", _Range)).to
     if settings.slot(result.since) < settings.floor_at(newest):
-        raise CommandError(f"the messages behind version {result.version} are no longer retained")
+        raise _expired(result)
     objects = await objects_behind(result, settings, cluster)
     return result, settings, await fetch(objects, cluster, folder)
+
+
+def _expired(result: Result) -> CommandError:
+    return CommandError(f"the messages behind version {result.version} are no longer retained")
 
 
 async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -> list[SavedObject]:
@@ -64,6 +68,8 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
     before = {slot for span in spans for slot in settings.slots(*span) if slot < slots.start}
     seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
     holders = {(seal.lane, seal.start): seal.holders for seal in seals}  # the version's own may have left since
+    if any(each.digest and each.records and (each.lane, each.start) not in holders for each in windows):
+        raise _expired(result)  # as after a restore without messages
     only_late = {(seal.lane, seal.start) for seal in seals if seal.only_late}
     windows = [window for window in windows if (window.lane, window.start) not in only_late]
     earlier = [seal for seal in seals if settings.slot(seal.start) in before and not seal.only_late]
@@ -71,11 +77,7 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
     late = [(seal, part) for seal, part in parts if any(part.start < end and start < part.end for start, end in spans)]
     return [
         *(SavedObject(s.lane, s.start, part.digest, s.holders) for s, part in late),
-        *(
-            SavedObject(w.lane, w.start, w.digest, holders.get((w.lane, w.start), w.holders))
-            for w in windows
-            if w.digest and w.records
-        ),
+        *(SavedObject(w.lane, w.start, w.digest, holders[w.lane, w.start]) for w in windows if w.digest and w.records),
         *(SavedObject(s.lane, s.start, s.digest, s.holders) for s in earlier),
         *(SavedObject(s.lane, s.start, s.aliases, s.holders) for s in seals if s.aliases),
     ]

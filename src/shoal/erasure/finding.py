@@ -17,7 +17,7 @@ from shoal.identity.names import as_shown, founding_name, held_until
 from shoal.records.record import Alias, stable_hash, stable_hashes
 from shoal.refresh.archive.versions import Archive
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import FAR, LEFT_LEVEL, Erasure, Stretch
+from shoal.windows.erasures import FAR, LEFT_LEVEL, Erasure, Stretch, is_stand_in
 
 MOST_SIGHTED = 50_000  # of their newest records; 530 kB of the ledger's entry
 MOST_NAMED = 50
@@ -98,8 +98,8 @@ class Finder:
         newest = sorted(await asyncio.to_thread(people.holders.said_by, who), key=lambda each: each.ts)[-MOST_SIGHTED:]
         times = np.array([each.saved_at for each in newest], np.float64)
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
-        left = erasure.left if self._calendar.page.level >= LEFT_LEVEL else {}
-        erasure = replace(erasure, sightings=sightings, asked=asked.hashed, left=left)
+        erasure = replace(erasure, sightings=sightings, asked=asked.hashed)
+        erasure = erasure if self._calendar.page.level >= LEFT_LEVEL else replace(erasure, left={}, gaps={})
         unlisted = erasure.unlisted.intersection(map(stable_hash, listed)).difference(
             erasure.names, erasure.still_listed
         )
@@ -120,13 +120,28 @@ class Finder:
         def meant_at(ts: float) -> set[Identity]:
             return people.at(name, ts) & named.keys() or {who for who, (a, b) in showing.items() if a <= ts <= b}
 
-        if len(meant := set(candidates) if at is None else meant_at(at)) == 1:
+        meant = set(candidates) if at is None else meant_at(at)
+        is_shared = at is None and any(
+            self._shared_with_erased(name, who, candidates[who], who in named) for who in meant
+        )
+        if len(meant) == 1 and not is_shared:
             return meant.pop(), spared
         if not candidates and at is None and (stand_in := await self._stand_in_of(name, search)):
             return stand_in, spared
         if not candidates:
             return people.holders.at(name, FAR if at is None else at), spared
-        raise InDoubt(await asyncio.to_thread(_listing, candidates, people, meant_at, is_time_wrong=not meant))
+        doubt = f"{len(candidates)} people have had that name"
+        if not meant:
+            doubt = "nobody is known to have had that name at that time, but at these"
+        elif len(meant) == 1:
+            doubt = "somebody who has been erased had that name, and so has another"
+        raise InDoubt(await asyncio.to_thread(_listing, doubt, candidates, people, meant_at))
+
+    def _shared_with_erased(self, word: str, who: Identity, had_it_at: float, is_name: bool) -> bool:
+        """Whether the word was in doubt before an erasure took its other holder, who may well be meant again."""
+        earlier = (each for each in self._calendar.erased.each if had_it_at < each.until)
+        is_theirs = any(stable_hash(word) in (each.shared if is_name else each.words) for each in earlier)
+        return is_theirs and not is_stand_in(who.name)
 
     async def _stand_in_of(self, name: str, search: _Search) -> Identity | None:
         """Whoever has taken an erased person's place, if messages have come for them since."""
@@ -171,13 +186,11 @@ class Finder:
 
 
 def _listing(
-    candidates: dict[Identity, float], people: People, meant_at: Callable[[float], set[Identity]], is_time_wrong: bool
+    doubt: str, candidates: dict[Identity, float], people: People, meant_at: Callable[[float], set[Identity]]
 ) -> str:
     """A time is shown only if it means that person alone, and so it is never rounded."""
     newest = sorted(candidates, key=candidates.__getitem__)[-MOST_NAMED:]
     times = {who: f" at {candidates[who]!r}" for who in newest if meant_at(candidates[who]) == {who}}
     listed = [people.holders.shown(who) + times.get(who, "") for who in newest]
     listed = [f"{more:,} earlier", *listed] if (more := len(candidates) - len(newest)) else listed
-    doubt = f"{len(candidates)} people have had that name"
-    doubt = "nobody is known to have had that name at that time, but at these" if is_time_wrong else doubt
     return f"nothing was erased: {doubt} ({'; '.join(listed)}); give the time or the name of the one to erase"

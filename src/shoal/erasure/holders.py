@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from shoal.collectives.team import Team
 from shoal.identity.aliases import SAME_EVENT_S, Aliases, Holder, Spoken
+from shoal.identity.clocks import AGREE_S
 from shoal.identity.names import former_holder, founding_name, held_until
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hash
@@ -193,7 +194,7 @@ class NameHolders:
             messages=len({each.id for each in said}),
             own=frozenset(map(stable_hash, own)),
             left={stable_hash(name): ts for name in own if (ts := self._left(name, who))},
-            taken={stable_hash(name): held[0][0] for name in own if (held := self._held(name, who))},
+            gaps={stable_hash(name): gaps for name in own if (gaps := self._gaps(name, who))},
             shared={stable_hash(name): self._held(name, who) for name in names - own},
             aliases=frozenset((stable_hash(each.user), each.ts, stable_hash(each.same_as)) for each in of_shared),
             founder=stable_hash(who.name),
@@ -210,6 +211,12 @@ class NameHolders:
             also=frozenset(each for each in theirs if not erasure.held(*each[:2])),
             but=frozenset(each for each in others if erasure.held(*each[:2])),
         )
+
+    def _gaps(self, name: str, who: Identity) -> list[Stretch]:
+        """When somebody whose records are yet to come may have had the name. Relays may repeat the end of a spell."""
+        held = self._held(name, who)
+        ends = (end + AGREE_S for _, end in held)
+        return [(end, start) for end, (start, _) in zip((-FAR, *ends), held, strict=False) if end < start]
 
     def _left(self, name: str, who: Identity) -> float | None:
         """When the name was free for somebody else, whose records may yet come. Relays may repeat a freeing."""

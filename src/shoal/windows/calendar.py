@@ -84,6 +84,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     slow: tuple[str, ...] = ()
     level: int = NEWEST_LEVEL
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
+    unkept: Outage | None = None  # published time that such a backup lacked; a new range shows it as an outage
     erasure_step: int = 0  # see erasures.py
     rebuilds: dict[str, int] = {}  # see save/lineage.py
     had_one_clock: bool = False  # at the last outage
@@ -202,7 +203,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         return tuple(self.opened_in(self.closed + 1, stop))
 
     def outages_in(self, start: int, end: int) -> list[Outage]:
-        overlapping = (each for each in self.outages if each.start < end and start < each.end)
+        overlapping = (each for each in (self.unkept, *self.outages) if each and each.start < end and start < each.end)
         return [Outage(max(each.start, start), min(each.end, end)) for each in overlapping]
 
     def was_down_in(self, slot: int) -> bool:

@@ -33,7 +33,7 @@ from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 
 ERASURES = "erasure/"
 ERASURE_LEVEL = 3
-LEFT_LEVEL = 4  # a node of 0.3.0 ignores `left`, and would drop a stranger's records that a newer one had saved
+LEFT_LEVEL = 4  # a node of 0.3.0 ignores `left` and `gaps`, and would drop a stranger's saved records
 PURGE_LEVEL = 4  # from which every etcd member can clear its write-ahead log
 STEPS = 3
 FAR = 1e18  # seconds; JSON has no infinity
@@ -59,8 +59,8 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     one had other aliases than are known now. The `unlisted` words are nobody else's name, and those that are
     `still_listed` may mean somebody else on the allowlist. Every message from `since` on was still retained, and
     `asked` is a hash of the request. A copy goes with its message, though a rename lies between their times: those in
-    `also` are theirs, and those in `but` are not. Own names were `taken` at these times, and a backup
-    may still have an earlier holder's messages. Release 0.3.0 neither writes nor reads these nine.
+    `also` are theirs, and those in `but` are not. An own name was anybody's in its `gaps`, before they took it
+    or took it back. Release 0.3.0 neither writes nor reads these nine.
     """
 
     format: int = 1
@@ -82,7 +82,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     still_listed: frozenset[int] = frozenset()
     since: float = 0.0
     asked: int = 0
-    taken: dict[int, float] = {}
+    gaps: dict[int, list[Stretch]] = {}
     also: frozenset[Sighting] = frozenset()
     but: frozenset[Sighting] = frozenset()
 
@@ -107,15 +107,14 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
         return [*self.own, *self.shared]
 
     def _owned(self, name: int, ts: float) -> bool:
-        return name in self.own and ts < self.left.get(name, FAR)
+        is_theirs = name in self.own and ts < self.left.get(name, FAR)
+        return is_theirs and not any(start <= ts < end for start, end in self.gaps.get(name, ()))
 
     def held(self, name: int, ts: float) -> bool:
         is_theirs = self._owned(name, ts) or any(start <= ts < end for start, end in self.shared.get(name, ()))
         return is_theirs and ts < self.until
 
     def sighted(self, name: int, ts: float, id: int) -> bool:
-        if ts < min(self.taken.get(name, -FAR), self.since):
-            return False
         return (name, ts, id) not in self.but if self.held(name, ts) else (name, ts, id) in self.also
 
     def made(self, alias: Alias) -> bool:
