@@ -5,6 +5,7 @@ import json
 import msgspec
 import pytest
 
+from shoal.casework.alerts import _key_of_change
 from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
 from tests.casework.test_webhooks import receiver
@@ -14,7 +15,7 @@ from tests.support.shift import group_of, read
 
 BOT, MONTH = bot_names(0)[0], 30 * 86_400
 LINKS = "a.example?id=7", "203.0.113.5/login", "203.0.113.5", "a.xn--zckzah", "[2001:db8::1]/a", "3232235777/x"
-LINKS += "evil.example.", "उदाहरण.भारत", "3232235777", "0xc0a80101"
+LINKS += "evil.example.", "उदाहरण.भारत"
 
 
 def publish(cluster, start, records):
@@ -53,6 +54,9 @@ def test_when_a_group_says_something_else(keywords, end, is_departed):
         (11, ["quiz", "answer", "short.example/quiz"], False),
         (6, ["quiz", "answer", "short.example/phish"], True),
         (6, ["quiz", "answer", "short.example/qu1z"], True),
+        (6, ["quiz", "answer", "3232235777"], True),
+        (6, ["quiz", "answer", "0xc0a80101"], True),
+        (6, ["quiz", "answer", "20260101"], False),
         (12, ["quiz", "answer"], True),
         (6, [], True),
     ],
@@ -75,6 +79,11 @@ def test_a_benign_verdict_does_not_cover_a_link_that_a_reissue_adds():
         reissue = next(each for each in read(cluster, "/v1/results")["versions"] if each["from"] == START)["version"]
         assert id in read(cluster, "/v1/report", version=reissue)["outdated"]
         assert id in read(cluster, "/v1/report", version=1)["verdicts"]
+
+
+def test_a_group_that_has_lost_its_keywords_is_one_piece_of_news():
+    group, known = Group(members=[], keywords=[], rooms=[], score=1), {}
+    assert [_key_of_change("key", group, Basis(1, 0, 1, (), ("quiz",), 6), known) for _ in range(2)] == ["key", "key"]
 
 
 def test_a_benign_group_that_says_something_else_needs_a_new_verdict_and_is_announced_once():

@@ -12,8 +12,11 @@ from shoal.backup.records import surviving
 from shoal.deploy.certificates import Authority
 from shoal.deploy.local import cluster as local
 from shoal.deploy.revoking import issued_in
+from shoal.node.seed import ENTRIES_FILE, _read_entries
+from shoal.windows.calendar import KEY, decode_page, encode_page
+from tests.casework.test_webhooks import receiver
 from tests.cluster.test_backup import publish, restored
-from tests.support.cluster import Rig, call, rig, shoal, shoal_json
+from tests.support.cluster import Rig, call, rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, sighting
 from tests.support.traces import files_with
 
@@ -40,6 +43,25 @@ def test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_s
         assert len(new.save([sighting("again", START + 1, "bot0x3"), sighting("m", START + 1)])["rejected"]) == 1
         assert shoal_json("erase", "bot0x4", "--cluster", new.directory)["erasure"] == 3
         assert files_with(new.directory, "bot0x3", "bot1x3") == []
+
+
+def test_no_webhook_and_no_earlier_release_gets_ahead_of_the_erasures(tmp_path):
+    with receiver() as server:
+        with rig(1, clock=START) as old:
+            server.status, where = 503, ("--cluster", old.directory)
+            shoal("webhook", "add", server.url, *where)
+            publish(old, START)
+            shoal("backup", "--out", tmp_path / "backup", *where)
+            shoal("erase", "bot0x3", *where)
+        backup = (folder := BackupFolder(tmp_path / "backup")).read()
+        backup.snapshot.entries[KEY] = encode_page(replace(backup.page, level=3))
+        folder.finish(backup)
+        assert "Only this release" in shoal("restore", folder.path, "--dir", tmp_path / "new").stderr
+        assert decode_page(_read_entries(tmp_path / "new" / "restore" / "n0" / ENTRIES_FILE)[KEY]).level > 3
+        server.status = 200
+        with local.running(tmp_path / "new", None, {}):
+            wait_for(lambda: len(server.calls) == 2, "the calls")
+        assert not any("bot0x3" in each["group"]["members"] for each in server.calls)
 
 
 def test_the_old_ledger_and_a_later_backup_are_records_too_and_another_clusters_are_none(tmp_path):

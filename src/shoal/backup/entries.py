@@ -11,7 +11,7 @@ from shoal.backup.folder import Backup
 from shoal.ledger.etcd.dropping import HISTORY_KEY
 from shoal.refresh.archive.entries import HEAD, Head
 from shoal.windows.calendar import KEY, Outage, Page, Span, decode_page, encode_page, roster_key
-from shoal.windows.erasures import Erasure, number_at
+from shoal.windows.erasures import DUE, Erasure, number_at
 from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.save.lineage import LIVES
@@ -58,7 +58,8 @@ def newest_entries(entries: dict[str, bytes], erasures: Sequence[Erasure], wall:
     if page.level < SEED_LEVEL and not erasures:
         return {}
     newest = {KEY: encode_page(replace(page, level=NEWEST_LEVEL)), HEAD: msgspec.json.encode(_skipping(head, wall))}
-    return newest | {each.key: each.encoded for each in erasures}
+    due = {DUE: b"%d" % erasures[-1].last_step} if erasures else {}
+    return newest | due | {each.key: each.encoded for each in erasures}
 
 
 def _skipping(head: Head, wall: float) -> Head:

@@ -103,7 +103,10 @@ def _write_seeds(
         folders[name] = (file.parent / relative).resolve()
         (folders[name] / seed.OBJECTS).mkdir(mode=0o700, parents=True)
     entries = restored_entries(backup, placement)
-    seed.write_entries(folders[nodes[0].name], entries, newest_entries(entries, latest.erasures, time.time()))
+    newest = newest_entries(entries, latest.erasures, time.time())
+    if latest.erasures:  # an earlier release must refuse the cluster, since it would not make them
+        entries, newest = entries | newest, {}
+    seed.write_entries(folders[nodes[0].name], entries, newest)
     copies = sorted(backup.copies - backup.lacked)
     with progress("checking", len(copies), " objects") as bar:
         for copy in copies:

@@ -38,7 +38,7 @@ def _key_of_change(first: str, group: Group, basis: Basis, known: dict[str, None
 
     new = [each for each in (mark(keyword_hash(word)) for word in basis.new_words(group)) if each not in known]
     is_first = mark(None) not in known
-    if not is_first and 2 * len(new) < len(group.keywords):
+    if not is_first and 2 * len(new) < max(len(group.keywords), 1):
         return first
     known |= dict.fromkeys([mark(None), *new])
     return first if is_first else f"{first}/{min(new)}"

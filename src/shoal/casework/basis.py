@@ -15,11 +15,12 @@ MOST_KEYWORD_BYTES = 4000
 _HOST = re.compile(
     r"""(?: [^/?]+ \. [^\W\d_] [^/?:.]+ \.?  # a name
           | \d{1,3} (?: \.\d{1,3} ){3} \.? | \[ [0-9a-f:.]+ \]  # an address
-          | \d{8,10} | 0x[0-9a-f]{7,8}  # or one as a single number
           | \w[^/?]* (?=[/?])  # only a link keeps a path or a parameter
         ) (?=[/?:]|$)""",
     re.VERBOSE,
 )
+# Browsers open an address that is one number. Its keyword is that of any other number, so it is never taken for a site.
+_ADDRESS = re.compile(r"[0-9]{9}|[1-4][0-9]{9}|0x[0-9a-f]{7,8}")
 
 
 class Basis(msgspec.Struct, frozen=True):
@@ -72,7 +73,7 @@ class Basis(msgspec.Struct, frozen=True):
 
 
 def _links(keywords: Iterable[str]) -> set[str]:
-    return set(filter(_HOST.match, keywords))
+    return {word for word in keywords if _HOST.match(word) or _ADDRESS.fullmatch(word)}
 
 
 def _hosts(keywords: Iterable[str]) -> set[str]:

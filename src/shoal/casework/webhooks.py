@@ -19,6 +19,7 @@ from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, first_done, keep_trying
 from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import due_step
 
 PREFIX = "webhook/"
 LANE = 1  # its crew's first member sends; the audit log has lane 0
@@ -104,6 +105,8 @@ class Webhooks:
             crews = calendar.placement().crews
             return crews[LANE % len(crews)][0] == name
 
+        step = await due_step(self._ledger)
+        await calendar.until(lambda page: page.erasure_step >= step)
         while True:
             counts = self._archive.changed.count, calendar.changed.count
             for webhook in await keep_trying(self.listed, "list the webhooks") if is_sender() else ():

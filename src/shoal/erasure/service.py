@@ -18,8 +18,8 @@ from shoal.erasure.steps import POLL_S, Steps
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers, RetryLater
-from shoal.runtime.tasks import Once, keep_trying, or_none, spawn
-from shoal.windows.erasures import ERASURE_LEVEL, PURGE_LEVEL, STEPS, Erased, number_at
+from shoal.runtime.tasks import Once, or_none, spawn
+from shoal.windows.erasures import ERASURE_LEVEL, PURGE_LEVEL, STEPS, Erased, due_step, number_at
 from shoal.windows.keeper import Keeper
 from shoal.windows.store.disk import Store
 
@@ -75,8 +75,8 @@ class Eraser:
         return [self._take_steps(), self.follower.run()]
 
     async def _take_steps(self) -> None:
-        self.follower.due_step = await keep_trying(self._steps.find_due, "read the erasures")
-        await self._steps.run()
+        self.follower.due_step = step = await due_step(self._keeper.ledger)
+        await self._steps.run(step)
 
     async def erase(self, name: str, at: float | None, on_begun: Callable[[int], Awaitable[None]]) -> ErasedPerson:
         """Raises RetryLater if it takes long. It goes on all the same, and asking again waits for it."""

@@ -15,7 +15,7 @@ from shoal.refresh.everyone import Route
 from shoal.runtime.network import Call, Messenger
 from shoal.runtime.tasks import PASSING, first_answer, together
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import ERASURES, PURGE_LEVEL, STEPS, Erased, Erasure, erasure_key, number_at
+from shoal.windows.erasures import PURGE_LEVEL, STEPS, Erased, Erasure, erasure_key, number_at
 
 LANE = 3  # its crew's first member does this; the audit log, the webhooks and the cases have the lanes before it
 PURGED = "purged"  # is there once no erasure of release 0.3.0 has names left in etcd's write-ahead log
@@ -48,22 +48,18 @@ class Steps:
     ) -> None:
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
-        self._settled_step, self._is_purged, self._due = 0, False, list[Erasure]()
+        self._settled_step, self._is_purged = 0, False
 
-    async def find_due(self) -> int:
-        """A restore leaves the entries of erasures that are yet to begin. Returns the step that ends the last, or 0."""
-        entries = await self._ledger.scan(erasure_key(number_at(self._calendar.page.erasure_step) + 1), ERASURES + "~")
-        step = (await self._calendar.refresh()).erasure_step
-        found = (msgspec.json.decode(each.value, type=Erasure) for each in entries.values())
-        self._due = [each for each in found if each.number > number_at(step)]
-        return max((each.last_step for each in self._due), default=0)
-
-    async def run(self) -> None:
+    async def run(self, due_step: int) -> None:
+        """A restore leaves the entries of the erasures up to `due_step`, which are begun in turn."""
         while True:
             seen, crews = self._calendar.changed.count, self._calendar.placement().crews
             try:
                 if crews[LANE % len(crews)][0] == self._name:
-                    await (self._take_step() if self._calendar.page.is_erasing else self._tidy())
+                    if self._calendar.page.is_erasing:
+                        await self._take_step()
+                    else:
+                        await (self._begin_next() if self._calendar.page.erasure_step < due_step else self._tidy())
                 await self._calendar.changed.after(seen)
             except (*PASSING, Replaced) as error:
                 log.warning("An erasure cannot go on yet: %s", str(error) or "a lead has just begun")
@@ -106,10 +102,11 @@ class Steps:
         if is_upgraded:
             await self._ledger.swap(PURGED, 0, b"1")
 
+    async def _begin_next(self) -> None:
+        if entry := await self._ledger.get(erasure_key(number_at(self._calendar.page.erasure_step) + 1)):
+            await self._calendar.begin_erasure(msgspec.json.decode(entry.value, type=Erasure))
+
     async def _tidy(self) -> None:
-        if due := [each for each in self._due if each.last_step > self._calendar.page.erasure_step]:
-            await self._calendar.begin_erasure(due[0])
-            return
         if await self.is_unpurged():
             await self._purge()
         await self._expire()

@@ -7,7 +7,7 @@ import math
 import re
 import unicodedata
 from collections.abc import Iterable
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 
 import msgspec
 import numpy as np
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.identity.names import founding_name
+from shoal.ledger.interface import Ledger
 from shoal.native import blobs
 from shoal.records.record import (
     STAMP_PREFIX,
@@ -29,9 +30,11 @@ from shoal.records.record import (
     stable_hashes,
 )
 from shoal.records.table import Table
+from shoal.runtime.tasks import keep_trying
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 
 ERASURES = "erasure/"
+DUE = "due"  # the step that ends the erasures which a restore has brought along; nothing is shown before it
 ERASURE_LEVEL = 3
 LEFT_LEVEL = 4  # a node of 0.3.0 ignores `left` and `gaps`, and would drop a stranger's saved records
 PURGE_LEVEL = 4  # from which every etcd member can clear its write-ahead log
@@ -318,6 +321,11 @@ def _is_in_word(character: str) -> bool:
 def is_stand_in(name: str) -> bool:
     """Whether it is what an erased person is called, if they go on speaking under a name that others have had."""
     return bool(_STAND_IN.fullmatch(name))
+
+
+async def due_step(ledger: Ledger) -> int:
+    entry = await keep_trying(partial(ledger.get, DUE), "read which erasures are due")
+    return int(entry.value) if entry else 0
 
 
 def erasure_key(number: int) -> str:

@@ -53,7 +53,9 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
         nodes = arguments.nodes or len(backup.roster.members)
         restore_here(latest, folder, arguments.dir, nodes, backup.is_on_etcd and not old_hosts(backup))
         note(f"{restored}, with {counted(nodes, 'node')}. Start it with: shoal up --dir {arguments.dir}")
-    if backup.page.level < SEED_LEVEL and not latest.erasures:
+    if backup.page.level < NEWEST_LEVEL and latest.erasures:
+        note("Only this release can start it. To go back, restore with 0.3.0, and erase those people again.")
+    elif backup.page.level < SEED_LEVEL:
         note("This cluster can still go back to release 0.2.0, so it uses later version numbers a second time.")
     elif backup.page.level < NEWEST_LEVEL:
         note("Starting it with this release finishes its upgrade. To go back, start it with the earlier one instead.")
