@@ -76,7 +76,7 @@ def test_damage_done_while_a_node_was_stopped_or_running_is_mended_before_status
         assert objects(cluster, "n1") == objects(cluster, "n2") == whole
 
 
-def test_a_machine_that_boots_after_its_rebuild_stops_and_leaves_its_successor_alone(tmp_path):
+def test_a_machine_that_boots_after_its_rebuild_waits_and_leaves_its_successor_alone(tmp_path):
     """The old disk starts on another port, so that the node's address leads to its successor."""
     with rig(3, clock=float(START)) as cluster, Ports() as ports:
         cluster.save(chat(100, 900))
@@ -87,6 +87,11 @@ def test_a_machine_that_boots_after_its_rebuild_stops_and_leaves_its_successor_a
         file = LocalFolder(Path(cluster.directory)).config_file("n0")
         config = json.loads(file.read_text()) | {"dir": str(old), "port": ports.take_free(1)[0]}
         (moved := file.with_name("old")).write_text(json.dumps(config))
-        booted = subprocess.run([*SHOAL, "node", "--config", moved], capture_output=True, text=True, timeout=120)
-        assert "Another machine answers as n0" in booted.stderr
-        wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
+        with (log := tmp_path / "log").open("w") as output:
+            booted = subprocess.Popen([*SHOAL, "node", "--config", moved], stderr=output)
+        try:
+            wait_for(lambda: "its peers reach another there" in log.read_text() or " is ready" in log.read_text(), "it")
+            assert " is ready" not in log.read_text() and cluster.local.processes["n0"].poll() is None
+        finally:
+            booted.kill()
+            booted.wait()

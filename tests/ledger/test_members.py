@@ -1,6 +1,7 @@
 """`shoal etcd`: members that return with good, old, empty or damaged disks."""
 
 import asyncio
+import math
 import os
 import shutil
 import ssl
@@ -10,6 +11,8 @@ import aiohttp
 import pytest
 
 from shoal.deploy.etcd_config import etcd_program, read_etcd_config
+from shoal.deploy.etcd_last_copy import LastCopy
+from shoal.deploy.etcd_peers import Peers
 from shoal.deploy.local.etcd import client_tls, local_members
 from shoal.ledger.etcd.wal import last_added, log_position
 from shoal.node.tls import client_context
@@ -262,3 +265,28 @@ async def test_the_last_added_member_is_read_from_the_log(etcd):
     assert last_added(etcd.disk(1)) == int(await etcd.identity(0))
     await take_out(etcd, 0)
     assert last_added(etcd.disk(1)) is None
+
+
+async def test_an_old_disk_that_lists_two_members_does_not_go_on_alone_while_a_third_is_silent(etcd, tmp_path):
+    """The image is from when 1 was out, and so was retired. By now 2 is out instead, and 1 has every write."""
+    await take_out(etcd, 1)
+    await put(etcd, "early", 0)
+    back_up(etcd.disk(0), tmp_path / "backup")
+    (tmp_path / "backup" / "retired-members").write_text("etcd1\n")
+    etcd.start(1)
+    await etcd.serving(1)
+    await take_out(etcd, 2)
+    await put(etcd, "a", 0)
+    etcd.kill(0, 1)
+    old(etcd.disk(0), tmp_path / "backup")
+    empty(etcd.disk(2), None)
+    etcd.start(0, 2)
+    await until(lambda: etcd.etcd_process(0) and "waiting" in etcd.log(2))
+    peers = Peers(config := read_etcd_config(etcd.directory / "etcd0.json"))
+    async with peers.session, asyncio.timeout(PATIENCE_S):
+        while await peers.report(config.me) != "running" or len(await peers.voters(config.me)) != 2:
+            await asyncio.sleep(0.05)
+        assert await LastCopy(config, peers).position(-math.inf, has_served=False) is None
+    assert "alone" not in etcd.log(0)
+    etcd.start(1)
+    await assert_kept(etcd, "a", 0, 1, 2)

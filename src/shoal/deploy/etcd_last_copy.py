@@ -18,15 +18,16 @@ class LastCopy:
     def __init__(self, config: EtcdConfig, peers: Peers) -> None:
         self._config, self._peers, self._next_look = config, peers, 0.0
 
-    async def position(self, ledger_answered_at: float) -> wal.Position | None:
+    async def position(self, ledger_answered_at: float, has_served: bool) -> wal.Position | None:
         """Call it often. If this member must go on alone, it gives the end of the log for which that holds."""
         if time.monotonic() >= max(self._next_look, ledger_answered_at + SILENT_AFTER_S) and self._config.others:
             self._next_look = time.monotonic() + LOOK_EVERY_S
             with contextlib.suppress(*TROUBLE):
-                return await self._look()
+                return await self._look(has_served)
         return None
 
-    async def _look(self) -> wal.Position | None:
+    async def _look(self, has_served: bool) -> wal.Position | None:
+        """Until this etcd has had a quorum its disk may be an old one, which lists the wrong members."""
         me, folder = self._config.me, Path(self._config.dir)
         voters = await self._peers.voters(me)
         urls = {url for voter in voters for url in voter.peer_urls}
@@ -35,7 +36,8 @@ class LastCopy:
             return None
         if (own := await asyncio.to_thread(wal.log_position, folder)) is None:
             return None
-        if await asyncio.to_thread(wal.last_added, folder) not in {None, *(voter.id for voter in voters)}:
-            mates = self._config.others  # any of them may be the newcomer, and have made a quorum without this member
+        is_growing = await asyncio.to_thread(wal.last_added, folder) not in {None, *(voter.id for voter in voters)}
+        if is_growing or not has_served:
+            mates = self._config.others  # any of them may have made a quorum without this member
         reports = await asyncio.gather(*map(self._peers.report, mates))
         return own if all(is_lost(report, own) for report in reports) else None

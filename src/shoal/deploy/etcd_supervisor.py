@@ -118,7 +118,7 @@ class Supervisor:
                 process.terminate()
                 await self._until_ended(process)
                 process, served = self._start(argv), False
-            elif position := await self._last_copy.position(self._revocations.answered_at):
+            elif position := await self._last_copy.position(self._revocations.answered_at, served):
                 self._say("starting again alone: this member has every write, and the others' disks are lost")
                 process.kill()
                 await self._until_ended(process)

@@ -23,7 +23,7 @@ from shoal.erasure.service import Eraser
 from shoal.ledger.interface import Ledger
 from shoal.ledger.mark import OwnMark
 from shoal.ledger.opening import open_ledger
-from shoal.node import metrics, seed, survey, upgrade
+from shoal.node import metrics, namesake, seed, survey, upgrade
 from shoal.node.config import NodeConfig
 from shoal.node.disk_watch import DiskWatch
 from shoal.node.gauges import Gauges
@@ -140,16 +140,17 @@ async def _live(
         await asyncio.sleep(0.5)
         await keep_trying(calendar.refresh, "read the ledger")
     await keep_trying(lambda: _open_gate(gate, config, me, ledger, calendar), "read the tokens")
-    if await keep_trying(partial(lineage.is_another_disk, me.name, ledger, store), "compare the disk with the ledger"):
-        if not await _has_the_address(me, tls, store, readiness):
-            return
+    dialler, dispatcher = Dialler(me.name, config.peer_token, tls, gate), Dispatcher()
+    is_new = await keep_trying(partial(lineage.is_another_disk, me.name, ledger, store), "read the ledger")
+    if is_new and calendar.page.level >= namesake.REBUILDS_LEVEL:
+        asking = Links(lambda name: calendar.urls.get(name), dispatcher, dialler)
+        await namesake.until_reached(me.name, calendar, asking, partial(_wait_for, readiness))
         await lineage.supersede(me.name, calendar)
 
-    dispatcher = Dispatcher()
     links = Links(
         lambda name: calendar.urls.get(name),
         dispatcher,
-        Dialler(me.name, config.peer_token, tls, gate),
+        dialler,
         lambda name: go_betweens(calendar.placement(), me.name, name),
     )
     keeper = Keeper(me, calendar, ledger, links, store, time.time)
@@ -176,6 +177,7 @@ async def _live(
         | parts.casework.handlers
         | eraser.handlers
         | survey.handlers(parts)
+        | namesake.handlers(calendar, tls)
     )
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
@@ -191,29 +193,22 @@ async def _live(
     )
     duties = *own_duties, *casework.duties(), *parts.access.duties(), *keeper.duties(), *refresher.duties()
     await first_done(keeper.until_retired(), together(duties))
+    if keeper.is_superseded:  # an error, so that it is started again, and its peers say which machine is the node
+        raise OSError(f"another machine has started as {me.name} at {me.url}")
 
 
 async def _outwait_older_nodes(calendar: Calendar, tls: ssl.SSLContext | None, readiness: Readiness) -> None:
     while (await keep_trying(calendar.refresh, "read the ledger")).level < upgrade.FIRST_ROLLING_LEVEL:
         if (name := await upgrade.older_node(calendar.urls, tls)) is None:
             return
-        if readiness.waiting_for != (reason := f"{name} to stop, since it runs release 0.2.0 or earlier"):
-            readiness.waiting_for = reason
-            log.warning("This node is waiting for %s.", reason)
+        _wait_for(readiness, f"{name} to stop, since it runs release 0.2.0 or earlier")
         await asyncio.sleep(OLDER_NODES_POLL_S)
 
 
-async def _has_the_address(me: Member, tls: ssl.SSLContext | None, store: Store, readiness: Readiness) -> bool:
-    """A machine that boots after it was given up must not stop its successor. A new one waits for the address."""
-    while await upgrade.probe(me.url, tls) in ("at work", "not ready"):
-        if await keep_trying(store.life, "read the disk"):
-            log.warning("Another machine answers as %s at %s, so this one stops.", me.name, me.url)
-            return False
-        if readiness.waiting_for != (reason := f"{me.url} to lead to this machine, since another node answers there"):
-            readiness.waiting_for = reason
-            log.warning("This node is waiting for %s.", reason)
-        await asyncio.sleep(OLDER_NODES_POLL_S)
-    return True
+def _wait_for(readiness: Readiness, reason: str) -> None:
+    if readiness.waiting_for != reason:
+        readiness.waiting_for = reason
+        log.warning("This node is waiting for %s.", reason)
 
 
 async def _open_gate(gate: Gate, config: NodeConfig, me: Member, ledger: Ledger, calendar: Calendar) -> None:

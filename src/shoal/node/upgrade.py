@@ -18,7 +18,7 @@ from shoal.windows.levels import NEWEST_LEVEL
 LEVEL_HEADER = "Shoal-Level"
 FIRST_ROLLING_LEVEL = 3  # nodes from before it cannot link with later ones
 PROBES_AT_ONCE = 16
-RUN_HEADER, _RUN = "Shoal-Run", secrets.token_hex(8)  # by which a node knows its own answer
+RUN_HEADER, RUN = "Shoal-Run", secrets.token_hex(8)  # tells this process from another of its name
 PROBE_S = 3.0
 MOST_NAMED = 5
 
@@ -68,7 +68,7 @@ def described(level: int, nodes: Sequence[NodeStatus]) -> Upgrade:
 
 async def tell_level(request: web.Request, response: web.StreamResponse) -> None:
     if request.path == "/healthz":
-        response.headers.update({LEVEL_HEADER: str(NEWEST_LEVEL), RUN_HEADER: _RUN})
+        response.headers.update({LEVEL_HEADER: str(NEWEST_LEVEL), RUN_HEADER: RUN})
 
 
 async def older_node(urls: dict[str, str], tls: ssl.SSLContext | None) -> str | None:
@@ -79,21 +79,21 @@ async def older_node(urls: dict[str, str], tls: ssl.SSLContext | None) -> str | 
     names = list(urls)
     for first in range(0, len(names), PROBES_AT_ONCE):
         asked = names[first : first + PROBES_AT_ONCE]
-        found = dict(zip(await asyncio.gather(*(probe(urls[name], tls) for name in asked)), asked, strict=True))
-        if "at work" in found:
+        answers = zip(asked, await asyncio.gather(*(probe(urls[name], tls) for name in asked)), strict=True)
+        found = {name: answer for name, answer in answers if answer is not None}
+        if any(answer.ok and LEVEL_HEADER in answer.headers for answer in found.values()):
             return None
-        if "older" in found:
-            return found["older"]
+        if older := [name for name, answer in found.items() if LEVEL_HEADER not in answer.headers]:
+            return older[0]
     return None
 
 
-async def probe(url: str, tls: ssl.SSLContext | None) -> Literal["older", "at work", "not ready"] | None:
-    """None if no other process answers there."""
+async def probe(url: str, tls: ssl.SSLContext | None) -> aiohttp.ClientResponse | None:
+    """The status and headers of a node's `/healthz`."""
     with contextlib.suppress(aiohttp.ClientError, OSError):
         async with (
             aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=PROBE_S)) as session,
             session.get(url + "/healthz", ssl=tls or True) as answer,
         ):
-            if answer.headers.get(RUN_HEADER) != _RUN:
-                return "older" if LEVEL_HEADER not in answer.headers else "at work" if answer.ok else "not ready"
+            return answer
     return None

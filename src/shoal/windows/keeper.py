@@ -117,10 +117,10 @@ class Keeper:
     @property
     def is_listed(self) -> bool:
         moved = self.calendar.roster.arrivals.count(self.name) != self._arrivals
-        return not moved and not self._is_superseded and self.calendar.urls.get(self.name) == self.me.url
+        return not moved and not self.is_superseded and self.calendar.urls.get(self.name) == self.me.url
 
     @property
-    def _is_superseded(self) -> bool:
+    def is_superseded(self) -> bool:
         return self.calendar.page.rebuilds.get(self.name, 0) > self._rebuilds
 
     @property
@@ -184,7 +184,5 @@ class Keeper:
         while self.is_listed:
             await self._leaving.go_if_drained()
             await asyncio.sleep(1)
-        if self._is_superseded:
-            log.warning("Another machine has started as %s at %s, so this one stops.", self.name, self.me.url)
-        else:
+        if not self.is_superseded:
             log.info("The roster no longer lists %s at %s, so it stops.", self.name, self.me.url)

@@ -11,6 +11,7 @@ acknowledged write, and so erase it. It cannot tell an old disk by looking, so i
   one bad disk, that log has every acknowledged write. The rest then join as above.
 - While a revoked member is out, two are left, and each write needs both. If one of them then loses its disk, the other
   has every write and can never have a quorum. So it commits its whole log and goes on alone, and the rest join it.
+  If it has had no quorum since it started, its own disk may be the old one, so every other member's must be lost.
 - A new cluster is made only when every member has seen that every disk is blank.
 """
 
