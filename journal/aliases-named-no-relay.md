@@ -7,8 +7,8 @@ merged. A rename there and back, repeated after just a wrong clock's error, was 
 
 **Fix** (`records/reported.py`, `identity/repeats.py`). From format level 4 each sighting of an alias leaves a note of its relay, and a sealed window has
 one record for the alias with all its relays. A time that any right relay gave always stands. A wrong relay's time repeats the earliest event that
-its error points to and that it has not yet reported, and otherwise it is an event that only that relay saw. Older aliases keep
-[the rule by gaps](wrong-clock-dropped-real-renames.md).
+its error points to and that it has not yet reported, and otherwise it is an event that only that relay saw. Aliases that name no relay keep
+[the rule by gaps](wrong-clock-dropped-real-renames.md), in which an error that varies no longer drops a freeing that stands alone.
 
 A slow clock's early giving of a name also took that name from a person to whom an earlier alias had lent it. It no longer does.
 
@@ -20,7 +20,13 @@ A slow clock's early giving of a name also took that name from a person to whom 
 | **The plain record, and a note that is charged only its size** | Built. |
 
 **What failed.** My first version tried a lagging relay's findings by their least error. A narrow finding then took an event that an earlier copy
-needed, and two of twelve drawn networks split a person on a cluster. The order is now by the earliest event.
+needed, and two of twelve drawn networks split a person on a cluster. On new seeds, 13 of 350 networks still did, because a rename lagged by an amount that no message had shown. A varying
+error now reaches between its findings, and as far again to each side.
+
+One more failed by the rounding of the network itself, which gave a message the very time of its name's freeing.
+
+The tester of these fixes, a model, found two more. I had noted a missing relay as a relay that is never wrong, so a wrong clock's copy of an alias with no `relay` always stood.
+Such an alias now has no note. And a slow relay's freeing was taken to be on time if it happened to land beside another, so its known error is now tried first.
 
 **Tests.** `tests/identity/test_several_clocks.py`, and `test_renames_that_recur_are_told_from_their_mistimed_copies`, whose networks fail for 10 of 12 seeds
 without the notes. The test of there and back now names its relays, since without them the two inputs are the same records. `test_tallies.py` has the quota.

@@ -10,7 +10,7 @@ whether or not it counted anything differently.
 ranges that they touch, and publishes nothing.
 
 **The same kind.** A long reissue left the queue when it ended, even if the refreshes that overtook it had queued its range again, for a new
-finding or for later copies. It is now made once more if they may have changed it.
+finding or for later copies. It is now made once more if they may have changed it. A finding that widens a band of errors now queues every range of that band, too.
 
 **Tests.** `tests/refresh/test_findings.py`. The test that was expected to fail asked the seats to return nothing, which would have lost the
 finding. Its successor drives the lead, and checks the head.

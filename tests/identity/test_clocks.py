@@ -4,7 +4,7 @@ import pytest
 
 from shoal.collectives.threads import run_team
 from shoal.identity import vote
-from shoal.identity.clocks import WrongClock, adopted, carried_on, errors_in, gained
+from shoal.identity.clocks import WrongClock, adopted, carried_on, errors_in, gained, in_effect_gained
 from shoal.records.record import Heard, Message, Stamp, encode, stable_hash
 from shoal.records.stamps import stamp_key
 from shoal.records.stubs import Stubs
@@ -100,6 +100,13 @@ def test_findings_only_grow_and_say_what_they_gained():
     wider, _ = adopted(known, [WrongClock("c", -33, -30, 150, 300)])
     assert gained(known, wider) == [WrongClock("c", -33, -29, 150, 300)]
     assert set(known) < set(wider)
+
+
+def test_a_finding_that_widens_a_band_may_change_every_range_of_that_band():
+    known = tuple(WrongClock(relay, 5, 9, 0, 900) for relay in "abcd")
+    more, _ = adopted(known, [WrongClock("e", 9, 30, 9000, 9900)])
+    assert not any(each.may_change(0, 900) for each in gained(known, more))
+    assert any(each.may_change(0, 900) for each in in_effect_gained(known, more))
 
 
 def test_lagging_relays_leave_room_for_a_slow_clock_and_the_cap_is_reported():

@@ -31,7 +31,7 @@ def test_so_they_do_with_aliases_from_before_relays_were_noted(seed):
     share_out(seed, drawn(seed, START), names_relays=False)
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 2021, 2040])  # in the last two, no message shows some rename's lag
 def test_renames_that_recur_are_told_from_their_mistimed_copies(seed):
     share_out(seed, drawn(seed, START, is_restless=True), names_relays=True)
 

@@ -27,10 +27,8 @@ def test_an_unstamped_cut_copy_counts_once_beside_only_a_fast_relays_whole_one()
     assert len(rows(count([said("a", 110.0, text=LONG[:19]), said("a", 150.0, text=LONG)], [], clocks=[-9, 31]))) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, reason="aliases from before level 4 name no relay, so the second trip looks like copies"
-)
-def test_older_renames_that_really_recur_after_just_a_wrong_clocks_error_both_apply():
+@pytest.mark.xfail(strict=True, reason="these aliases name no relay, so the second trip looks like copies")
+def test_unnamed_renames_that_really_recur_after_just_a_wrong_clocks_error_both_apply():
     trips = [alias for ts in (110, 150) for alias in renames(ts, "a", "b") + renames(ts + 10, "b", "a")]
     assert len({row[0] for row in rows(count([said("a", 105.0), said("b", 155.0, "n")], trips, clocks=[40]))}) == 1
 

@@ -81,6 +81,22 @@ def test_a_rename_that_only_a_slow_and_a_fast_relay_saw_is_one_rename():
     assert shoal.analyze(lines).users == 2
 
 
+@pytest.mark.parametrize("error", [-60, 60])
+def test_a_wrong_clocks_copy_of_a_rename_is_dropped_though_no_alias_names_its_relay(error):
+    lines = [
+        sighting(name + str(at), START + at, name) for name, at in (("a", 270), ("b", 330), ("a", 330), ("a", 400))
+    ]
+    lines = [each | {"relay": relay} for each in lines for relay in "abc"]
+    lines += [{"ts": START + 300, "user": name, "same_as": "a"} for name in "ab"]
+    wrong = [each | {"ts": each["ts"] + error} | ({"relay": "wrong"} if "id" in each else {}) for each in lines]
+    assert shoal.analyze(lines + wrong).users == 2
+
+
+def test_a_slow_clocks_freeing_goes_by_its_error_though_it_lands_beside_another():
+    aliases = by("right", [Alias("g", 130.0, "g"), Alias("g", 168.8, "g")]) + by("relay", [Alias("g", 128.8, "g")])
+    assert people([said("g", 120.0), said("g", 129.5, "n")], aliases, clocks=[-40]) == [until("g", 130)] * 2
+
+
 def test_a_slow_clock_takes_a_name_from_nobody_to_whom_it_is_lent():
     lendings = [Alias("g", 105.0, "x"), Alias("g", 160.0, "y")]
     aliases, messages = by("right", lendings) + by("relay", lendings, -40), [said("g", 140.0), said("g", 170.0, "n")]

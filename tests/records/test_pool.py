@@ -5,8 +5,7 @@ import pytest
 
 from shoal.records import pool, workers
 from shoal.records.readers.files import BadFile
-from shoal.records.record import Heard, stable_hash
-from shoal.records.reported import ReportedAlias
+from shoal.records.record import Alias, Heard, stable_hash
 
 
 @pytest.fixture(params=["in this process", "in workers"])
@@ -37,7 +36,7 @@ def test_each_lane_gets_one_copy_of_its_records(crew, paths):
     assert sum((Counter(lane.periods) for lane in pooled.lanes), Counter()) == {1000: 1000, 1100: 500}
     assert sorted(int(table.message(row).id) for table in tables for row in range(len(table))) == list(range(1500))
     assert [{stable_hash(name) % 5 for name in table.names} for table in tables] == [{lane} for lane in range(5)]
-    assert pooled.lanes[stable_hash("guest") % 5].aliases == [ReportedAlias("guest", 5.0, "u1", "\0")]
+    assert pooled.lanes[stable_hash("guest") % 5].aliases == [Alias("guest", 5.0, "u1")]
     assert pooled.heard == {Heard("a", 1000.0), Heard("b", 1000.0), Heard("b", 1100.0)}
     assert rejected == [(paths[0], 1002), (paths[1], 1002)]
 

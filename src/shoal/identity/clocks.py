@@ -158,6 +158,11 @@ def gained(before: Clocks, after: Clocks) -> list[WrongClock]:
     return [each for each in gains if each.since < each.until]
 
 
+def in_effect_gained(before: Clocks, after: Clocks) -> list[WrongClock]:
+    """Also what the bands have gained. A finding can widen one for times that the finding itself does not hold for."""
+    return [*gained(before, after), *gained(banded(before), banded(after))]
+
+
 def carried_on(clocks: Clocks, voted_to: int) -> Clocks:
     """For times that no range has voted on yet, a clock that was wrong at the last vote is taken to be wrong still."""
     return tuple(replace(each, until=FOREVER) if each.until >= voted_to else each for each in clocks)

@@ -1,6 +1,6 @@
 """Drops the aliases that repeat another by a wrong clock.
 
-That goes by their relays (repeats.py). Aliases from before format level 4 name none, and go by the gaps alone.
+That goes by their relays (repeats.py). Those that name none, like all from before format level 4, go by the gaps alone.
 """
 
 from bisect import bisect_left, bisect_right
@@ -34,7 +34,7 @@ def without_mistimed(aliases: list[Alias], clocks: Clocks, until: int, team: Tea
     for name, own in times.items():
         doubtful = (freeings := own.pop(name, {})).keys() - surely_right(freeings, findings)
         halves = {ts: renamed_at[name, ts] for ts in doubtful if (name, ts) in renamed_at}
-        freed = histories[name].true_times(name) | halves
+        freed = histories[name].true_times(name, is_freeing=True) | halves
         kept += (Alias(name, ts, name) for ts, true in freed.items() if ts == true or true not in freed)
         givings = {true for to in own for true in given[name, to].values()}
         events = sorted({*freed.values(), *givings})
@@ -63,26 +63,30 @@ class _History:
         self._times, self._clocks = {to: sorted(some) for to, some in reports.items()}, findings.bands
         self._until, self._unrepeated = until, dict[WrongClock, list[float]]()
 
-    def true_times(self, same_as: str) -> TrueTimes:
+    def true_times(self, same_as: str, is_freeing: bool = False) -> TrueTimes:
         if not (times := self._times.get(same_as, [])) or times[-1] - times[0] <= AGREE_S:
             return {ts: ts for ts in times}
         reports = self._reports[same_as]
-        by_gaps = {} if all(reports.values()) else self._by_gaps(times)
+        by_gaps = {} if all(reports.values()) else self._by_gaps(times, is_freeing)
         guessed = {ts: true for ts, true in by_gaps.items() if not reports[ts]}
         right = surely_right(reports, self._findings).union(ts for ts, true in guessed.items() if ts == true)
         return guessed | true_times(reports, right, self._findings)
 
-    def _by_gaps(self, times: list[float]) -> TrueTimes:
-        """The times that most wrong clocks point to are taken for true first."""
-        of, true_of = {true: self._repeats(true, times) for true in times}, TrueTimes()
+    def _by_gaps(self, times: list[float], is_freeing: bool) -> TrueTimes:
+        """The times that most wrong clocks point to are taken for true first.
+
+        A name may really be freed again and again, and an error that varies would fit nearly any two of those times.
+        """
+        clocks = [each for each in self._clocks if not is_freeing or each.most - each.least <= 2 * AGREE_S]
+        of, true_of = {true: self._repeats(true, times, clocks) for true in times}, TrueTimes()
         for true in sorted(times, key=lambda ts: (-len({relay for relay, _ in of[ts]}), ts)):
             if true_of.setdefault(true, true) == true:
                 true_of |= {ts: true for _, ts in of[true] if ts not in true_of}
         return true_of
 
-    def _repeats(self, true: float, times: list[float]) -> set[tuple[str, float]]:
+    def _repeats(self, true: float, times: list[float], clocks: list[WrongClock]) -> set[tuple[str, float]]:
         """Each relay gives one time, so more times than wrong relays show that the same thing happened again."""
-        pairs = ((clock, ts) for clock in self._clocks for ts in _copies(clock, true, times))
+        pairs = ((clock, ts) for clock in clocks for ts in _copies(clock, true, times))
         blamed = {(clock.relay, ts) for clock, ts in pairs if not self._happened_between(clock, true, ts)}
         relays = Counter(ts for _, ts in blamed)
         return {(relay, ts) for relay, ts in blamed if len(_around(ts, ts, times)) <= relays[ts]}

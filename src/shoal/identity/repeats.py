@@ -14,7 +14,7 @@ from collections.abc import Iterator, Mapping, Set
 from operator import attrgetter
 from typing import NamedTuple
 
-from shoal.identity.clocks import AGREE_S, ON_TIME, Errors, KnownClocks
+from shoal.identity.clocks import AGREE_S, ON_TIME, Errors, KnownClocks, WrongClock, spanning
 
 MOST_TRIED = 64  # events within one error; past so many that its relay has reported, a time repeats the last
 
@@ -45,7 +45,7 @@ def true_times(reports: Reports, right: Set[float], findings: KnownClocks) -> Tr
     unsure = defaultdict[Errors, list[_Event]](list)  # by how far ahead their own times may be
     sightings = ((ts, relay, findings.of([relay], ts)) for ts in reports for relay in reports[ts])
     for _, ts, relay, clocks in sorted((max(c.most for c in own) < 0, ts, r, own) for ts, r, own in sightings if own):
-        errors = sorted({ON_TIME, *(each.errors for each in clocks)}, key=lambda each: -each.most)
+        errors = [*sorted(_likely_errors(clocks), reverse=True), ON_TIME]
         known = [(ON_TIME, sure), *unsure.items()]
         stretches = ((events, _stretch(ts, own, theirs)) for theirs, events in known for own in errors)
         if (event := _repeated(ts, relay, stretches)) is None:
@@ -56,6 +56,16 @@ def true_times(reports: Reports, right: Set[float], findings: KnownClocks) -> Tr
         if abs(ts - event.ts) <= AGREE_S or ts not in true_of:
             true_of[ts] = ts if abs(ts - event.ts) <= AGREE_S else event.ts
     return true_of
+
+
+def _likely_errors(clocks: list[WrongClock]) -> Iterator[Errors]:
+    """Findings show only the errors of some messages. One that varies may lie between them, or as far again outside."""
+    for is_slow in {each.most < 0 for each in clocks}:
+        least, most = spanning([each for each in clocks if (each.most < 0) == is_slow]).errors
+        spread = most - least if most - least > AGREE_S else 0
+        yield (
+            Errors(least - spread, min(most + spread, 0)) if is_slow else Errors(max(least - spread, 0), most + spread)
+        )
 
 
 def _stretch(ts: float, own: Errors, theirs: Errors) -> tuple[float, float]:

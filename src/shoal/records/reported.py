@@ -19,7 +19,7 @@ _END = "\0"
 
 
 class ReportedAlias(Alias, frozen=True):
-    """Each of the `relays` ends in a NUL. A sender that names none is the relay with the empty name."""
+    """Each of the `relays` ends in a NUL."""
 
     relays: str = ""
 
@@ -29,13 +29,14 @@ _decode = msgspec.msgpack.Decoder(ReportedAlias).decode
 
 
 def notes_on(parsed: Parsed) -> Iterator[tuple[int, bytes]]:
-    """The row of each alias, and its note."""
+    """The row of each alias that names its relay, and its note."""
     if ALIAS_PREFIX not in parsed.blob:  # as in most requests, which this spares the rest
         return
     rows = np.flatnonzero(~parsed.is_message)
     some = parsed.only(rows)
     for row, each, relay in zip(rows.tolist(), map(_decode, some.records), some.relays, strict=True):
-        yield row, encode(ReportedAlias(each.user, each.ts, each.same_as, (relay or "") + _END))
+        if relay:
+            yield row, encode(ReportedAlias(each.user, each.ts, each.same_as, relay + _END))
 
 
 def aliases_among(ordered: bytes) -> bytes:
@@ -70,7 +71,7 @@ def packed_relays(alias: Alias) -> str:
 
 
 def relays_of(alias: Alias) -> list[str]:
-    """None are known of an alias that was saved before they were noted."""
+    """None are known of an alias that named none, or was saved before they were noted."""
     return packed_relays(alias).split(_END)[:-1]
 
 

@@ -4,7 +4,7 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from shoal.identity.clocks import adopted, gained, of_each_relay
+from shoal.identity.clocks import adopted, gained, in_effect_gained, of_each_relay
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.erasing import known_without
@@ -78,14 +78,14 @@ class Publisher:
     async def _unsettled_by(self, result: Result, head: Head) -> list[int]:
         """The other published ranges that may now disagree with this one on a message, newest first."""
         page, coverage = self._calendar.page, result.coverage
-        gains = gained(head.clocks, coverage.clock_findings)
+        gains = in_effect_gained(head.clocks, coverage.clock_findings)
         # A range that came before this one's messages did may have counted their slow or cut copies.
         looks_back = coverage.taken_over or any(min(errors) < 0 for errors in coverage.wrong_clocks.values())
         if not (gains or looks_back):
             return []
-        known = of_each_relay(head.clocks)
+        known, news = of_each_relay(head.clocks), gained(head.clocks, coverage.clock_findings)
         firsts = [
-            new for new in gains if not any(new.is_near(e) and e.since <= new.since for e in known.get(new.relay, ()))
+            new for new in news if not any(new.is_near(e) and e.since <= new.since for e in known.get(new.relay, ()))
         ]
 
         def is_unsettled(end: int) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from shoal.identity.clocks import gained
+from shoal.identity.clocks import in_effect_gained
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
@@ -81,7 +81,7 @@ class Ranges:
         """Whether the refreshes that overtook a reissue have read more copies, or found more of clocks."""
         start, end, settings = job.question.start, job.question.end, self._calendar.settings
         is_near = look_ahead(end, job.read_through, settings) < look_ahead(end, head.done, settings)
-        return is_near or any(each.may_change(start, end) for each in gained(job.clocks, head.clocks))
+        return is_near or any(each.may_change(start, end) for each in in_effect_gained(job.clocks, head.clocks))
 
     def _job(self, head: Head, end: int, read_through: int, kind: JobKind, unless: str | None = None) -> Job:
         start = self._calendar.settings.start_of(end)
