@@ -20,6 +20,8 @@ from shoal.windows.settings import CREW_SIZE
 PROBE_EVERY_S = 1.0
 AWAY_AFTER_S = 5.0
 START_UP_S = 30.0
+CUT_OFF_AFTER_S = 2.0  # of waiting for the ledger
+REDIAL_S = 6.0  # a dial that began before a cut healed has timed out by then, and the next has been made
 CLOSING_TURN_S = 0.15
 MOST_CLOSING_TURNS = 10
 SHEDDING_TURN_S, MOST_SHEDDING_TURNS = 0.5, 4  # more, since a close then takes that long to be made and heard of
@@ -50,6 +52,7 @@ class Liveness:
         self._started = self._alone_at = self._loop.time()
         self._offsets: dict[str, float] = {}  # each answering mate's wall clock, less this node's steady one
         self._away_at: dict[str, float] = {}
+        self._judges_from = -math.inf
         self.round_trips_s: dict[str, float] = {}  # the quickest yet to each mate, which load cannot have lengthened
         self._probes = Once[str, None]()
         self.clock = MachineClock(name, calendar, wall, lambda: self._offsets)
@@ -143,12 +146,21 @@ class Liveness:
             page = self._calendar.page
             if self.has_company and (away := self._with_absences(page).away) != page.away:
                 log.warning("New windows will now avoid: %s.", ", ".join(away) or "nobody")
-                await keep_trying(partial(self._calendar.update, self._with_absences), "mark who is away")
+                marking = partial(self._marking, self._loop.time())
+                await keep_trying(partial(self._calendar.update, marking), "mark who is away")
+
+    def _marking(self, asked_at: float, page: Page) -> Page:
+        """A node that had to wait for the ledger may have been cut off with some mates. A slow one delays it once."""
+        if self._loop.time() - asked_at > CUT_OFF_AFTER_S and asked_at > self._judges_from + AWAY_AFTER_S:
+            self._judges_from = self._loop.time() + REDIAL_S
+        return self._with_absences(page)
 
     def _with_absences(self, page: Page) -> Page:
+        """Silence from while this node was cut off says nothing of the others, so their links get time to return."""
         now = self._loop.time()
         silent = {name for name, at in self._away_at.items() if at < now and self._network.is_down(name)}
-        away = tuple(sorted({*page.away, *silent} - {self._name}))
+        may_judge = now >= self._judges_from and self.company_s >= REDIAL_S
+        away = tuple(sorted({*page.away, *(silent if may_judge else ())} - {self._name}))
         return replace(page, away=away, slow=tuple(name for name in page.slow if name not in away))
 
     async def close_slots(self, outage_watch: OutageWatch) -> None:
