@@ -9,6 +9,7 @@ import pytest
 from shoal.refresh.lead.ranges import Ranges
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.refresh.overload import LONGEST_AFTERMATH_S
+from shoal.runtime.errors import LedgerFull
 from shoal.windows.outages import HEARTBEAT_KEY
 from shoal.windows.seal.seals import SEALS
 from shoal.windows.settings import Settings
@@ -262,6 +263,25 @@ def test_a_heartbeat_that_is_held_up_while_records_are_saved_is_no_outage(monkey
             await send_for(world, clients, 60)
         await send_for(world, clients, 30)
         assert not world.promises.history.page.outages
+
+    perform(script)
+
+
+def test_late_records_hide_no_outage_while_the_ledger_takes_no_writes(monkeypatch):
+    async def refuse(*_):
+        raise LedgerFull("the ledger is full")
+
+    async def script(world, clients):
+        await send_for(world, clients, 15)
+        history = world.promises.history
+        monkeypatch.setattr(history, "was_up_between", lambda *_: 0)  # the weather does not know of this fault
+        with monkeypatch.context() as full:
+            full.setattr(LedgerLink, "swap", refuse)
+            for _ in range(40):
+                assert await clients.send(world.ready()[0], [clients.line(clients.now() - 50) for _ in range(10)])
+                await asyncio.sleep(1)
+        await asyncio.sleep(10)
+        assert [outage.end - outage.start > 35 for outage in history.page.outages] == [True]
 
     perform(script)
 

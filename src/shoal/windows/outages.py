@@ -53,10 +53,13 @@ class OutageWatch:
         self._saving_since, self._saved_at, self._noted_at = math.inf, -math.inf, -math.inf
 
     def note_saving(self) -> None:
-        """Under load a beat can wait for longer than an outage lasts. While records are being saved, there is none."""
-        if (steady := asyncio.get_running_loop().time()) >= self._noted_at + _RETRY_S and (
-            now := self._now()
-        ) is not None:
+        """Under load a beat can wait for longer than an outage lasts. While records are being saved, there is none.
+
+        That holds only while the present slot is open. With no ledger to open it, only late records are saved.
+        """
+        steady, page = asyncio.get_running_loop().time(), self._calendar.page
+        now = self._now() if steady >= self._noted_at + _RETRY_S else None
+        if now is not None and page.span(page.settings.slot(now)):
             is_unbroken = 0 <= now - self._saved_at <= DOWN_AFTER_S
             self._saving_since, self._saved_at, self._noted_at = self._saving_since if is_unbroken else now, now, steady
 
