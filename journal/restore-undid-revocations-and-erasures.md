@@ -12,6 +12,9 @@ The restored ledger gets the erasures' entries, and the cluster takes each throu
 Repeating the request was rejected: it may give a name that the person took only after the backup. A new authority for each
 restore would need no record of certificates, but every client's folder would stop working.
 
+A tester of this fix, a model, found two ways ahead of the erasures. Webhooks did not wait for them, and release 0.3.0 could start the folder
+without them. A node that started during the last one did not wait either. The ledger now says which step is due, and such a seed has the new level.
+
 If the cluster, the operator's folder and the backup's records are all lost, nothing shows that anything was withdrawn.
 
 **Cost.** Each of those commands makes one more call, which the audit log shows.
