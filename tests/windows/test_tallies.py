@@ -1,5 +1,6 @@
 """An owner's filter of copies, its quotas, and what it puts off."""
 
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +16,7 @@ from shoal.windows.save import tallies
 from shoal.windows.save.quota import name_bytes
 from shoal.windows.seal.contents import pack, unpack
 from shoal.windows.settings import EarlierTiming, Settings, Window
+from shoal.windows.store.interface import Batches, Bookmark
 from tests.support.cluster import json_lines
 
 SETTINGS = Settings(lanes=1)
@@ -31,21 +33,27 @@ def said(slot, names, each=1, size=100, tag=""):
 def owner(monkeypatch):
     """Saves records on a node with so much memory, and gives how many were new and the limits that were met."""
 
-    def start(memory, known=(), now=(0,), stored=(0,), nodes_here=1):
+    def start(memory, known=(), now=(0,), stored=(0,), nodes_here=1, level=3, batches=()):
         monkeypatch.setattr(tallies, "memory_limit", lambda: memory)
-        page = replace(Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None), level=3)
+        page = replace(Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None), level=level)
         calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""})
+
+        async def read(_, after):
+            return Batches(list(map(blobs.listed, batches[after.row :])), True, None, Bookmark(len(batches)))
+
+        disk = SimpleNamespace(size=lambda _: sum(map(len, batches)), read=read)
         kept = tallies.SlotTallies(
             calendar,
             SimpleNamespace(known=dict(enumerate(known))),
             None,
+            disk,
             lambda: now[0],
             lambda _: stored[0],
             nodes_here=lambda: nodes_here,
         )
 
-        async def save(window, records, succeeds=True):
-            fresh, refused = await kept.admit(window, records)
+        async def save(window, records, succeeds=True, token=""):
+            fresh, refused = await kept.admit(window, records, token)
             for tally, blob in fresh.items() if succeeds else ():
                 tally.saved.add(blob)
             return blobs.count(fresh.values()), set(refused.values())
@@ -153,18 +161,28 @@ def test_a_names_limit_follows_the_horizon_of_its_slot():
     assert [name_bytes(settings, slot) >> 20 for slot in (599, 600)] == [42, 10]
 
 
-@pytest.mark.xfail(strict=True, reason="quotas go by name, and an owner does not know which token sent a record")
-async def test_one_sender_with_very_many_names_leaves_room_for_others(owner):
-    save = owner(64 << 20)
-    for turn in range(20):
-        await save(FIRST, said(600, [f"made-up{turn}-{n}" for n in range(1000)]))
-    assert await save(FIRST, said(600, ["ann"])) == (1, set())
+async def test_each_token_that_floods_a_full_lane_leaves_room_for_the_next(owner):
+    save, taken = owner(64 << 20, level=4), Counter()
+    for token in ("", "first", "second"):
+        for turn in range(200):
+            new, limits = await save(FIRST, said(600, [f"{token}{turn}-{n}" for n in range(100)]), token=token)
+            taken[token] += new
+        assert limits == {"lane"}
+    assert taken[""] > 6 * taken["first"] > 9 * taken["second"] > 0
+    assert await save(FIRST, said(600, ["ann"]), token="third") == (1, set())
 
 
-@pytest.mark.xfail(strict=True, reason="a new owner knows only what has been sealed")
-async def test_a_name_stays_over_its_quota_when_the_owner_changes(owner):
-    await owner(64 << 30)(FIRST, said(600, ["ann"], 500, 100_000))
-    assert await owner(64 << 30)(FIRST, said(600, ["ann"], tag="more")) == (0, {"name"})
+async def test_a_name_stays_over_its_quota_when_the_owner_changes(owner, monkeypatch):
+    monkeypatch.setattr(tallies, "READ_WAIT_S", None)
+    save = owner(64 << 30, batches=[said(600, ["ann"], 500, 100_000)])
+    assert await save(FIRST, said(600, ["ann"], tag="more")) == (0, {"name"})
+
+
+async def test_a_new_owner_of_a_full_lane_refuses_nothing_that_the_last_one_took(owner, monkeypatch):
+    monkeypatch.setattr(tallies, "READ_WAIT_S", None)
+    save = owner(64 << 20, batches=[said(600, ["ann"], 50, 100_000)])
+    assert await save(FIRST, said(600, ["ann"], 2, 100_000)) == (2, set())
+    assert await save(FIRST, said(600, ["ann"], 3, 100_000) + said(600, ["bob"])) == (1, {"lane"})
 
 
 @pytest.mark.xfail(

@@ -69,6 +69,7 @@ class Keeper:
             calendar,
             self.seals,
             self.objects,
+            disk,
             self.liveness.now,
             self.sealer.late_bytes_stored,
             lambda: self.is_shedding,

@@ -16,7 +16,7 @@ from msgspec.structs import asdict
 
 from shoal.native.lines import count_line_feeds
 from shoal.node.http.rooms import MOST_REJECTED, ROOMS
-from shoal.node.http.web import Refusal, allow, hang_up, json, next_piece, read_body, read_json, write
+from shoal.node.http.web import Refusal, allow, caller, hang_up, json, next_piece, read_body, read_json, write
 from shoal.node.parts import Parts, parts_of
 from shoal.records.parse import LONGEST_LINE_BYTES, Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
@@ -58,7 +58,7 @@ async def save_records(request: web.Request) -> web.StreamResponse:
             body = await _read_in_turn(request, stack)
             if body.startswith(GZIP_MARK):
                 raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
-            receipt = await _save_body(parts, await _as_lines(body), hold_bad_lines)
+            receipt = await _save_body(parts, await _as_lines(body), caller(request), hold_bad_lines)
         parts.dispatcher.count("clients", len(body))
         parts.gauges.note_receipt(receipt, time.perf_counter() - started)
         del body
@@ -160,7 +160,7 @@ async def _as_lines(body: bytes) -> bytes:
         return body
 
 
-async def _save_body(parts: Parts, body: bytes, hold_bad_lines: Callable[[int], None]) -> Receipt:
+async def _save_body(parts: Parts, body: bytes, token: str, hold_bad_lines: Callable[[int], None]) -> Receipt:
     saving, rejected = list[asyncio.Task[Receipt]](), 0
     try:
         async with asyncio.timeout(GIVE_UP_AFTER_S):
@@ -170,7 +170,7 @@ async def _save_body(parts: Parts, body: bytes, hold_bad_lines: Callable[[int], 
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
                 hold_bad_lines(min(len(parsed.rejected), max(rejected - FEW_REJECTED, 0)))
-                saving.append(spawn(_save(parts, parsed)))
+                saving.append(spawn(_save(parts, parsed, token)))
             receipts = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
     except TimeoutError:
         raise RetryLater("saving took too long; send the records again") from None
@@ -186,11 +186,11 @@ async def _save_body(parts: Parts, body: bytes, hold_bad_lines: Callable[[int], 
     )
 
 
-async def _save(parts: Parts, parsed: Parsed) -> Receipt:
+async def _save(parts: Parts, parsed: Parsed, token: str) -> Receipt:
     parts.keeper.live_relays.note(parsed)
     if parts.keeper.calendar.settings.clock is None:
         parts.relays.note(parsed)
-    receipt = await parts.keeper.intake.take(parsed)
+    receipt = await parts.keeper.intake.take(parsed, token)
     parts.casework.sightings.note(parsed, receipt.rejected)
     if receipt.untimely:
         untimely = [each.line for each in receipt.rejected if each.reason.startswith(UNTIMELY)]

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import statistics
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 import numpy as np
 
@@ -18,10 +19,10 @@ from shoal.records.stamps import Sampler
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.clock import MachineClock
-from shoal.windows.save.batching import Limit, Parcels
+from shoal.windows.save.batching import Limit, Parcels, Unsaved
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
-from shoal.windows.save.quota import accounts_of, exemption, reason_for
+from shoal.windows.save.quota import RESERVE_LEVEL, accounts_of, exemption, reason_for
 from shoal.windows.save.routing import Router
 from shoal.windows.settings import MOST_SKIPPED, Window
 
@@ -30,6 +31,8 @@ RETRY_PAUSE_S = 0.25
 RECENT_SAVES = 15
 UNTIMELY = "ts is"  # how the reason begins, for a line that is too old or too far ahead
 ERASED = "this user has been erased, and the record is from before then"
+
+Submit = Callable[[Parcels], Awaitable[Unsaved]]
 
 
 class Intake:
@@ -46,7 +49,7 @@ class Intake:
         """Whether an open window has said that more backlog must wait for the next."""
         return self._full_slot > self._calendar.page.closed
 
-    async def take(self, parsed: Parsed) -> Receipt:
+    async def take(self, parsed: Parsed, token: str = "") -> Receipt:
         """Returns only when every record is saved or rejected; otherwise raises, and all may be sent again."""
         await self._clock.until_founded()
         untimely = self._untimely(parsed)
@@ -55,10 +58,13 @@ class Intake:
         refused += [RejectedLine(parsed.rows["line"].item(row), ERASED) for row in erased]
         if refused:
             parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), [*untimely, *erased]))
-        while True:
-            with contextlib.suppress(LanesGrew):
-                late, over = await self._deal_and_save(parsed)
-                break
+        late, over = await self._save_rows(parsed, self._router.entering.submit)
+        full = sorted(row for row, limit in over.items() if limit == "lane")
+        if full and token and self._calendar.page.level >= RESERVE_LEVEL:
+            to_reserves = partial(self._router.to_reserves, token=token)
+            more_late, still = await self._save_rows(parsed.only(np.array(full, np.intp)), to_reserves)
+            late, over = late + more_late, {row: limit for row, limit in over.items() if limit != "lane"}
+            over |= {full[place]: limit for place, limit in still.items()}
         settings = self._calendar.settings
         for row, limit in over.items():
             reason = reason_for(limit, settings, settings.slot(parsed.ts.item(row)))
@@ -66,7 +72,12 @@ class Intake:
         rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
         return Receipt(len(parsed.rows) - len(over), late, rejected, len(untimely), len(over))
 
-    async def _deal_and_save(self, parsed: Parsed) -> tuple[int, dict[int, Limit]]:
+    async def _save_rows(self, parsed: Parsed, submit: Submit) -> tuple[int, dict[int, Limit]]:
+        while True:
+            with contextlib.suppress(LanesGrew):
+                return await self._deal_and_save(parsed, submit)
+
+    async def _deal_and_save(self, parsed: Parsed, submit: Submit) -> tuple[int, dict[int, Limit]]:
         """Returns how many records were late, and the limit that each refused row met."""
         settings = self._calendar.settings
         pieces = Pieces(parsed.name_hash, settings, self._calendar.page.closed + 1)
@@ -86,7 +97,7 @@ class Intake:
             notes[lanes.item(row), slots.item(row)].append(note)
 
         parcels = {Window._make(at): b"".join((blob, *notes[at])) if at in notes else blob for at, blob in hands}
-        late, refused = await self._save(parcels, pieces)
+        late, refused = await self._save(parcels, pieces, submit)
         self._heard.note_saved(key for key in heard if key[:2] not in late)
         over = dict[int, Limit]()
         if refused:
@@ -121,7 +132,9 @@ class Intake:
                 untimely[row] = f"{UNTIMELY} {ts[row] - now:.0f} s ahead of the clock, and the limit is {limit_s} s"
         return untimely
 
-    async def _save(self, pending: Parcels, pieces: Pieces) -> tuple[dict[Window, Window], dict[int, Limit]]:
+    async def _save(
+        self, pending: Parcels, pieces: Pieces, submit: Submit
+    ) -> tuple[dict[Window, Window], dict[int, Limit]]:
         """Saves each parcel, keyed by piece and slot. Says where the late ones went, and which accounts were refused.
 
         A save that takes longer than a window would always find the first open one closed. So from its second miss on,
@@ -144,7 +157,7 @@ class Intake:
                 await self._require_young({(own.slot, moved[own].slot) for own in pending if own in moved})
             sent = pieces.windows(pending, moved, self._calendar.settings)
             sent_at = loop.time()
-            unsaved = await self._router.entering.submit(_regrouped(pending, sent))
+            unsaved = await submit(_regrouped(pending, sent))
             self._took_s.append(loop.time() - sent_at)
             pending = {own: some for own, some in pending.items() if sent.get(own, own) in unsaved} if unsaved else {}
             if settings.clock is None and "closed" in unsaved.values():

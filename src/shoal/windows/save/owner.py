@@ -24,23 +24,34 @@ class Save(Call[Unsaved]):
     parcels: Parcels
 
 
+class SaveInReserve(Call[Unsaved]):
+    """For records that met a full lane. They are batched with no others, since each token has its own share."""
+
+    traffic = "ingest"
+    parcels: Parcels
+    token: str
+
+
 class Owner:
     def __init__(
         self, calendar: Calendar, network: Messenger, tallies: SlotTallies, gap_s: Callable[[], float]
     ) -> None:
         self.batcher = Batcher(self._save_batch, gap_s)
-        self.handlers: Handlers = {Save: lambda call: self.batcher.submit(call.parcels)}
+        self.handlers: Handlers = {
+            Save: lambda call: self.batcher.submit(call.parcels),
+            SaveInReserve: lambda call: self._save_batch(call.parcels, call.token),
+        }
         self._calendar, self._network, self._tallies = calendar, network, tallies
 
-    async def _save_batch(self, parcels: Parcels) -> Unsaved:
-        outcomes = await together(self._save(window, records) for window, records in parcels.items())
+    async def _save_batch(self, parcels: Parcels, token: str = "") -> Unsaved:
+        outcomes = await together(self._save(window, records, token) for window, records in parcels.items())
         return {window: outcome for window, outcome in zip(parcels, outcomes, strict=True) if outcome}
 
-    async def _save(self, window: Window, records: bytes) -> Fate:
+    async def _save(self, window: Window, records: bytes, token: str) -> Fate:
         await self._calendar.require(lambda page: not page.unopened([window.slot]), "the slot is not open")
         if window.slot <= self._calendar.page.closed:
             return "closed"
-        fresh, refused = await self._tallies.admit(window, records)
+        fresh, refused = await self._tallies.admit(window, records, token)
         if not fresh:
             return refused
         crew = self._calendar.placement(window.slot).crews[window.lane]

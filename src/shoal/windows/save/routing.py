@@ -18,7 +18,7 @@ from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.batching import Batcher, Parcels, Unsaved
-from shoal.windows.save.owner import Save
+from shoal.windows.save.owner import Save, SaveInReserve
 from shoal.windows.settings import Window
 
 MOST_ROUTES = 50_000
@@ -123,6 +123,13 @@ class Router:
     @property
     def backlog(self) -> int:
         return sum(batcher.backlog for batcher in self._batchers)
+
+    async def to_reserves(self, parcels: Parcels, token: str) -> Unsaved:
+        """Straight to the owners. It takes a full lane, so these calls are few."""
+        calendar = self._calendar
+        return await _Leg(calendar, self._network, lambda some: SaveInReserve(some, token), calendar.owners).send(
+            parcels
+        )
 
     async def look_ahead(self) -> None:
         """A hub's links are idle between its turns. Sounded ahead, they find a silent node as soon as busy ones."""

@@ -1,7 +1,8 @@
 """What an owner knows of the records that its lanes have saved, by the slots of their own times.
 
 It lets the owner drop copies and keep quotas. Forgetting is safe, since sealing and reading merge copies anyway. An
-owner learns what earlier windows took from their sealed objects, so a new one does not start from nothing.
+owner learns what earlier windows took from their sealed objects, and what earlier owners took from its own
+batches, so a new one does not start from nothing.
 """
 
 import asyncio
@@ -21,6 +22,8 @@ from shoal.windows.save.batching import Limit
 from shoal.windows.save.quota import (
     ALIAS_SHARE,
     LEAST_ALIAS_BYTES,
+    RESERVE_LEVEL,
+    RESERVE_SHARE,
     SLOT_SHARE,
     UNLIMITED,
     Bill,
@@ -33,6 +36,7 @@ from shoal.windows.seal.sealing import STORED_BYTES_A_SECOND
 from shoal.windows.seal.seals import LATE_PARTS_LEVEL, Seals
 from shoal.windows.seal.sources import Source, sources_in
 from shoal.windows.settings import Window
+from shoal.windows.store.interface import START, Disk
 from shoal.windows.store.objects import Objects
 
 MEMORY_SHARE = 1 / 16  # on a node of 2 GiB, several windows full of backlog
@@ -41,6 +45,8 @@ CHEAP_RECORDS, READ_FOR_EACH_LATE = 20_000, 16  # sealed records are read only o
 OBJECT_RECORDS = 2_000  # opening an object costs as much as reading so many
 MOST_UNBILLED_BYTES = 16 << 10  # a bill costs as much for one record as for hundreds
 READ_WAIT_S = 0.25
+LEAST_INHERITED_BYTES = 4 << 20  # less than this is no danger to a quota, and a fail-over is no time for needless work
+LIST_HEADER_BYTES = 5
 LAST_WINDOW_BYTES_A_SECOND, LEAST_LAST_WINDOW_BYTES = 2 << 20, 32 << 20
 LEFT_TO_THE_CLOSE_BYTES = 2 << 20
 
@@ -52,29 +58,42 @@ class SlotTally:
         self.slot, self.quota, self.saved = slot, quota, RecordSet()
         self.offered = self.sources_read = self.alias_bytes = 0
         self._unbilled = bytearray()
+        self._inherited: RecordSet | None = None
 
     @property
     def nbytes(self) -> int:
-        return self.saved.nbytes + self.quota.nbytes + len(self._unbilled)
+        inherited = self._inherited.nbytes if self._inherited is not None else 0
+        return self.saved.nbytes + self.quota.nbytes + len(self._unbilled) + inherited
 
-    def admit(self, records: bytes, is_put_off: bool, has_alias_room: bool) -> tuple[bytes, dict[int, Limit]]:
+    def inherit(self, records: bytes) -> None:
+        """Charges what another owner took. It may be on only this disk, so a copy is saved again, and never refused."""
+        if new := self.saved.meet(records):
+            self._inherited = self._inherited if self._inherited is not None else RecordSet()
+            self.alias_bytes += self.quota.charge(self._inherited.add(new)).alias_bytes
+
+    def admit(
+        self, records: bytes, is_put_off: bool, has_alias_room: bool, token: str
+    ) -> tuple[bytes, dict[int, Limit]]:
         """The records that are to be saved, and the accounts that are refused."""
         if not (fresh := self.saved.lacking(records)):
             return b"", {}
         refused: dict[int, Limit] = {}
-        if is_put_off or not has_alias_room or not self.quota.surely_takes(len(self._unbilled) + len(fresh)):
+        if token or is_put_off or not has_alias_room or not self.quota.surely_takes(len(self._unbilled) + len(fresh)):
             self._charge()
-            taken, refused = self._within_limits(self.quota.bill(fresh), is_put_off, has_alias_room)
+            unpaid = fresh if self._inherited is None else self._inherited.lacking(fresh)
+            taken, refused = self._within_limits(self.quota.bill(unpaid), is_put_off, has_alias_room, token)
             if refused and not is_put_off:
-                refused |= exemptions(records, fresh, taken, self.slot, refused)
-            fresh = taken
+                refused |= exemptions(records, unpaid, taken, self.slot, refused)
+            fresh = taken if len(unpaid) == len(fresh) else taken + _without(fresh, unpaid)
         self._unbilled += self.saved.meet(fresh)  # the others are under way already, or were in a save that failed
-        if len(self._unbilled) > MOST_UNBILLED_BYTES:
-            self._charge()
+        if token or len(self._unbilled) > MOST_UNBILLED_BYTES:
+            self._charge(token)
         return fresh, refused
 
-    def _within_limits(self, bill: Bill, is_put_off: bool, has_alias_room: bool) -> tuple[bytes, dict[int, Limit]]:
-        is_refused, limit = self.quota.refusals(bill)
+    def _within_limits(
+        self, bill: Bill, is_put_off: bool, has_alias_room: bool, token: str
+    ) -> tuple[bytes, dict[int, Limit]]:
+        is_refused, limit = self.quota.refusals(bill, token)
         if is_put_off:
             is_refused, limit = np.ones_like(is_refused), "later"
         refused = dict.fromkeys(bill.accounts[is_refused].tolist(), limit)
@@ -83,10 +102,15 @@ class SlotTally:
             refused.update((account, "aliases") for account in bill.accounts[bill.of_aliases].tolist())
         return bill.without(is_refused, but_copies=limit == "name"), refused
 
-    def _charge(self) -> None:
+    def _charge(self, token: str = "") -> None:
         if self._unbilled:
-            self.alias_bytes += self.quota.charge(bytes(self._unbilled)).alias_bytes
+            self.alias_bytes += self.quota.charge(bytes(self._unbilled), token).alias_bytes
             self._unbilled.clear()
+
+
+def _without(records: bytes, some: bytes) -> bytes:
+    (known := RecordSet()).add(some)
+    return known.lacking(records)
 
 
 class _OpenWindow:
@@ -94,6 +118,7 @@ class _OpenWindow:
         self.tallies: dict[int, SlotTally] = {}
         self.backlog_bytes = self.late_bytes = self.alias_bytes = 0
         self.sealed = defaultdict[int, list[Source]](list)  # by the slots that they have records of
+        self.known_bytes, self.read_to = 0, START  # of this node's own batches
         self.slots_seen, self.seals_seen = set[int](), 0
 
 
@@ -103,6 +128,7 @@ class SlotTallies:
         calendar: Calendar,
         seals: Seals,
         objects: Objects,
+        disk: Disk,
         now: Callable[[], float],
         late_bytes_stored: Callable[[Window], int],
         is_shedding: Callable[[], bool] = lambda: False,
@@ -111,14 +137,20 @@ class SlotTallies:
         self._nodes_here = nodes_here
         self._now, self._late_bytes_stored, self._is_shedding = now, late_bytes_stored, is_shedding
         self._calendar, self._seals, self._objects = calendar, seals, objects
+        self._disk = disk
         self._windows = defaultdict[Window, _OpenWindow](_OpenWindow)
         self._memory, self._bytes, self._closed = memory_limit(), 0, calendar.page.closed
         self._one_at_a_time = asyncio.Lock()
 
-    async def admit(self, window: Window, records: bytes) -> tuple[dict[SlotTally, bytes], dict[int, Limit]]:
+    async def admit(
+        self, window: Window, records: bytes, token: str = ""
+    ) -> tuple[dict[SlotTally, bytes], dict[int, Limit]]:
         """The records that the crew must be sent, each under the tally to add it to then; and the refused accounts."""
         self._forget()
         state, settings = self._windows[window], self._calendar.settings
+        if (size := self._disk.size(window)) > state.known_bytes + LEAST_INHERITED_BYTES:
+            state.known_bytes = size
+            await asyncio.wait([spawn(self._read_own(window, state))], timeout=READ_WAIT_S)
         offers = {self._tally(state, slot): blob for slot, blob in by_slot(records, settings.window_s).items()}
         if late := {tally: blob for tally, blob in offers.items() if tally.slot < window.slot}:
             self._list_sealed(window, state)
@@ -128,12 +160,13 @@ class SlotTallies:
         has_alias_room = self._has_alias_room(window, state)
         for tally, blob in offers.items():
             is_backlog, before, aliases_before = tally.slot < window.slot - 1, tally.nbytes, tally.alias_bytes
-            admitted, its_refused = tally.admit(blob, is_backlog and is_full, has_alias_room)
+            admitted, its_refused = tally.admit(blob, is_backlog and is_full, has_alias_room, token)
             state.alias_bytes += tally.alias_bytes - aliases_before
             fresh |= {tally: admitted} if admitted else {}
             refused |= its_refused
             state.late_bytes += len(admitted) * (tally.slot < window.slot)
             state.backlog_bytes += len(admitted) * is_backlog
+            state.known_bytes += len(admitted) + LIST_HEADER_BYTES if admitted else 0
             self._bytes += tally.nbytes - before
         return fresh, refused
 
@@ -144,7 +177,8 @@ class SlotTallies:
         if slot not in state.tallies:
             settings, most_of_lane = self._calendar.settings, int(self._memory * SLOT_SHARE / self._lanes_a_node())
             limits = (UNLIMITED, UNLIMITED) if settings.single_use else (name_bytes(settings, slot), most_of_lane)
-            state.tallies[slot] = SlotTally(slot, Quota(slot, *limits))
+            reserve = int(most_of_lane * RESERVE_SHARE) if self._calendar.page.level >= RESERVE_LEVEL else 0
+            state.tallies[slot] = SlotTally(slot, Quota(slot, *limits, reserve))
         return state.tallies[slot]
 
     def _has_alias_room(self, window: Window, state: _OpenWindow) -> bool:
@@ -225,6 +259,24 @@ class SlotTallies:
                     tally.quota.charge(tally.saved.add(blob))
                     self._bytes += tally.nbytes - before
                     self._forget()
+
+    async def _read_own(self, window: Window, state: _OpenWindow) -> None:
+        """As a member of the crew, this node has the batches that other owners have saved.
+
+        Their late records count once they are sealed. A backlog has many slots, and billing each would slow a fail-over.
+        """
+        window_s, has_more = self._calendar.settings.window_s, True
+        while has_more and window.slot > self._calendar.page.closed:
+            async with self._one_at_a_time:
+                batches, _, more, state.read_to = await self._disk.read(window, state.read_to)
+                if blob := by_slot(b"".join(map(blobs.unlisted, batches)), window_s).get(window.slot):
+                    tally = self._tally(state, window.slot)
+                    before, aliases_before = tally.nbytes, tally.alias_bytes
+                    tally.inherit(blob)
+                    state.alias_bytes += tally.alias_bytes - aliases_before
+                    self._bytes += tally.nbytes - before
+                self._forget()
+                has_more = more is not None
 
     def _of_slot(self, stored: bytes, slot: int) -> bytes:
         return by_slot(records_in(stored), self._calendar.settings.window_s).get(slot, b"")
