@@ -8,11 +8,14 @@ as owner and over links that were still open. The new machine had caught up and 
 
 **Fix.** A node whose disk is behind the ledger first counts a rebuild in the calendar. The old process sees that before any later
 epoch or slot, answers nothing more, and stops. An old machine that boots later is behind the ledger too, and would stop its
-successor. So such a node first calls its own address. If another process answers there it stops, or waits if its disk is new.
+successor. So such a node first has its peers call its address, and waits until they reach it there (`node/namesake.py`).
+
+My first fix had the node call its address itself. A tester, a model, showed that an old machine whose name resolves to itself, as on
+Debian, then stopped its successor for good. Now a node that is stopped this way also exits with an error, so it is started again and asks.
 
 The roster's `arrivals` would have done the same, but a change of it revokes the host's certificate.
 
 **Test.** `test_a_machine_that_runs_on_after_a_rebuild_at_its_address_counts_as_no_copy` in `tests/simulation/test_emptied_disks.py`, and
 the test of a machine that boots in `tests/cluster/test_replacing_disks.py`.
 
-**Cost.** One write to the calendar and one call for each rebuild. Two running copies of one disk image are still not told apart.
+**Cost.** One write to the calendar and a few calls for each rebuild. Two running copies of one disk image are still not told apart.

@@ -11,7 +11,11 @@ than the survivor's and failing, the survivor starts again with `--force-new-clu
 (`deploy/etcd_last_copy.py`). If its log ends with an addition that it has not applied, it needs that word from every member,
 since the newcomer may have made a quorum without it.
 
-That flag alone lost a write in the test. It drops the entries past the commit index on the disk, and etcd writes that index only
+A tester, a model, broke the first version of this. A member came back on an image from an earlier time when there were two, found its
+mate of that time blank, and went on alone. The member with every write then wiped its disk to join it. So a member that has had no
+quorum since its etcd started needs that word from every member too.
+
+The flag alone lost a write in the test. It drops the entries past the commit index on the disk, and etcd writes that index only
 with the next entry. So the supervisor first appends one record to the stopped member's log, which marks all of it as committed.
 An entry that was never acknowledged may land that way, which the ledger has always allowed.
 

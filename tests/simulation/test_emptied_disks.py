@@ -177,6 +177,23 @@ def test_a_machine_that_runs_on_after_a_rebuild_at_its_address_counts_as_no_copy
     perform(script)
 
 
+def test_a_draining_node_whose_disk_is_emptied_stays_until_its_data_has_three_other_copies():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        await stage.close()
+        await asyncio.sleep(20)
+        stage.blame(stage.outsider)
+        with stage.lost(None, "Get"):
+            await stage.change_roster(lambda roster: roster.drained_of(stage.a.name))
+            await stage.restart(stage.a, wiped=True)
+            await asyncio.sleep(30)
+            assert not stage.outsider.platter.objects and stage.a in stage.world.listed()
+        await asyncio.sleep(60)
+        assert stage.a not in stage.world.listed()
+
+    perform(script)
+
+
 def test_one_damaged_object_has_all_the_others_read_at_once():
     async def script(stage):
         assert await stage.save(stage.record(alias=True)) and await stage.save(stage.record())

@@ -20,6 +20,8 @@ def test_one_token_with_very_many_names_leaves_room_for_another(monkeypatch):
         assert (receipt.saved, receipt.over_quota) == (0, 20)
         assert [each.line for each in receipt.rejected] == list(range(1, 22))
         assert (await send(stage.b, "honest", [b"ann", b"bob"])).saved == 2
+        await stage.close()
+        assert 140 < (await stage.seal(stage.a)).records < 400
 
     monkeypatch.setattr(tallies, "memory_limit", lambda: 1 << 20)
     perform(script)

@@ -341,3 +341,24 @@ async def test_discarded_text_leaves_every_file(restart, tmp_path, monkeypatch, 
         while any(b"secret" in path.read_bytes() for path in tmp_path.glob("appends*")):
             await asyncio.sleep(0.05)
     assert await read(store, OTHER) == ([b"public" * size for size in range(1, 20_000, 500)], True)
+
+
+async def test_an_object_that_is_written_over_in_place_counts_for_nothing_until_it_is_read_again(tmp_path, restart):
+    await (store := restart()).put(COPY, b"kept")
+    (path,) = (tmp_path / "objects").iterdir()
+    path.write_bytes(b"rot!")
+    os.utime(path, (0, 0))  # the write may have come within the same tick
+    await store.look_again()
+    assert store.unreadable() == {COPY.digest}
+    assert await store.get(COPY.digest) == b"rot!" and not store.unreadable()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reading every object could show it")
+async def test_an_object_that_rots_with_no_write_counts_for_nothing(tmp_path, restart):
+    await (store := restart()).put(COPY, b"kept")
+    (path,) = (tmp_path / "objects").iterdir()
+    before = path.stat()
+    path.write_bytes(b"rot!")
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    await store.look_again()
+    assert store.unreadable() == {COPY.digest}

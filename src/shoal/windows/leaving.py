@@ -14,11 +14,17 @@ from shoal.windows.save.lineage import forget_lives
 from shoal.windows.seal.seals import Seals
 from shoal.windows.store.catalog import Catalog
 from shoal.windows.store.interface import Disk
+from shoal.windows.store.inventory import wanted_copies
 
 LOOK_EVERY_S = 2.0
 LANES_READ_TOGETHER = 64  # all that is retained of each is in memory meanwhile
 
 log = logging.getLogger(__name__)
+
+
+def _in_steps(page: Page) -> list[Sequence[int]]:
+    lanes = range(page.settings.lanes)
+    return [lanes[first : first + LANES_READ_TOGETHER] for first in lanes[::LANES_READ_TOGETHER]]
 
 
 class Leaving:
@@ -31,10 +37,18 @@ class Leaving:
         self._name, self._calendar, self._disk, self._seals, self._catalogs = name, calendar, disk, seals, catalogs
 
     async def go_if_drained(self) -> None:
-        page = self._calendar.page
-        if self._name in self._calendar.roster.draining and not self._disk.copies() and self._all_sealed(self._name):
+        """An empty disk may have been lost, and not handed over. So each whole crew must be listed in its place."""
+        name, page = self._name, self._calendar.page
+
+        def is_empty() -> bool:
+            return name in self._calendar.roster.draining and not self._disk.copies() and self._all_sealed(name)
+
+        for lanes in _in_steps(page) if is_empty() else ():
+            if await keep_trying(partial(self._relying_on, name, lanes), "see what relies on this node"):
+                return
+        if is_empty():
             self.has_begun = True
-            await self._strike_off(self._name, page)
+            await self._strike_off(name, page)
             self.has_begun = False
 
     async def see_off_the_dead(self) -> None:
@@ -53,9 +67,8 @@ class Leaving:
         await self._seals.catch_up_on(self._calendar.crewed_by(name, page.alias_floor))
         if not self._all_sealed(name):
             return False
-        for first in range(0, page.settings.lanes, LANES_READ_TOGETHER):
-            lanes = list(range(page.settings.lanes)[first : first + LANES_READ_TOGETHER])
-            while lanes := list(compress(lanes, await together(self._relies_on(name, lane) for lane in lanes))):
+        for lanes in _in_steps(page):
+            while lanes := await self._relying_on(name, lanes):
                 await asyncio.sleep(LOOK_EVERY_S)
                 if not self._sees_off(name, page):
                     return False
@@ -72,11 +85,14 @@ class Leaving:
         crewed = self._calendar.crewed_by(name, self._calendar.page.alias_floor)
         return all(window in self._seals.known for window in crewed)
 
+    async def _relying_on(self, name: str, lanes: Sequence[int]) -> Sequence[int]:
+        return list(compress(lanes, await together(self._relies_on(name, lane) for lane in lanes)))
+
     async def _relies_on(self, name: str, lane: int) -> bool:
         crew = set(self._calendar.placement().crews[lane])
         for catalog in self._catalogs:
             for item in await catalog.scan(lane):
-                retained = not all(map(catalog.has_expired, item.copies))
+                retained = wanted_copies(item, catalog, self._calendar.page)
                 if retained and name in item.holders and not crew <= set(item.holders):
                     return True
         return False

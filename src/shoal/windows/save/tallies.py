@@ -263,7 +263,7 @@ class SlotTallies:
     async def _read_own(self, window: Window, state: _OpenWindow) -> None:
         """As a member of the crew, this node has the batches that other owners have saved.
 
-        Their late records count once they are sealed. A backlog has many slots, and billing each would slow a fail-over.
+        Their late records count once they are sealed. Billing each slot of a backlog would slow a fail-over.
         """
         window_s, has_more = self._calendar.settings.window_s, True
         while has_more and window.slot > self._calendar.page.closed:

@@ -1,10 +1,12 @@
 """A node's real disk: the appends, and each sealed object in a file named KIND-LANE-SERIAL-DIGEST."""
 
 import asyncio
+import contextlib
 import os
 import re
 import shutil
 import tempfile
+import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,6 +21,7 @@ from shoal.windows.store.appends import Appends
 from shoal.windows.store.interface import START, Batches, Bookmark, Copy
 
 _OBJECT_NAME = re.compile(r"([a-z]+)-(\d+)-(\d+)-([0-9a-f]+)")
+SWEEP_SHARE = 0.02  # of a core, for looking at the objects' times
 T = TypeVar("T")
 
 
@@ -34,6 +37,7 @@ class Store:
         for each in (self._objects, folder, folder.parent):  # the last life may have ended before one of these syncs
             sync(each)
         self._listed_at, self._copies, self._unreadable = self._changed_at(), self._list(), set[str]()
+        self._written_at, self._sweep_at = dict[str, int](), 0.0  # each file's time, as last written or read here
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
         self._writers = ThreadPoolExecutor()  # of their own, or on a slow disk all other work would wait behind syncs
 
@@ -74,6 +78,7 @@ class Store:
         return self._unreadable
 
     async def look_again(self) -> None:
+        await self._doubt_the_rewritten()
         if (changed_at := await self._in_thread(self._changed_at)) == self._listed_at:
             return
         before = {*self._copies, *self._turns}
@@ -82,9 +87,27 @@ class Store:
         self._copies |= {digest: found[digest] for digest in found.keys() - before if digest not in self._turns}
         self._listed_at = changed_at
 
+    async def _doubt_the_rewritten(self) -> None:
+        """Objects never change, so one that another program has written to does not count until it is read again."""
+        if (began := time.monotonic()) < self._sweep_at:
+            return
+        copies = list(self._copies.values())
+
+        def rewritten() -> tuple[set[str], float]:
+            found, cpu_s = set[str](), time.thread_time()
+            for copy in (each for each in copies if each.digest in self._written_at):
+                with contextlib.suppress(OSError):  # the listing shows what has gone
+                    if self._path(copy).stat().st_mtime_ns != self._written_at.get(copy.digest):
+                        found.add(copy.digest)
+            return found, time.thread_time() - cpu_s
+
+        found, cpu_s = await self._in_thread(rewritten)
+        self._unreadable |= found.intersection(self._copies).difference(self._turns)
+        self._sweep_at = began + cpu_s / SWEEP_SHARE
+
     async def put(self, copy: Copy, blob: bytes) -> None:
         async def write() -> None:
-            await self._in_thread(lambda: self._write(self._path(copy), blob), self._writers)
+            await self._in_thread(lambda: self._write(copy, blob), self._writers)
             self._copies[copy.digest] = copy
             self._unreadable.discard(copy.digest)
 
@@ -94,7 +117,7 @@ class Store:
         if (copy := self._copies.get(digest)) is None:
             return None
         try:
-            blob = await self._in_thread(self._path(copy).read_bytes)
+            blob = await self._in_thread(lambda: self._read(copy))
         except RetryLater:
             self._unreadable |= self._copies.keys() & {digest}  # repair will read it again, or else write it again
             raise
@@ -114,6 +137,7 @@ class Store:
                 self._unreadable.add(digest)
                 raise
             self._unreadable.discard(digest)
+            self._written_at.pop(digest, None)
 
         await self._change(copy, unlink)
 
@@ -156,13 +180,20 @@ class Store:
         except FileNotFoundError:
             self._objects.stat()  # if the whole folder is away, the file may come back with it
 
-    def _write(self, path: Path, blob: bytes) -> None:
+    def _read(self, copy: Copy) -> bytes:
+        with self._path(copy).open("rb") as file:
+            self._written_at[copy.digest] = os.fstat(file.fileno()).st_mtime_ns
+            return file.read()
+
+    def _write(self, copy: Copy, blob: bytes) -> None:
+        path = self._path(copy)
         descriptor, temporary = tempfile.mkstemp(dir=self._unfinished)
         try:
             with open(descriptor, "wb") as file:
                 file.write(blob)
                 file.flush()
                 os.fsync(descriptor)
+                self._written_at[copy.digest] = os.fstat(descriptor).st_mtime_ns
             os.replace(temporary, path)
         finally:
             Path(temporary).unlink(missing_ok=True)

@@ -201,7 +201,9 @@ class Repair:
                 await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
             return False
         crew = self._calendar.placement().crews[item.lane]
-        gone = [name for name in item.holders if name not in crew and await self._has_nothing(name, copies)]
+        awaited = () if set(crew) <= set(item.holders) else self._calendar.roster.draining  # see leaving.py
+        others = (name for name in item.holders if name not in crew and name not in awaited)
+        gone = [name for name in others if await self._has_nothing(name, copies)]
         expected = {self._name} if self._is_busy() else set(crew)
         if item.key in fetched or gone or not expected <= set(item.holders):
             # A copy that came after the quorum's is not listed yet, so striking a holder off could leave only one.

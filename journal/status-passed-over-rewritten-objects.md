@@ -1,0 +1,14 @@
+# Status passed while a running node's objects were damaged
+
+**Found by** the tester of the record, a model. It wrote over the objects of two running nodes and emptied the third disk, with a passing
+check before each step. Every message was lost.
+
+**Cause.** Status went by the list of files. Their contents were read at the start, and then only 4 MiB in each pass.
+
+**Fix.** A node notes each file's time when it writes or reads it, and compares the times for a status. A file that has been written to does not
+count until it is read again. The comparing may take 2% of a core, so on a large disk it is up to a few seconds old.
+
+**What cannot be fixed.** A disk that rots by itself changes no time, and looks sound until it is read. Reading it all for each status would take
+minutes. The manual now says to restart a node whose disk is in doubt, since that reads everything. That test is expected to fail.
+
+**Test.** Those of objects that are written over or that rot, in `tests/windows/test_store.py`.
