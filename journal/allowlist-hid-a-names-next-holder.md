@@ -5,6 +5,6 @@
 **Cause.** Members were matched by their bare names.
 
 **Fix.** An entry means whoever had the name when it was made, and a result says since and until when each member had theirs.
-Listing a name again after it has changed hands lists the new holder. Entries of 0.3.0 go by their wall time.
+Listing a name again after it has changed hands lists the new holder too. At first that replaced the old one, which a tester found. Entries of 0.3.0 go by their wall time.
 
 **Test.** `tests/casework/test_allowlist.py`.

@@ -11,6 +11,9 @@ has not reviewed. Stretches of time still describe most of a person. The copies 
 listed one by one, with their ids, since two people's copies can bear one name and time. The mistimed copies of their aliases
 go too, or they would apply once the right ones were gone. Look-ups by an alias had the same mistake.
 
+The first version listed exact times, and a tester of it, a model, still found lines left. A refresh's tables keep only the first copy in each
+second, so the list now goes by whole seconds.
+
 A copy that first arrives after the erasure is judged by its own time, since nothing is left to match it with.
 
 **Test.** `tests/erasure/test_clocks.py`.

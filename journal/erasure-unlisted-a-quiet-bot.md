@@ -9,6 +9,9 @@ A name that the person had renamed to, or had taken after a freeing, went the sa
 **Fix.** An entry notes the chat's time at which it was made. A word that was listed before it was theirs was not listed for
 them, so it stays, and the command says so. The nick that the operator gave still goes.
 
+A tester of this, a model, found that her own nick stayed once the messages from before its entry had expired. So an entry of up to eight names also
+notes which of them were nicks then.
+
 A bot that has never spoken, and is listed while somebody shows its name, looks exactly like that person's nick being listed.
 Its entry goes, and the command says that too. Keeping every nick was rejected, since it leaves the person readable.
 

@@ -25,6 +25,7 @@ def test_a_listed_bot_stays_hidden_when_it_is_renamed_and_whoever_takes_its_name
         assert BOT in publish(cluster, END, acting(END))["groups"][0]["members"]
         assert hidden(2) == []
         assert (second := allow()) != first and hidden(2) == [BOT]
+        assert hidden(1) == [former_holder(BOT, START + 1)]
         cluster.close_through(END + 1050)
         assert allow() == second
 

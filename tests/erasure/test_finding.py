@@ -306,6 +306,16 @@ def test_a_quiet_bot_stays_allowed_when_somebody_who_showed_its_name_as_a_nick_i
         records = [sighting("m", START + 5, "troll") | {"nick": "QuizBot"}, *rename(START + 6, "troll", "news")]
         records += [{"ts": START + 7, "user": "ad", "same_as": "ad"}, sighting("n", START + 8, "ad")]
         publish(cluster, START, records)
-        assert "had 2 of their names" in shoal("erase", "troll", "--cluster", cluster.directory).stdout
+        assert "keeps 2 of their names" in shoal("erase", "troll", "--cluster", cluster.directory).stdout
         assert shoal_json("erase", "ad", "--cluster", cluster.directory)["messages"] == 1
         assert [each["users"] for each in cluster.call("GET", "/v1/allowlist").json()["entries"]] == [ours]
+
+
+def test_a_nick_that_was_theirs_when_it_was_listed_leaves_the_allowlist_however_long_ago_that_was():
+    with rig(1, clock=START, retain_s=1800) as cluster:
+        publish(cluster, START, [sighting("m", START + 5, "ann") | {"nick": "Zebulon"}])
+        cluster.request("PATCH", "/v1/allowlist", json={"add": ["Zebulon", "quizbot"], "reason": "ours"})
+        much_later(cluster, START + 7200)
+        cluster.save([sighting("n", START + 9005, "ann") | {"nick": "Zebulon"}])
+        shoal("erase", "ann", "--cluster", cluster.directory)
+        assert [each["users"] for each in cluster.call("GET", "/v1/allowlist").json()["entries"]] == [["quizbot"]]

@@ -82,6 +82,14 @@ def test_a_name_is_not_theirs_before_they_took_it_even_if_no_other_holder_is_kno
     assert Erased([erasure]).from_blob(b"".join(map(encode, said))) == b"".join(map(encode, said[:2]))
 
 
+def test_a_later_copy_within_the_second_goes_though_only_the_first_was_read():
+    said = [Utterance("guest", 50.2, "", "hers"), Utterance("guest", 50.6, "", "his")]
+    holders = NameHolders([Alias("guest", 50.3, "guest")], said, Lifetime(9000), 0)
+    erased = Erased([holders.erasure_of(holders.at("guest", 50.2), set(), 1, 500)])
+    copies = [encode(Message("guest", id, ts, "", "")) for id, ts in (("hers", 50.2), ("hers", 50.4), ("his", 50.6))]
+    assert erased.from_blob(b"".join(copies)) == copies[2]
+
+
 def test_their_stamps_go_and_later_records_stay():
     theirs = [Stamp(1, "r0", 5.0, stable_hash("ann")), Message("ann", "1", 49.0, "", ""), Alias("x", 3.0, "ann")]
     kept = [

@@ -133,7 +133,10 @@ class AllowlistChange(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Allowance(msgspec.Struct, omit_defaults=True):
-    """Folded names that were added, or taken off, together. Each means whoever had it at the chat's time `as_of`."""
+    """Folded names that were added, or taken off, together. Each means whoever had it at the chat's time `as_of`.
+
+    They `were_nicks` if somebody had shown each as a nick by then.
+    """
 
     users: list[str]
     reason: str
@@ -141,6 +144,7 @@ class Allowance(msgspec.Struct, omit_defaults=True):
     at: int
     signed: str = ""
     as_of: float | None = None
+    were_nicks: bool = False
 
     @property
     def meant_at(self) -> float:
@@ -163,9 +167,20 @@ class Allowlist(msgspec.Struct):
         return {user for entry in self.entries for user in entry.users}
 
     @property
-    def times(self) -> dict[str, float]:
-        """For each name, when its holder was the one who is meant."""
-        return {user: entry.meant_at for entry in self.entries for user in entry.users}
+    def times(self) -> dict[str, list[float]]:
+        """For each name, when its holder was one who is meant."""
+        times = dict[str, list[float]]()
+        for entry in self.entries:
+            for user in entry.users:
+                times.setdefault(user, []).append(entry.meant_at)
+        return times
+
+    @property
+    def accounts(self) -> dict[str, float]:
+        """When each name was first listed, unless it was somebody's nick then."""
+        return {
+            user: entry.meant_at for entry in reversed(self.entries) if not entry.were_nicks for user in entry.users
+        }
 
     def hiding_in(self, result: Result) -> Callable[[str], bool]:
         """Whether it hides a member. A person stays hidden through a rename, and the name's next holder is not."""
@@ -175,8 +190,8 @@ class Allowlist(msgspec.Struct):
             until = held_until(member)
             if until and member in times:
                 return True
-            meant_at = times.get(founding_name(member))
-            return meant_at is not None and result.held_since.get(member, -math.inf) <= meant_at <= (until or math.inf)
+            since = result.held_since.get(member, -math.inf)
+            return any(since <= each <= (until or math.inf) for each in times.get(founding_name(member), ()))
 
         return hides
 
@@ -328,15 +343,24 @@ class Decisions:
         return (await self._allowlist())[0]
 
     async def change_allowlist(
-        self, asked: AllowlistChange, by: str, as_of: float | None = None, passed_on: Set[str] = frozenset()
+        self,
+        asked: AllowlistChange,
+        by: str,
+        as_of: float | None = None,
+        passed_on: Set[str] = frozenset(),
+        nicks: Set[str] = frozenset(),
     ) -> Allowlist:
-        """The names that were `passed_on` since they were listed are listed anew, for their present holders."""
+        """The names that were `passed_on` since they were listed are listed for their present holders too."""
         adding, removing = set(map(as_shown, asked.add)), set(map(as_shown, asked.remove))
 
         def change(old: Allowlist) -> Allowlist:
             new = adding - (old.users - passed_on)
             added = Allowance(sorted(new), asked.reason, by, int(self._wall()), asked.by, as_of)
-            entries = _without([*_without(old.entries, new), added], removing)
+            apart = (
+                replace(added, users=sorted(new - nicks)),
+                replace(added, users=sorted(new & nicks), were_nicks=True),
+            )
+            entries = _without([*old.entries, *apart], removing)
             if len(msgspec.json.encode(entries)) > MOST_ALLOWLIST_BYTES:
                 raise BadDecision(f"the allowlist would be over {MOST_ALLOWLIST_BYTES >> 20} MiB; take some names off")
             removed = [*_without(old.removed, adding - removing), replace(added, users=sorted(removing & old.users))]

@@ -29,10 +29,11 @@ from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers
-from shoal.runtime.tasks import or_none
+from shoal.runtime.tasks import or_none, together
 from shoal.windows.keeper import Keeper
 
 MOST_QUERIES_KEPT = 4
+MOST_SEARCHED = 8
 
 
 class Casework:
@@ -149,12 +150,21 @@ class Casework:
         held_since = await self._names.held_since(again, now) if (again := adding & times.keys()) else {}
         freed = await self._refresher.archive.freeings() if again else {}
         passed_on = {
-            name for name, since in held_since.items() if max([since, *freed.get(stable_hash(name), ())]) > times[name]
+            name
+            for name, since in held_since.items()
+            if max([since, *freed.get(stable_hash(name), ())]) > max(times[name])
         }
-        allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on)
+        idle = await self._hiding_nobody(set(adding)) if adding else {}
+        allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on, await self._nicks_among({*idle}))
         notes = dict.fromkeys(set(map(as_shown, asked.remove)) - times.keys(), "was not on the allowlist")
-        notes |= await self._hiding_nobody(adding) if adding else {}
+        notes |= idle
         return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))
+
+    async def _nicks_among(self, names: set[str]) -> set[str]:
+        """An erasure goes by this once the messages have expired. Each name costs a search, so a long list has none."""
+        some = sorted(names) if len(names) <= MOST_SEARCHED else []
+        showing = await together(or_none(self.nicks.names_showing(name)) for name in some)
+        return {name for name, found in zip(some, showing, strict=True) if found and name not in found}
 
     async def _hiding_nobody(self, names: set[str]) -> dict[str, str]:
         behind = await or_none(self._names.people_behind(names)) or {}

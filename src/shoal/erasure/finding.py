@@ -93,14 +93,14 @@ class Finder:
         if asked.at is not None and asked.at < aliases_since < who.until and people.holders.said_by(who):
             search.survey.learn([Alias(who.name, aliases_since, who.name)])  # it may have changed hands since
             people = await search.all_of(who := who._replace(until=aliases_since))
-        listed = (await self._casework.decisions.allowlist()).times
-        erasure = await asyncio.to_thread(people.erasure_of, who, asked.name, number, now, listed)
+        allowlist = await self._casework.decisions.allowlist()
+        erasure = await asyncio.to_thread(people.erasure_of, who, asked.name, number, now, allowlist.accounts)
         newest = sorted(await asyncio.to_thread(people.holders.said_by, who), key=lambda each: each.ts)[-MOST_SIGHTED:]
         times = np.array([each.saved_at for each in newest], np.float64)
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
         erasure = replace(erasure, sightings=sightings, asked=asked.hashed)
         erasure = erasure if self._calendar.page.level >= LEFT_LEVEL else replace(erasure, left={}, gaps={})
-        unlisted = erasure.unlisted.intersection(map(stable_hash, listed)).difference(
+        unlisted = erasure.unlisted.intersection(map(stable_hash, allowlist.users)).difference(
             erasure.names, erasure.still_listed
         )
         return Subject(erasure, people.holders.names_of(who), spared, len(unlisted), len(erasure.still_listed))
@@ -174,7 +174,7 @@ class Finder:
         await (survey := Survey(self._calendar, self._casework.excerpts, self._archive.head, (), {})).including(
             found.names
         )
-        if any(erasure.sighted(*each.hashed) for each in survey.said):
+        if any(erasure.sighted(stable_hash(each.name), each.saved_at, stable_hash(each.id)) for each in survey.said):
             return "some of their messages"
         if any(map(erasure.made, survey.aliases)):
             return "some of their aliases"

@@ -33,7 +33,7 @@ class Utterance(NamedTuple):
 
     @property
     def hashed(self) -> Sighting:
-        return stable_hash(self.name), self.saved_at, stable_hash(self.id)
+        return stable_hash(self.name), int(self.saved_at), stable_hash(self.id)
 
 
 class Identity(NamedTuple):
@@ -204,12 +204,12 @@ class NameHolders:
             lengths=frozenset(map(len, words)),
             sightings={},
         )
-        theirs = {each.hashed for each in said}
-        others = {each.hashed for each in self._said if each.stamped is not None} - theirs
+        theirs = {each.hashed for each in said}  # by whole seconds, since only a second's first copy may have been read
+        others = {each.hashed for each in self._said} - theirs
         return replace(
             erasure,
-            also=frozenset(each for each in theirs if not erasure.held(*each[:2])),
-            but=frozenset(each for each in others if erasure.held(*each[:2])),
+            also=frozenset(each for each in theirs if False in erasure.held_in(*each[:2])),
+            but=frozenset(each for each in others if True in erasure.held_in(*each[:2])),
         )
 
     def _gaps(self, name: str, who: Identity) -> list[Stretch]:

@@ -159,7 +159,7 @@ class People:
         return None
 
     def erasure_of(self, who: Identity, typed: str, number: int, now: float, listed: Mapping[str, float]) -> Erasure:
-        """`listed` has the allowlist's names, each with the time at which it was listed."""
+        """`listed` has the allowlist's names that may mean accounts, each with the time at which it was listed."""
         theirs = self.mentions_of(who)
         older = {name for each in theirs for name in (each.member.founder, *each.member.names)}
         names = self.holders.names_of(who) | older

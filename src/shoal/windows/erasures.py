@@ -47,7 +47,7 @@ _STAND_IN = re.compile(r"\(erased [0-9]+\)")
 _UNSPACED = "CJK", "IDEOGRAPHIC", "HIRAGANA", "KATAKANA", "THAI", "LAO", "KHMER", "MYANMAR", "TIBETAN"
 
 Stretch = tuple[float, float]
-Sighting = tuple[int, float, int]  # the hash of its name, the time that it bears, and the hash of its id
+Sighting = tuple[int, int, int]  # its name's hash, its whole second, and its id's hash
 Run = tuple[float, float, bool]  # the first and last end of some results, and whether a name in them is theirs
 
 
@@ -117,8 +117,14 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
         is_theirs = self._owned(name, ts) or any(start <= ts < end for start, end in self.shared.get(name, ()))
         return is_theirs and ts < self.until
 
+    def held_in(self, name: int, second: int) -> set[bool]:
+        """What `held` says at any time of that second."""
+        stretches = *self.shared.get(name, ()), *self.gaps.get(name, ()), (self.left.get(name, FAR), self.until)
+        edges = (edge for each in stretches for edge in each if second < edge < second + 1)
+        return {self.held(name, ts) for ts in (second, *edges)}
+
     def sighted(self, name: int, ts: float, id: int) -> bool:
-        return (name, ts, id) not in self.but if self.held(name, ts) else (name, ts, id) in self.also
+        return (name, int(ts), id) not in self.but if self.held(name, ts) else (name, int(ts), id) in self.also
 
     def made(self, alias: Alias) -> bool:
         user, ts, same_as = stable_hash(alias.user), alias.ts, stable_hash(alias.same_as)
@@ -253,7 +259,7 @@ class Erased:
 
     @cached_property
     def _others_seconds(self) -> set[tuple[int, int]]:
-        return {(name, int(ts)) for erasure in self.each for name, ts, _ in erasure.but}
+        return {(name, second) for erasure in self.each for name, second, _ in erasure.but}
 
     def _made(self, alias: object) -> bool:
         assert isinstance(alias, Alias)

@@ -49,9 +49,7 @@ def _text(erased: ErasedPerson) -> str:
         lines.append(f"The allowlist has lost {nicks} of theirs. If one was another account's name, add it again.")
     if erased.still_listed:
         names = f"{erased.still_listed:,} of their names and nicks"
-        lines.append(
-            f"The allowlist had {names} before they did, and keeps those. Take off any that meant this person."
-        )
+        lines.append(f"The allowlist keeps {names}, which it may have had first. Take off any that meant this person.")
     if erased.away:
         lines.append(harmless(f"Still to erase its disk, when it is back: {some(erased.away, MOST_NAMED)}."))
     if erased.awaits_upgrade:
