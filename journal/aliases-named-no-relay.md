@@ -10,7 +10,8 @@ one record for the alias with all its relays. A time that any right relay gave a
 its error points to and that it has not yet reported, and otherwise it is an event that only that relay saw. Aliases that name no relay keep
 [the rule by gaps](wrong-clock-dropped-real-renames.md), in which an error that varies no longer drops a freeing that stands alone.
 
-A slow clock's early giving of a name also took that name from a person to whom an earlier alias had lent it. It no longer does.
+A slow clock's early giving of a name also took that name from a person to whom an earlier alias had lent it, or who spoke under it with no alias.
+It is now dropped if an earlier alias or a right relay's stamp shows such a holder. In heavy traffic a holder with neither can still lose their messages to it.
 
 | Option | Outcome |
 |---|---|

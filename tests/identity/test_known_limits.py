@@ -8,6 +8,7 @@ from shoal.records.record import Stamp
 from shoal.records.stamps import Witnesses
 from tests.identity.test_clocks import old_key
 from tests.identity.test_people import LONG, count, path, renames, rows, said
+from tests.identity.test_several_clocks import by, people
 
 
 @pytest.mark.xfail(
@@ -46,3 +47,9 @@ def test_older_stamps_show_a_slow_relays_cut_copy_of_an_edit_in_the_second_of_th
 def test_two_renames_at_one_instant_give_the_same_person_in_every_range():
     near, far = (rows(count([said("c")], path("abc", 60, 0), since=since)) for since in (50, 90))
     assert near == far
+
+
+@pytest.mark.xfail(strict=True, reason="without a stamp, it looks like a message that only the slow relay saw")
+def test_a_slow_clocks_rename_takes_no_unstamped_message_of_the_names_last_holder():
+    aliases = by("right", renames(160, "a", "b")) + by("relay", renames(160, "a", "b"), -40)
+    assert people([said("b", 140.0)], aliases, clocks=[-40]) == ["b"]

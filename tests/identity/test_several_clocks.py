@@ -97,6 +97,15 @@ def test_a_slow_clocks_freeing_goes_by_its_error_though_it_lands_beside_another(
     assert people([said("g", 120.0), said("g", 129.5, "n")], aliases, clocks=[-40]) == [until("g", 130)] * 2
 
 
+@pytest.mark.parametrize(("relay", "users"), [("a", 3), ("slow", 2)])
+def test_a_slow_clocks_rename_takes_only_its_own_relays_messages_early(relay, users):
+    errors = {"a": 0, "b": 0, "c": 0, "slow": -60}
+    lines = [sighting(n, START + 100 + 20 * n, "talker") for n in range(20)] + [sighting("1", START + 200, "ann")]
+    lines += [{"ts": START + 300, "user": name, "same_as": "ann"} for name in ("ann", "bob")]
+    lines = [each | {"relay": name, "ts": each["ts"] + errors[name]} for each in lines for name in errors]
+    assert shoal.analyze([*lines, sighting("2", START + 270, "bob", relay=relay)]).users == users
+
+
 def test_a_slow_clock_takes_a_name_from_nobody_to_whom_it_is_lent():
     lendings = [Alias("g", 105.0, "x"), Alias("g", 160.0, "y")]
     aliases, messages = by("right", lendings) + by("relay", lendings, -40), [said("g", 140.0), said("g", 170.0, "n")]

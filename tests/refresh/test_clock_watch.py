@@ -81,7 +81,19 @@ def shown(*sightings):
 @pytest.mark.parametrize("text", ["Hello there ", "HELLO THERE", "\x0304Hello there", "Hello th", "*Hello* there"])
 def test_a_far_clock_is_found_though_its_relay_alters_every_text(text):
     right = [("m", relay, 5000.0, "Hello there") for relay in "abc"]
-    assert shown(*right, ("m", "zone", 1400.0, text)) == [FarClock("zone", -3600, 1400, 1400)]
+    (clock,) = shown(*right, ("m", "zone", 1400.0, text))
+    assert (clock.relay, clock.error, clock.first, clock.last) == ("zone", -3600, 1400, 1400)
+
+
+async def test_altered_texts_show_a_far_clock_only_if_two_have_one_error():
+    async def call(name, question):
+        errors = {"edits": 3600 + 60 * question.lane, "cuts": -3600}
+        return [FarClock(relay, error, question.lane, question.lane, 1) for relay, error in errors.items()]
+
+    seals = [SimpleNamespace(lane=lane, slot=99, records=1, late=()) for lane in range(2)]
+    settings, network = Settings(lanes=2), SimpleNamespace(call=call, is_down=lambda name: False)
+    page, layout = SimpleNamespace(settings=settings, timing=settings), SimpleNamespace(crews=[["a"]] * 2)
+    assert [each.relay for each in await shown_by(seals, page, layout, network)] == ["cuts"]
 
 
 def test_an_edit_hours_later_shows_no_far_clock_and_hides_none():

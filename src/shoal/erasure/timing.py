@@ -26,8 +26,8 @@ class TrueTiming(NamedTuple):
         (vote := ReadersVote(((self.voted_to, FOREVER),))).add(lambda: [Stubs.of(list(records))], stamps)
         return self._replace(clocks=adopted(self.clocks, vote.outvoted(self.horizon_s, self.clocks))[0])
 
-    def aliases(self, saved: Collection[Alias], until: int) -> list[Alias]:
-        return without_mistimed(list(saved), self.clocks, until, Team.solo())
+    def aliases(self, saved: Collection[Alias], until: int, stamps: Sequence[Stamp] = ()) -> list[Alias]:
+        return without_mistimed(list(saved), self.clocks, until, Team.solo(), stamps)
 
     def utterances(self, records: Sequence[bytes], stamps: Sequence[Stamp]) -> list[Utterance]:
         messages, numbers = list(map(decode_message, records)), dict[str, int]()

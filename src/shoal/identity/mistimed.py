@@ -5,23 +5,26 @@ That goes by their relays (repeats.py). Those that name none, like all from befo
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import cached_property
 
 from shoal.collectives.team import Team
+from shoal.identity.aliases import Spoken
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
 from shoal.identity.repeats import Reports, TrueTimes, surely_right, true_times
-from shoal.records.record import Alias, stable_hashes
+from shoal.records.record import Alias, Stamp, stable_hashes
 from shoal.records.reported import plain, relays_of
 
 
-def without_mistimed(aliases: list[Alias], clocks: Clocks, until: int, team: Team) -> list[Alias]:
+def without_mistimed(
+    aliases: list[Alias], clocks: Clocks, until: int, team: Team, stamps: Iterable[Stamp] = ()
+) -> list[Alias]:
     """Of the aliases from before `until`, and less their relays. A collective operation, if any clock is wrong.
 
     Each freeing of a name looks like the last, so one that is half of a rename goes by the other half.
 
     A slow clock's giving of a name stays, since the messages that only that relay saw need it, unless the name still
-    had another holder then.
+    had another holder then. Its aliases may show that, or else the `stamps` of what a right relay saw it say.
     """
     if not clocks:
         return plain(aliases)
@@ -31,6 +34,8 @@ def without_mistimed(aliases: list[Alias], clocks: Clocks, until: int, team: Tea
     histories = {name: _History(own, findings, until) for name, own in times.items()}
     given = {(name, to): histories[name].true_times(to) for name, own in times.items() for to in own if to != name}
     renamed_at, kept = _renames(given, team), list[Alias]()
+    early = {name for (name, _), some in given.items() if any(ts < true for ts, true in some.items())}
+    spoke = _rightly_seen(early, stamps, findings)
     for name, own in times.items():
         doubtful = (freeings := own.pop(name, {})).keys() - surely_right(freeings, findings)
         halves = {ts: renamed_at[name, ts] for ts in doubtful if (name, ts) in renamed_at}
@@ -42,8 +47,17 @@ def without_mistimed(aliases: list[Alias], clocks: Clocks, until: int, team: Tea
             for ts, true in given[name, to].items():
                 is_lent = (before := bisect_left(events, ts)) and events[before - 1] in givings
                 is_held = is_lent or before < bisect_left(events, true - AGREE_S) or freed.get(true) == true
+                is_held = is_held or spoke.between(name, ts, true - AGREE_S)
                 kept += [Alias(name, ts, to)] * (ts == true or (ts < true and not is_held))
     return kept
+
+
+def _rightly_seen(names: set[str], stamps: Iterable[Stamp], findings: KnownClocks) -> Spoken:
+    by_hash = dict(zip(stable_hashes(names).tolist(), names, strict=True))
+    theirs = (each for each in stamps if each.name_hash in by_hash) if names else ()
+    return Spoken.of(
+        0, ((by_hash[each.name_hash], each.ts) for each in theirs if not findings.of([each.relay], each.ts))
+    )
 
 
 def _renames(given: dict[tuple[str, str], TrueTimes], team: Team) -> dict[tuple[str, float], float]:

@@ -91,7 +91,9 @@ def counted(
         seat = _Seat(stack, inside, outside, nearby.all_stamps())
         earliest = Lifetime.of(alias_life).oldest_at(nearby.since)
         until = nearby.aliases_until
-        known = without_mistimed([each for each in aliases if earliest <= each.ts < until], nearby.clocks, until, team)
+        known = [each for each in aliases if earliest <= each.ts < until]
+        stamps = (each for each in seat.stamps if nearby.since <= each.ts < nearby.until)
+        known = without_mistimed(known, nearby.clocks, until, team, stamps)
         # A later giving says whose the later copies are. A later freeing would change what the range calls people.
         known = [alias for alias in known if alias.ts < question.end or alias.user != alias.same_as]
         _find_times_said(seat, {alias.user for alias in known}, nearby)

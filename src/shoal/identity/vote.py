@@ -119,7 +119,7 @@ def outvoted(
     everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: int, team: Team, known: Clocks = ()
 ) -> list[WrongClock]:
     """The findings from the team's `joined` ballots. A collective operation, which seldom needs a hop."""
-    return _findings(everyones, margin_s, known, lambda relays: team.agree(in_time(relays, stamps, spans), _united))
+    return _findings(everyones, margin_s, known, lambda relays: team.agree(_in_time(relays, stamps, spans), _united))
 
 
 class ReadersVote:
@@ -133,7 +133,7 @@ class ReadersVote:
         if disputed := _disputed(stamps):
             self._ballots = joined([self._ballots, packed(ballots(parts(), disputed, self._spans))])
         if unsure := {each.relay for each in stamps} - self._in_time:
-            self._in_time.update(in_time(unsure, stamps, self._spans))
+            self._in_time.update(_in_time(unsure, stamps, self._spans))
 
     def outvoted(self, margin_s: int, known: Clocks) -> list[WrongClock]:
         return _findings(self._ballots, margin_s, known, lambda _: self._in_time)
@@ -182,7 +182,7 @@ def _with_altered(clock: WrongClock, altered: Iterable[Ballot]) -> WrongClock:
     return replace(clock, since=whole.since, until=whole.until, alters=True)
 
 
-def in_time(relays: set[str], stamps: Sequence[Stamp], spans: Spans) -> list[str]:
+def _in_time(relays: set[str], stamps: Sequence[Stamp], spans: Spans) -> list[str]:
     """Those of the relays that gave some message the time that another relay did."""
     by_message = defaultdict[int, list[Stamp]](list)
     for each in stamps:

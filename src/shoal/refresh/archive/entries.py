@@ -31,12 +31,16 @@ class Failure(msgspec.Struct, frozen=True):
 
 
 class FarClock(msgspec.Struct, frozen=True, order=True):
-    """A relay that was `error` seconds ahead, which is a horizon or more either way, from `first` to `last` by it."""
+    """A relay that was `error` seconds ahead, which is a horizon or more either way, from `first` to `last` by it.
+
+    If only altered texts have shown that, `altered` counts them.
+    """
 
     relay: str
     error: int
     first: int
     last: int
+    altered: int = 0
 
     @property
     def is_repeated(self) -> bool:

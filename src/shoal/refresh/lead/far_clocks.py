@@ -20,8 +20,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from shoal.arrays import Array
-from shoal.identity.clocks import AGREE_S, FOREVER, Clocks, WrongClock
-from shoal.identity.vote import in_time, mistimed
+from shoal.identity.clocks import AGREE_S, Clocks, WrongClock
+from shoal.identity.vote import mistimed
 from shoal.records.record import Stamp
 from shoal.records.stamps import TEXT_BITS
 from shoal.refresh.archive.entries import FarClock
@@ -71,7 +71,9 @@ def combined(clocks: Iterable[FarClock]) -> tuple[FarClock, ...]:
     kept = list[FarClock]()
     for each in sorted(clocks):
         if kept and kept[-1].relay == each.relay and each.error - kept[-1].error <= 2 * AGREE_S:
-            kept[-1] = replace(kept[-1], first=min(kept[-1].first, each.first), last=max(kept[-1].last, each.last))
+            first, last = min(kept[-1].first, each.first), max(kept[-1].last, each.last)
+            altered = kept[-1].altered and each.altered and kept[-1].altered + each.altered
+            kept[-1] = replace(kept[-1], first=first, last=last, altered=altered)
         else:
             kept.append(each)
     kept.sort(key=lambda each: (not each.is_repeated, -each.seen_at))
@@ -101,14 +103,22 @@ def _voted(new: Sequence[_Sample], retained: Sequence[_Sample], least_error_s: i
     message, relay, ts = map(np.concatenate, zip(*retained, strict=True))
     rows = np.isin(message >> _TEXT_BITS, np.concatenate([each.message for each in new]) >> _TEXT_BITS)
     stamps = sorted(map(Stamp, message[rows].tolist(), relay[rows].tolist(), ts[rows].tolist()))
-    wrong = [each for _, some in groupby(stamps, attrgetter("message")) for each in mistimed(some)]
-    # Another text under the same id may be an edit, so it tells only on a relay that is in time with nobody.
-    altered = [each for _, some in groupby(stamps, lambda each: each.message >> TEXT_BITS) for each in mistimed(some)]
-    if doubtful := {relay for relay, error, _ in altered if abs(error) >= least_error_s}:
-        doubtful.difference_update(in_time(doubtful, stamps, ((0, FOREVER),)))
-        wrong += [each for each in altered if each[0] in doubtful]
-    far = (FarClock(relay, error, int(at), int(at)) for relay, error, at in wrong if abs(error) >= least_error_s)
+    same = (each for _, some in groupby(stamps, attrgetter("message")) for each in mistimed(some))
+    far = [FarClock(relay, error, int(at), int(at)) for relay, error, at in same if abs(error) >= least_error_s]
+    # Another text under the same id may be an edit, so it tells only on a relay that has been in time with nobody.
+    altered = (each for _, some in groupby(stamps, lambda each: each.message >> TEXT_BITS) for each in mistimed(some))
+    if doubtful := [each for each in altered if abs(each[1]) >= least_error_s]:
+        right = _ever_in_time(_Sample(message, relay, ts))
+        far += (FarClock(relay, error, int(at), int(at), 1) for relay, error, at in doubtful if relay not in right)
     return list(combined(far))
+
+
+def _ever_in_time(sample: _Sample) -> set[str]:
+    """The relays that gave some text the time that another did. A day's stamps are too many for a loop in Python."""
+    order = np.lexsort((sample.ts, sample.message))
+    message, relay, ts = (column[order] for column in sample)
+    agree = (message[1:] == message[:-1]) & (relay[1:] != relay[:-1]) & (np.diff(ts) <= AGREE_S)
+    return {*relay[1:][agree], *relay[:-1][agree]}
 
 
 async def shown_by(seals: Sequence[Seal], page: Page, layout: Placement, network: Messenger) -> tuple[FarClock, ...]:
@@ -127,7 +137,8 @@ async def shown_by(seals: Sequence[Seal], page: Page, layout: Placement, network
             return await or_none(asyncio.wait_for(first_answer(calls, PATIENCE_S), 2 * PATIENCE_S))
         return None
 
-    return combined(each for found in await together(map(ask, lanes[:WATCHED_LANES])) for each in found or ())
+    shown = combined(each for found in await together(map(ask, lanes[:WATCHED_LANES])) for each in found or ())
+    return tuple(each for each in shown if each.altered != 1)  # edits each have a delay of their own
 
 
 class ClockWatch:
