@@ -13,6 +13,9 @@ other. A window that opens later needs no copy. Records that were on the dead no
 The note is separate from the mark of being away. A node behind one cut link is marked and unmarked every second, and would have
 raised the epoch as often.
 
+A tester, a model, read a fault in the first version. A batch that one mate had offered, and that a full disk had refused, was not asked of the
+other, whose word then let the node vouch. A failed append now ends the whole try.
+
 I first thought of counting a disk's batches in the ledger, so that a restarted disk could prove itself whole. That would trust
 a disk which nothing has checked, and would not help an emptied one.
 

@@ -6,14 +6,15 @@ had started on its new folder, another host lost its disk. The ledger never came
 **Cause.** A revoked member is removed from etcd, which leaves two members that need each other. The survivor has every write,
 but no quorum with which to add anybody.
 
-**Fix.** Of two voters, each has every committed entry. So when its mate says that its disk is blank, unreadable, or no longer
-than the survivor's and failing, the survivor starts again with `--force-new-cluster`, and the others join it as new members
+**Fix.** Of two voters, each has every committed entry. So when its mate says that its log is gone or unreadable,
+the survivor starts again with `--force-new-cluster`, and the others join it as new members
 (`deploy/etcd_last_copy.py`). If its log ends with an addition that it has not applied, it needs that word from every member,
 since the newcomer may have made a quorum without it.
 
 A tester, a model, broke the first version of this. A member came back on an image from an earlier time when there were two, found its
 mate of that time blank, and went on alone. The member with every write then wiped its disk to join it. So a member that has had no
-quorum since its etcd started needs that word from every member too.
+quorum since its etcd started needs that word from every member too. The same tester kept a mate's etcd from starting by taking its port. I had counted
+a failing member as lost, so it wiped its good disk. Now the ledger waits for such a member, until it starts or is rebuilt.
 
 The flag alone lost a write in the test. It drops the entries past the commit index on the disk, and etcd writes that index only
 with the next entry. So the supervisor first appends one record to the stopped member's log, which marks all of it as committed.

@@ -50,6 +50,7 @@ def test_empty_disks_never_found_a_rival_to_a_running_or_silent_member():
 def test_no_member_goes_on_without_one_that_may_serve_or_that_has_a_longer_log():
     own = Position(2, 9)
     for report in ("running", "silent", Waiting(Position(2, 5)), Waiting(Position(2, 10), failures=3)):
-        assert not is_lost(report, own)
-    for report in (Waiting(None), Waiting(Position(0, 0)), Waiting(own, failures=1)):
-        assert is_lost(report, own)
+        assert not is_lost(report, own, is_voter=False)
+    for report in (Waiting(None), Waiting(Position(0, 0))):
+        assert is_lost(report, own, is_voter=True)
+    assert [is_lost(Waiting(own, failures=1), own, is_voter) for is_voter in (False, True)] == [True, False]

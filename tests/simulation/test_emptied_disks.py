@@ -106,6 +106,32 @@ def test_a_window_seals_whole_when_a_member_restarts_while_a_mate_is_down(wiped,
     perform(script)
 
 
+def test_a_batch_that_a_catch_up_could_not_append_is_copied_again():
+    """Both mates offer it. The first answer meets a full disk, and the second comes from a mate that has all."""
+
+    async def script(stage):
+        assert await stage.save(record := stage.record())
+        with stage.without_ledger(stage.c), stage.lost(stage.c, "Probe"):
+            stage.blame(stage.c)
+            stage.c.node.paused = True
+            await asyncio.sleep(15)
+            stage.c.node.resume()
+            stage.c.node.handlers[Recall] = lambda call: stage.c.node.keeper.member.testify(
+                call.window, call.after, None
+            )
+            stage.a.full = 1
+            with stage.delayed(stage.b, "Recall", 0.3):
+                await stage.restart(stage.a, wiped=True)
+                await asyncio.sleep(5)
+                assert not stage.a.node.keeper.caught_up.is_set()
+                stage.a.full = 0
+                await asyncio.sleep(10)
+            assert any(record in batch for batch in stage.a.platter.batches[WINDOW])
+        await stage.close()
+
+    perform(script)
+
+
 def test_a_window_that_opens_while_two_of_three_nodes_are_down_seals_when_one_is_back():
     async def script(stage):
         await stop_for_long(stage, stage.c)
@@ -175,6 +201,19 @@ def test_a_machine_that_runs_on_after_a_rebuild_at_its_address_counts_as_no_copy
         assert WINDOW in stage.history.seals and old.node is None
 
     perform(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither disk is behind the ledger when the copy starts")
+def test_a_machine_stops_when_a_copy_of_its_disk_starts_at_its_address():
+    async def script(stage):
+        old, new = stage.a, Machine(stage.a.name, stage.a.member.url)
+        stage.blame(old)
+        stage.world.machines[old.member.url], new.platter = new, old.platter.snapshot()
+        stage.world.start(new)
+        await asyncio.sleep(30)
+        assert old.node is None
+
+    perform_with_loss(script)
 
 
 def test_a_draining_node_whose_disk_is_emptied_stays_until_its_data_has_three_other_copies():

@@ -40,4 +40,5 @@ class LastCopy:
         if is_growing or not has_served:
             mates = self._config.others  # any of them may have made a quorum without this member
         reports = await asyncio.gather(*map(self._peers.report, mates))
-        return own if all(is_lost(report, own) for report in reports) else None
+        are_lost = (is_lost(report, own, mate.peer_url in urls) for mate, report in zip(mates, reports, strict=True))
+        return own if all(are_lost) else None

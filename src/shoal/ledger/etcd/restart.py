@@ -60,13 +60,16 @@ def has_every_write(voters: Sequence[str]) -> bool:
     return sum(map(bool, voters)) <= 2
 
 
-def is_lost(report: Report, own: Position) -> bool:
-    """Whether another member's disk can add nothing to a log that reaches `own`, and cannot serve beside it."""
+def is_lost(report: Report, own: Position, is_voter: bool) -> bool:
+    """Whether another member's disk can add nothing to a log that reaches `own`, and cannot serve beside it.
+
+    etcd may fail for any reason, so a voter's readable log is never given up. It always fails for a removed member.
+    """
     if not isinstance(report, Waiting):
         return False
     if report.position is None or report.position.term <= FOUNDING_TERM:
         return True
-    return report.failures > 0 and report.position <= own
+    return not is_voter and report.failures > 0 and report.position <= own
 
 
 def without_quorum(name: str, reports: Mapping[str, Report]) -> tuple[Step, str]:

@@ -18,7 +18,9 @@ SETTLE_S = 2.0  # a node that was wrongly marked away has removed the mark by th
 
 
 class Absences:
-    def __init__(self, name: str, calendar: Calendar, copy: Callable[[str, Window, int], Awaitable[bool]]) -> None:
+    def __init__(
+        self, name: str, calendar: Calendar, copy: Callable[[str, Window, int], Awaitable[bool | None]]
+    ) -> None:
         """`copy` takes a window's batches from a mate that has seen an epoch, and says whether that mate vouched."""
         self._name, self._calendar, self._copy = name, calendar, copy
         self._copied: dict[tuple[Window, Absence], bool | None] = {}

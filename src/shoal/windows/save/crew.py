@@ -240,26 +240,33 @@ class CrewMember:
         A mate may drop its batches once the window is sealed, but then no testimony matters any more.
         """
         crew = self._calendar.placement(window.slot).crews[window.lane]
-        is_blank = (await self._take_from(self._name, window, epoch, known := set[str]())).is_blank
-        mates = (name for name in crew if name != self._name)
-        heard = await together(or_none(self._take_from(name, window, epoch, known)) for name in mates)
-        if any(testimony and testimony.has_all for testimony in heard):
+        own = await self._take_from(self._name, window, epoch, known := set[str]())
+        heard = [
+            own,
+            *await together(self._take_from(name, window, epoch, known) for name in crew if name != self._name),
+        ]
+        if any(testimony and testimony.has_all for testimony in heard[1:]):
             return True
         if None in heard:
-            raise RetryLater("a mate has not answered")
-        return is_blank + sum(testimony.is_blank for testimony in heard if testimony) < quorum(crew)
+            raise RetryLater("a member has not answered")
+        return sum(testimony.is_blank for testimony in heard if testimony) < quorum(crew)
 
-    async def _copy_from(self, name: str, window: Window, epoch: int) -> bool:
-        """Whether that mate vouched."""
+    async def _copy_from(self, name: str, window: Window, epoch: int) -> bool | None:
+        """Whether that mate vouched, if it answered."""
         await self._take_from(self._name, window, epoch, known := set[str]())
-        return (await self._take_from(name, window, epoch, known)).vouches
+        testimony = await self._take_from(name, window, epoch, known)
+        return testimony and testimony.vouches
 
-    async def _take_from(self, name: str, window: Window, epoch: int, known: set[str]) -> Testimony:
-        """Appends a mate's batches that are not `known`, or only notes this member's own. Gives the last page."""
+    async def _take_from(self, name: str, window: Window, epoch: int, known: set[str]) -> Testimony | None:
+        """Appends a mate's batches that are not `known`, or only notes this member's own. Gives the last page, if any.
+
+        A failed append is raised, and spoils `known`.
+        """
         after = START
         while True:
             call = Recall(window, epoch, frozenset(() if name == self._name else known), after)
-            testimony = await self._network.call(name, call)
+            if (testimony := await or_none(self._network.call(name, call))) is None:
+                return None
             lacking = {key: batch for batch in testimony.batches if (key := digest_of(batch)) not in known}
             known.update(lacking)
             if name != self._name:
