@@ -255,7 +255,7 @@ class CrewMember:
         """Whether that mate vouched, if it answered."""
         await self._take_from(self._name, window, epoch, known := set[str]())
         testimony = await self._take_from(name, window, epoch, known)
-        return testimony and testimony.vouches
+        return None if testimony is None else testimony.vouches
 
     async def _take_from(self, name: str, window: Window, epoch: int, known: set[str]) -> Testimony | None:
         """Appends a mate's batches that are not `known`, or only notes this member's own. Gives the last page, if any.
