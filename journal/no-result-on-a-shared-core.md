@@ -46,10 +46,50 @@ every 4 ms. The lag is the longest from a range's end to its first version, whic
 With a fifth taken, results now keep coming, mostly 10 to 25 s after their range. But the tripled requests still fill the core, so the node whose disk was
 full does not fetch its thousand small objects in two minutes. Even with nothing taken, the audit's 16 central analyses on that core take half of the ten minutes.
 
+## The second attempt
+
+I counted every call and profiled the nodes, with a fifth of the core taken. These kept the cluster from catching up.
+
+| What it did | What it does now |
+|---|---|
+| A pass of repair that began on a full disk fetched one copy at a time to its end, though room had been made. 900 copies took a quarter of an hour. | It fetches many at once as soon as there is room, and 32 if they are small. |
+| Each copy's entry in the ledger was rewritten before the next was fetched, and results came last. | All copies are fetched first. 440 took 10 s. |
+| A node with a full disk tried to drop every window's batches in each pass, and opened its database anew for each. | The first failure ends that for the pass. |
+| A late record was aimed at the first open window, which closed before it came. So it was sent about three times. | A node that sheds work aims by its recent saves from the start. |
+| Every node raced to open and to close each slot, while senders waited. That was 2.8 writes a second, where one is needed. | The node that closes a slot opens the next ones, and its stand-ins wait longer. |
+| A read that took 0.5 s was sent to another etcd member too, and each write was preceded by a read. | Both go by how long recent answers took. |
+| With short periods, each node spun its core and three peers' every 13 s, to see whether it was starved. That was 9% of the core. | It does so once a minute. |
+| The supervisors of etcd made TLS handshakes, up to 7 a second. | They make none while all is well. |
+| Each refresh threw away the reissue that had begun. | It is finished, and stands still during the refresh. |
+| [Load was listed as an outage](load-was-listed-as-an-outage.md), and closing waited for that. | It is not. |
+
+One change lost. I had the lead go on with reviews and reissues for as long as it shed work. First results then shared the core with a reissue all the time, and
+came up to 75 s apart.
+
+All the machine's cores were oversubscribed by other work, and a plain Python loop took from 0.11 to 0.21 s on mine. That moved the outcome more than any one change did,
+so I cannot say what each gains alone.
+
+| Build | Share taken | Seed | Median acknowledgement, s | Outcome |
+|---|---|---|---|---|
+| Before | 0 | 11 | 4 to 12 | Failed: never healthy |
+| Before | 20% | 11 | 7 to 16 | Failed: never healthy |
+| Before | 40% and 20% | 11 | | Two runs, stopped early by me |
+| First changes | 20% | 11 | 2 to 9 | Healthy after 111 s, but not settled in time. Stopped. A second run was stopped sooner. |
+| With a supervisor that made 6 more handshakes a second | 20% | 12, 13 | 11 to 19 | Two runs, stopped before a fault |
+| Without those | 20% | 12, 12 | 5 to 21 | Two runs on a very slow core. Failed: never healthy, and an invented outage. |
+| Slots opened 6 s ahead | 20% | 11 | 2 to 4 | Healthy after 87 s. Failed: not settled in time. |
+| The change that lost | 20% | 14, 21 | 3 to 13 | One stopped. Failed: never healthy. |
+| Without it | 20% | 21, 21 | 3 to 12 | One had a slip of mine, and was stopped. Failed: repair went one at a time. |
+| All | 20% | 21 | 3 to 5 | Healthy after 90 s. Failed: not settled in time. |
+| All | 20% | 22 | 2 to 4 | Healthy after 81 s. Failed: not settled in time. |
+
+In the last two, every range had been reissued two minutes after the traffic ended. What ran out of time was the read-back. Its queries go one after another, while the
+scenario's own polls ask for more queries and listings than that core can answer. Each took about 6 s.
+
 ## What the suite does about it
 
 The scenario runs unchanged. If it only runs out of time, the test counts as an expected failure, and not strictly. `tests/promises/out_of_time.py`
-excuses the read-back, the audit and the reissues that never came, and nothing else. Every answer in the record is still checked, also when the trial is cut off
+excuses the read-back, the audit and the reissues that never came, and nothing else. A listing that only ever got 503, or an audit that got no answer, never came either. Every answer in the record is still checked, also when the trial is cut off
 at its ten minutes. Such a run has no final read-back, so it would miss the loss of a message that no listing, query or version in it had to show.
 `test_running_out_of_time_excuses_no_loss_and_no_wrong_answer` shows the rest.
 
