@@ -1,7 +1,9 @@
 """A verdict stays with the people who were ruled on, and keeps all that was seen. Each test runs a real cluster."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
+from shoal.ledger.sqlite.database import entries_at_rest
 from tests.casework.test_kept_cases import MONTH, case_files
 from tests.casework.test_webhooks import receiver
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
@@ -178,14 +180,16 @@ def test_a_query_that_is_asked_again_has_the_records_acknowledged_since():
     def ask():
         return read(cluster, "/v1/report", **{"from": START, "to": END})
 
-    def kept_answer():
-        """A new analysis has another cost."""
-        return (first := ask()) == ask() and first
+    def is_reviewed():
+        """Until then a query votes on the clocks itself, so the review would have it analysed anew."""
+        return json.loads(entries_at_rest(cluster.directory / "ledger.db", ["head"])["head"])["reviewed"] >= END
 
     with rig(3, clock=float(START)) as cluster:
         before = publish(cluster, 0)["messages"]
         cluster.save([sighting("live", END + 3)])
-        assert wait_for(kept_answer, "the lead's review, which has a query analysed anew")["messages"] == before
+        wait_for(is_reviewed, "the lead's review")
+        first, again = ask(), ask()
+        assert first == again and first["messages"] == before
         cluster.save(late := acting(0, BOTS))
         assert ask()["messages"] == before + len(late)
 

@@ -215,6 +215,8 @@ def test_a_restored_cluster_updates_no_backup_that_has_more_than_it_began_with(t
         updating = "backup", "--update", "--cluster", new.directory, "--out"
         assert all("had less" in shoal(*updating, tmp_path / each, status=1).stderr for each in ("full", "later"))
         shoal(*updating, tmp_path / "light")
+        shoal("erase", "bot0x3", "--cluster", new.directory)
+    assert [each.parts[-3] for each in tmp_path.glob("*/objects/withdrawn")] == ["light"]
 
 
 def test_verify_asks_those_who_hold_a_window_now():

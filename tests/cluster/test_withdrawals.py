@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from shoal.access.table import TABLE, AccessTable
 from shoal.backup.catching_up import caught_up
-from shoal.backup.folder import WITHDRAWN, BackupFolder
-from shoal.backup.records import surviving
+from shoal.backup.folder import BackupFolder
+from shoal.backup.records import WITHDRAWN, surviving
 from shoal.deploy.certificates import Authority
 from shoal.deploy.local import cluster as local
 from shoal.deploy.revoking import issued_in
@@ -33,7 +33,8 @@ def test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_s
             shoal("erase", name, *where)
         added = shoal_json("token", "add", "ana", "--role", "admin", *where)["token"]
         shoal("token", "revoke", "admin", *where)
-    assert files_with(tmp_path / "backup" / WITHDRAWN, "bot0x3", "later") == []
+    (kept,) = (tmp_path / "backup").glob(f"*/{WITHDRAWN}")
+    assert files_with(kept, "bot0x3", "later") == []
     with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 3) as new:
         assert b"bot0x3" not in new.call("GET", "/v1/results/1").body
         used = tokens["metrics"], tokens["admin"], added, tokens["analyst"]

@@ -25,7 +25,6 @@ from shoal.windows.store.lost import LOST
 
 FILE_NAME = "backup.json.zst"
 DRAFT = ".draft"
-WITHDRAWN = "withdrawn"
 
 
 class Backup(msgspec.Struct, kw_only=True):
@@ -90,7 +89,7 @@ class BackupFolder:
         with self.in_sole_use():
             if self.file.exists() and not may_update:
                 raise CommandError(f"{self.path} already holds a backup; choose a new folder, or give --update")
-            if {each.name for each in self.path.iterdir()} - {FILE_NAME, OBJECTS, DRAFT, WITHDRAWN}:
+            if {each.name for each in self.path.iterdir()} - {FILE_NAME, OBJECTS, DRAFT}:
                 raise CommandError(f"{self.path} holds other files; choose a new folder")
             self._objects.mkdir(mode=0o700, exist_ok=True)
             earlier = None

@@ -16,7 +16,7 @@ import xxhash
 from msgspec.structs import replace
 
 from shoal.access.table import sha256_of
-from shoal.backup.folder import FILE_NAME, WITHDRAWN, Backup, BackupFolder
+from shoal.backup.folder import FILE_NAME, Backup, BackupFolder
 from shoal.backup.withdrawals import Withdrawals
 from shoal.client import manifest
 from shoal.client.cluster import Cluster
@@ -32,6 +32,7 @@ from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder
 from shoal.runtime.terminal import note
 
+WITHDRAWN = "withdrawn"  # in a backup it is among the objects, since release 0.3.0 updates none with other folders
 BACKUPS = "backups"
 PATIENCE_S = 10.0  # a revocation must not wait long, and a restore's old cluster is usually gone
 
@@ -75,7 +76,7 @@ def keep(withdrawals: Withdrawals, directory: Path, but: Path | None = None) -> 
     with _or_say_so(directory):
         withdrawals = _with_issued(withdrawals, directory).with_all(_kept_in(directory))
         for backup in set(_backups_of(directory)) - {but and but.resolve()}:
-            keep_in(backup, withdrawals)
+            keep_in(backup / OBJECTS, withdrawals)
     keep_in(directory, withdrawals)
 
 
@@ -113,7 +114,7 @@ def _with_issued(withdrawals: Withdrawals, directory: Path) -> Withdrawals:
 def surviving(backup: Backup, folder: Path, named: Sequence[Path]) -> Withdrawals:
     """From the backup's folder, the one that it was taken from, and the `named` ones, which must be of its cluster."""
     own = Withdrawals.in_ledger(backup.snapshot.entries)
-    found = _kept_in(folder)
+    found = _kept_in(folder / OBJECTS)
     for each in named:
         found += (some := _found_in(each))
         if not any(map(own.is_of_cluster, some)):
@@ -132,7 +133,7 @@ def _found_in(folder: Path) -> list[Withdrawals]:
 
     found = list[Withdrawals]()
     try:
-        found += _kept_in(folder)
+        found += _kept_in(folder) + _kept_in(folder / OBJECTS)
         if (folder / FILE_NAME).exists():
             found.append(Withdrawals.in_ledger(BackupFolder(folder).read().snapshot.entries))
         elif (file := LocalFolder(folder).ledger_file).exists():

@@ -71,7 +71,7 @@ def restore_on_hosts(
         nodes = Deployment.read(draft).nodes
         seeds = {node.name: (draft / HOSTS / host_of(node).folder / NODE_FILE, SEED) for node in nodes}
         _write_seeds(latest, folder, nodes, seeds)
-    keep_in(folder.path, Withdrawals(tokens=known.tokens, certificates=frozenset(issued_in(directory))))
+    keep_in(folder.path / seed.OBJECTS, Withdrawals(tokens=known.tokens, certificates=frozenset(issued_in(directory))))
     return etcd
 
 

@@ -23,9 +23,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     with (folder := BackupFolder(arguments.out)).writing(arguments.update) as earlier:
         with_messages = arguments.messages or bool(earlier and earlier.has_messages)
-        records.remember_backup(arguments.cluster, folder.path)  # first, for an erasure that comes meanwhile
+        if not earlier:  # first, for an erasure that comes meanwhile; but an update may be refused as another cluster's
+            records.remember_backup(arguments.cluster, folder.path)
         backup = asyncio.run(take(arguments.cluster, folder, with_messages, earlier))
         written, held = folder.finish(backup), "with" if backup.has_messages else "without"
+    records.remember_backup(arguments.cluster, folder.path)
     records.keep(Withdrawals.in_ledger(backup.snapshot.entries), arguments.cluster, but=folder.path)
     note(
         f"Backed up the cluster as of {moment(backup.snapshot.now)}, {held} messages: {size(written)} in {folder.path}."
