@@ -15,7 +15,7 @@ import pytest
 import shoal
 from shoal.records.parse import parse
 from shoal.records.pool import pooled
-from shoal.records.readers import files
+from shoal.records.readers import files, jsonlines
 from shoal.records.readers.files import BadFile, chunks
 from shoal.records.readers.jsontext import JsonText
 from shoal.records.readers.layout import Layout
@@ -517,7 +517,7 @@ def test_a_whole_time_is_not_joined_to_the_column_beside_it(read, date, column, 
 
 @pytest.mark.parametrize("room", ["#a", " #a"])
 def test_replies_in_a_line_of_shoals_own_are_read_whether_or_not_it_needs_converting(read, notes, room):
-    thread = OWN | {"room": room, "replies": [row(1, id="2"), row(2, id="3")], "quoted": [row(7)]}
+    thread = OWN | {"room": room, "replies": [row(1, id="2"), row(2, id="3", quoted=[row(7)])]}
     messages = read(json_lines([OWN | {"id": "0", "text": "[{}]"}, thread]))
     assert [(each.id, each.room) for each in messages] == [(id_, "#a") for id_ in "0123"]
     assert 'left out 1 item of "quoted"' in notes[-1]
@@ -651,8 +651,41 @@ def test_messages_are_in_the_room_of_the_object_around_their_own(read, sort_keys
         ({"thread": {"reactions": [row(1)]}}, 1),
         ({"thread_replies": [row(1)]}, 2),
         ({"childComments": [row(1)]}, 2),
+        ({"latestComments": [row(1)]}, 2),
+        ({"post_comments": [row(1)]}, 2),
+        ({"top_level_comments": [row(1)]}, 2),
+        ({"quoted_comments": [row(1)]}, 1),
+        ({"forwarded": {"messages": [row(1)]}}, 1),
+        ({"thread": {"messages": [row(1)]}}, 2),
         ({"replies": {"data": [row(1)]}}, 2),
     ],
 )
 def test_a_name_that_only_resembles_one_for_replies_is_none(read, notes, inside, count):
     assert len(read(json.dumps([row(0, **inside)]))) == count == 2 - len(notes)
+
+
+@pytest.mark.parametrize("inside", ["messages", "posts", "replies"])
+def test_what_a_line_of_shoals_own_only_quotes_is_not_counted(read, inside):
+    assert [each.id for each in read(json_lines([OWN | {"context": {inside: [row(1, id="2")]}}]))] == ["1"]
+
+
+def test_a_reply_that_has_a_line_of_its_own_and_a_preview_without_an_id_counts_once(read, notes):
+    lines = [OWN | {"replies": [row(1)]}, row(1, id="2", room="#a")]
+    assert [each.id for each in read(json_lines(lines))] == ["1", "2"]
+    assert "left out 1 item inside other messages, for want of an id" in notes[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a preview of another line")
+def test_a_reply_without_an_id_in_a_line_of_shoals_own_is_read(read):
+    assert len(read(json_lines([OWN | {"replies": [row(1)]}]))) == 2
+
+
+def test_a_reply_that_several_relays_saw_counts_once(read):
+    threads = [OWN | {"relay": relay, "replies": [row(1)]} for relay in "xyz"]
+    assert len({each.id for each in read(json.dumps(threads))}) == 2
+
+
+def test_lines_of_shoals_own_are_not_decoded_for_an_unused_array(read):
+    lines = json_lines([OWN | {"entities": [{"type": "url"}], "text": '"replies": [{'}])
+    with mock.patch.object(jsonlines, "decoded", side_effect=AssertionError):
+        assert len(read(lines)) == 1

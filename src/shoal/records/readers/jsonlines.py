@@ -9,13 +9,14 @@ from itertools import repeat
 from shoal.records.parse import LONGEST_LINE_BYTES, parse
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.jsontext import UNDECODED, JsonText, decoded
-from shoal.records.readers.objects import ObjectReader
+from shoal.records.readers.objects import ObjectReader, may_hold_replies
 from shoal.records.readers.rows import Converter, Row
 from shoal.records.readers.traversal import Traversal, holds_chat
 
 SAMPLED_LINES = 4  # an exporter writes a whole column in one way
 SMALL_BYTES = 1 << 14  # a chunk up to this size is looked at whole
 _MAY_NEST = re.compile(rb"\[[ \t]*\{")
+_CONTAINER_KEY = re.compile(rb'"([\w .-]{1,60}+)"[ \t]*:[ \t]*[\[{]')
 
 
 class JsonLines:
@@ -28,7 +29,7 @@ class JsonLines:
         """`last` is as in `Converter.chunks`."""
         converter, sound = self._converter, set[int]()
         if not converter.layout.names and not converter.layout.names_room:
-            may_nest = _MAY_NEST.search(chunk.body)
+            may_nest = _may_have_replies(chunk.body)
             parsed = parse(sample(chunk.body), refuses_padding=True) if self._samples and not may_nest else None
             if parsed is None or parsed.rejected or not len(parsed.rows):
                 parsed = parse(chunk.body, refuses_padding=True)
@@ -48,7 +49,7 @@ class JsonLines:
         """A line may be a page of messages. One that is no object is left for the parser to name its fault."""
         line = line.removeprefix(codecs.BOM_UTF8)  # as the parser does on any line
         if is_sound:
-            replies = self._objects.replies_in(decoded(line)) if _MAY_NEST.search(line) else []
+            replies = self._objects.replies_in(decoded(line)) if _may_have_replies(line) else []
             return [(number, line + b"\n"), *self._objects.numbered(number, replies)]
         value = UNDECODED if len(line) > LONGEST_LINE_BYTES else decoded(line)
         if holds_chat(value, self._objects):
@@ -57,6 +58,11 @@ class JsonLines:
         if isinstance(value, dict):
             return self._objects.numbered(number, self._objects.outcomes(value))
         return [(number, line + b"\n")]
+
+
+def _may_have_replies(lines: bytes) -> bool:
+    keys = set(_CONTAINER_KEY.findall(lines)) if _MAY_NEST.search(lines) else ()
+    return any(may_hold_replies(key.decode()) for key in keys)
 
 
 def sample(body: bytes) -> bytes:

@@ -26,10 +26,12 @@ _NOTICES = {
 }
 # Reactions, earlier versions and forwards have a message's fields too, so only its name shows an array to hold replies.
 _REPLIES = re.compile(
-    r"(.*replies|(thread|reply|child|sub|nested|all|top)?(comments|children|answers|responses|posts))(list)?"
+    r"(?!quot|forward|fwd|related|parent).*(replies|comments|children)(list)?"
+    r"|(thread|reply|child|sub|nested|all|top|toplevel|latest|recent|forum|topic)?(answers|responses|posts)(list)?"
     r"|(thread|reply|child|sub)(s|messages)?"
 )
 _WRAPPERS = ("data", "items", "list", "nodes", "edges", "records", "results", "messages")  # as in replies.data
+_INHERITED = ("room", "relay")  # by a reply that names none
 _MATRIX_MESSAGES = ("m.room.message", "m.sticker")
 
 
@@ -65,12 +67,19 @@ class ObjectReader:
         if not isinstance(value, dict):
             return [_NOT_AN_OBJECT]
         own = self._own(value)
-        room = own[0].get("room") if own and isinstance(own[0], dict) else None
-        return [*own, *self._replies(value, room, _DEEPEST_REPLY)]
+        thread = own[0] if own and isinstance(own[0], dict) else {}
+        return [*own, *self._replies(value, thread, _DEEPEST_REPLY)]
 
     def replies_in(self, record: object) -> list[Outcome]:
-        """Of one that is in Shoal's own form."""
-        return list(self._replies(record, record.get("room"), _DEEPEST_REPLY)) if isinstance(record, dict) else []
+        """Of one that is in Shoal's own form. A reply may have a line of its own too, which only its id can match."""
+        if not isinstance(record, dict):
+            return []
+        known = {key: inner for key, inner in record.items() if key in _NEEDED or may_hold_replies(key)}
+        replies = list(self._replies(known, record, _DEEPEST_REPLY))
+        read = [each for each in replies if isinstance(each, str) or each.get("id") not in (None, "")]
+        if len(read) < len(replies):
+            self.leave_out("inside other messages, for want of an id", len(replies) - len(read))
+        return read
 
     def numbered(self, number: int, outcomes: Iterable[Outcome]) -> list[Row]:
         return [(number, RejectedLine(number, each) if isinstance(each, str) else each) for each in outcomes]
@@ -98,7 +107,7 @@ class ObjectReader:
         fields = {each: _field(each, [at(value, name) for name in names]) for each, names in places.items()}
         return [with_one_room(fields)]
 
-    def _replies(self, value: dict[str, Any], room: object, depth: int) -> Iterator[Outcome]:
+    def _replies(self, value: dict[str, Any], thread: Fields, depth: int) -> Iterator[Outcome]:
         """Those that are called replies and have their fields where it has. Others are only named."""
         for key, is_named, level, items in _arrays_in(value):
             if level > _USUAL_DEPTH or not (inner := [item for item in items if self.is_chat(item)]):
@@ -107,15 +116,16 @@ class ObjectReader:
                 continue
             places = self._shape(value)[0]
             are_replies = is_named and any(_alike(places, self._shape(item)[0]) for item in inner)
-            if not depth or not (key == "messages" or are_replies):
+            if not depth or not ((key, level) == ("messages", 1) or are_replies):
                 self.leave_out(f'of "{key:.40}" inside other messages', len(inner))
                 continue
             for item in filter(lambda item: isinstance(item, dict), items):
                 for outcome in self._own(item):
                     if isinstance(outcome, dict):
-                        outcome |= {"room": room if outcome.get("room") is None else outcome["room"], NESTED: True}
+                        lacking = (name for name in _INHERITED if name in thread and outcome.get(name) is None)
+                        outcome |= {name: _plain(thread[name]) for name in lacking} | {NESTED: True}
                     yield outcome
-                yield from self._replies(item, room, depth - 1)
+                yield from self._replies(item, thread, depth - 1)
 
     def _shape(self, value: dict[str, Any]) -> tuple[Places, bool]:
         """Its places, and whether they make a message."""
@@ -130,6 +140,11 @@ class ObjectReader:
 
     def _names(self, value: dict[str, Any]) -> tuple[str, ...]:
         return *_leaves(value), *(part for part in self._mapped if at(value, part) is not None)
+
+
+def may_hold_replies(key: str) -> bool:
+    """Of a message's own member."""
+    return key == "messages" or bool(_REPLIES.fullmatch(plain(key)))
 
 
 def _is_notice(value: dict[str, Any]) -> bool:
