@@ -531,17 +531,26 @@ def test_replies_are_found_in_a_line_that_no_sample_holds(tmp_path):
 
 
 def test_a_chat_id_that_may_be_the_messages_own_does_not_displace_the_rooms_name(read):
-    assert read(json_lines([row(0, chat_id="x1", channel="general")]))[0].room == "general"
+    assert read(json_lines([row(0, chat_id="x1", channel_name="general")]))[0].room == "general"
     assert read("chat_id,ts,user,text,channel_name\nx1,5,u,x,general\n")[0].room == "general"
-    assert read(json_lines([row(0, chat_id="8", message_id="1", channel="general")]))[0].room == "8"
+    assert read(json_lines([row(0, chat_id="8", message_id="1", channel_name="general")]))[0].room == "8"
     assert read(json_lines([row(0, chat_id="8")]))[0].room == "8"
-    assert read(json_lines([row(0, chat_id="8", channel="")]))[0].room == "8"
+    assert read(json_lines([row(0, chat_id="8", channel_name="")]))[0].room == "8"
 
 
-@pytest.mark.parametrize("beside", [{"channel": {"name": "general"}}, {"channel": "general"}, {"room_name": "general"}])
+@pytest.mark.parametrize("beside", [{"channel": {"name": "general"}}, {"room": "general"}, {"room_name": "general"}])
 def test_the_id_of_an_export_that_names_its_room_apart_is_no_room(read, beside):
     exports = [json.dumps({"id": job, "name": "Weekly export", **beside, "messages": [row(0)]}) for job in "12"]
     assert read(exports[0]) == read(exports[1])
+    assert read(exports[0])[0].room == "general"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare channel may be a medium, and the id a room's")
+@pytest.mark.parametrize(
+    "export", [{"id": 7, "name": "Weekly", "channel": "a", "messages": [row(0)]}, [row(0, chat_id="x1", channel="a")]]
+)
+def test_a_bare_channel_is_the_room_beside_an_id_that_is_no_rooms(read, export):
+    assert read(json.dumps(export))[0].room == "a"
 
 
 @pytest.mark.parametrize(
@@ -689,3 +698,29 @@ def test_lines_of_shoals_own_are_not_decoded_for_an_unused_array(read):
     lines = json_lines([OWN | {"entities": [{"type": "url"}], "text": '"replies": [{'}])
     with mock.patch.object(jsonlines, "decoded", side_effect=AssertionError):
         assert len(read(lines)) == 1
+
+
+@pytest.mark.parametrize("outer", [{"name": "Acme"}, {"channel": "web"}, {"id": 7, "name": "Weekly export"}])
+def test_an_outer_name_that_may_be_a_workspaces_is_no_room(read, outer):
+    document = json.dumps({**outer, "data": {"messages": [row(0)]}})
+    assert [read(document, name)[0].room for name in ("#a.json", "a.json")] == ["#a", ""]
+
+
+def test_the_room_in_a_path_comes_before_an_outer_one(read):
+    document = json.dumps({"channel": {"id": "8"}, "data": {"messages": [row(0)]}})
+    assert [read(document, name)[0].room for name in ("#a.json", "a.json")] == ["#a", "8"]
+
+
+@pytest.mark.parametrize("written", [json.dumps, json_lines])
+def test_chats_by_one_medium_stay_apart(read, written):
+    chats = [{"id": id_, "name": "Support", "channel": "web", "messages": [row(0)]} for id_ in (11, 12)]
+    assert [each.room for each in read(written(chats))] == ["11", "12"]
+    rows = [row(0, chat_id=11, channel="web"), row(0, chat_id=12, recipient_name="Support")]
+    assert [each.room for each in read(written(rows))] == ["11", "12"]
+
+
+@pytest.mark.parametrize(("name", "array"), [("name", "posts"), ("name", "entries"), ("channel", "posts")])
+def test_a_room_that_says_who_made_it_and_when_is_no_message(read, name, array):
+    rooms = [{name: each, "created_at": ISO, "user_id": 7, array: [row(0)]} for each in "ab"]
+    for content in (json.dumps({"rooms": rooms}), json.dumps(rooms), json_lines(rooms)):
+        assert [each.room for each in read(content)] == ["a", "b"]

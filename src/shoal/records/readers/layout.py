@@ -69,8 +69,10 @@ class Layout:
             rooms = [(spelt[name],) for name in map(plain, _USUAL_NAMES["room"].split()) if name in spelt]
             if spare := [each for each in rooms if each not in places.values()]:
                 places[SPARE_ROOM] = spare[-1]
-                if plain(places["room"][0]) == "chatid" and "id" not in places:  # a live chat calls a message a chat
-                    places["room"], places[SPARE_ROOM] = spare[0], places["room"]
+                # A live chat calls a message a chat. A bare `channel` may be a medium, such as "web".
+                by_name = (spelt.get("channelname", ""),)
+                if plain(places["room"][0]) == "chatid" and "id" not in places and by_name in spare:
+                    places["room"], places[SPARE_ROOM] = by_name, places["room"]
         return places
 
     def lacking(self, places: Places) -> list[str]:

@@ -40,6 +40,7 @@ class ObjectReader:
 
     def __init__(self, converter: Converter) -> None:
         self._converter, self.layout = converter, converter.layout
+        self.has_room_in_path = bool(converter.room)
         self._mapped = [part for name in self.layout.names.values() for part in name.split("+")]
         self._shapes: dict[tuple[str, ...], tuple[Places, bool]] = {}
         self._last: tuple[object, tuple[Places, bool]] = None, ({}, False)

@@ -51,7 +51,7 @@ class Converter:
         repeats: Repeats | None = None,
     ) -> None:
         self.source, self.layout, self.remarks, self._overlaps = source, layout, remarks, overlaps
-        self._room = room_in(source, layout.room_from) if layout.room is None else layout.room
+        self.room = room_in(source, layout.room_from) if layout.room is None else layout.room
         self._room_name = None if layout.names_room else room_name_in(source)
         self.size_bytes = size_bytes
         self._orders: set[DayOrder] = set()
@@ -118,9 +118,9 @@ class Converter:
         is_nested = fields.pop(NESTED, False)
         if not fields.get("same_as") and "text" in fields:
             if fields.get("room") is None or (fields["room"] == "" and self.layout.names_room):
-                fields["room"] = self._room
+                fields["room"] = self.room
                 if self._room_name:
-                    self.remarks.room_is(self._room, self._room_name)
+                    self.remarks.room_is(self.room, self._room_name)
             if fields.get("id") in (None, "") and "ts" in fields:
                 return self._with_made_id(number, fields, is_nested)
         return _encode(fields) + b"\n"

@@ -16,6 +16,8 @@ USUAL_ARRAYS = ("messages", "comments", "data", "items", "records", "rows", "res
 # Beside the array, in Discord, Twitch, Slack, Telegram and Element exports.
 # An id outlasts a name, and no two rooms share one.
 _ROOM_IDS = ("channel.id", "streamer.id", "channel_id", "room_id", "chat_id")
+_SURE_ROOM_NAMES = ("channel.name", "streamer.name", "room_name", "channel_name", "room")
+# A bare `name` may be a workspace's or an export's, and a bare `channel` a medium such as "web".
 _ROOM_NAMES = ("channel.name", "streamer.name", "name", "room_name", "channel_name", "channel", "room")
 _DEEPEST = 12  # containers around a message
 _MOST_MEMBERS = 1000  # of an object, that are kept to be read as its own fields
@@ -29,13 +31,20 @@ class _Holder:
     """
 
     around: "_Holder | None" = None
+    is_listed: bool = False  # as an array's item, so that it is one of several and no export's header
     members: dict[str, Any] = field(default_factory=dict)
     roomless: HeldBack[Row] = field(default_factory=HeldBack)
+    from_members: HeldBack[Row] = field(default_factory=HeldBack)
 
     def room(self) -> tuple[str | None, str | None]:
-        """Its id and its name. A bare `id` is a room's only if nothing but a bare `name` names the room."""
-        is_the_room = "name" in self.members and not self._first(*(each for each in _ROOM_NAMES if each != "name"))
-        return self._first(*_ROOM_IDS, *["id"] * is_the_room), self._first(*_ROOM_NAMES)
+        """Its id and its name. A bare `id` goes with a bare `name`, and both may be those of the export."""
+        is_header = not self.is_listed and self._first("id") and self._first("name")
+        if is_header and (name := self._first(*_SURE_ROOM_NAMES)):
+            return self._first(*_ROOM_IDS), name
+        return self._first(*_ROOM_IDS, *["id"] * ("name" in self.members)), self._first(*_ROOM_NAMES)
+
+    def room_for_members(self) -> tuple[str | None, str | None]:
+        return self.room() if self.is_listed else (self._first(*_ROOM_IDS), self._first(*_SURE_ROOM_NAMES))
 
     def _first(self, *places: str) -> str | None:
         values = (at(self.members, place) for place in places)
@@ -54,11 +63,15 @@ class _Array:
 
 
 def holds_chat(value: object, objects: ObjectReader) -> bool:
-    """Whether this is no row, but has some inside it. What is attached to a row, such as a quotation, makes no room."""
+    """Whether this is no row, but has some inside it. What is attached to a row, such as a quotation, makes no room.
+
+    A room may say who made it and when, as a message does. It is known by its `name`, or by that of its array.
+    """
     if isinstance(value, dict) and objects.is_nearly_chat(value):
         if objects.is_chat(value):
             return False
-        value = {key: inner for key, inner in value.items() if key in USUAL_ARRAYS}
+        if "name" not in value:
+            value = {key: inner for key, inner in value.items() if key in (*USUAL_ARRAYS, "posts")}
     return _has_chat(value, objects, _DEEPEST)
 
 
@@ -149,7 +162,7 @@ class Traversal:
         return None
 
     def _object(self, depth: int, around: _Holder | None) -> Generator[Row, None, object]:
-        holder, is_first = _Holder(around), True
+        holder, is_first = _Holder(around, is_listed=not around and depth > 1), True
         self._text.take("{")
         try:
             while self._text.goes_on("}", is_first):
@@ -185,10 +198,10 @@ class Traversal:
             yield row
 
     def _released(self, holder: _Holder) -> Iterator[Row]:
-        room = holder.room()
-        for row in holder.roomless.taken():
-            if holder.around and not any(room):
-                holder.around.roomless.add(row)
-                continue
-            self._objects.put_in_room(row, *room)
-            yield row
+        for rows, room in ((holder.roomless, holder.room()), (holder.from_members, holder.room_for_members())):
+            for row in rows.taken():
+                if holder.around and not any(room) and not self._objects.has_room_in_path:
+                    holder.around.from_members.add(row)
+                    continue
+                self._objects.put_in_room(row, *room)
+                yield row
