@@ -724,3 +724,21 @@ def test_a_room_that_says_who_made_it_and_when_is_no_message(read, name, array):
     rooms = [{name: each, "created_at": ISO, "user_id": 7, array: [row(0)]} for each in "ab"]
     for content in (json.dumps({"rooms": rooms}), json.dumps(rooms), json_lines(rooms)):
         assert [each.room for each in read(content)] == ["a", "b"]
+
+
+def test_a_log_that_is_pasted_into_a_text_is_no_rows(read):
+    paste = "look:" + "\n2026-01-15 08:00:01,123 ERROR db: timeout, retrying" * 4
+    assert [each.text for each in read(f'ts,user,text,room,id\n{ISO},ann,"{paste}",a,1\n')] == [paste]
+
+
+SHORT_ROWS_BETWEEN_QUOTES = f'ts,user,text,likes\n{TS},u,"one\n{TS},u,two\n{TS},u,three\n{TS},u,four",5\n'
+
+
+def test_short_rows_that_are_read_as_a_text_are_named(read, notes):
+    read(SHORT_ROWS_BETWEEN_QUOTES)
+    assert "3 items that may be short rows" in notes[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have the form of a log that was pasted into a text")
+def test_two_stray_quotes_around_rows_that_are_shorter_than_the_last_cost_one_row(read):
+    assert len(read(SHORT_ROWS_BETWEEN_QUOTES, rejected=["quote"])) == 3

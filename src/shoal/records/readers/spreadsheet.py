@@ -25,6 +25,7 @@ _MAY_BE_TIME = re.compile(r"^\W*[0-9]|[0-9]:[0-9]")
 _LINE_END = re.compile(r"\r\n?|\n")
 _NO_ID = frozenset(("null", "\\n", "na", "n/a", "#n/a", "nan", "none", "<na>"))  # as databases, R and pandas write it
 _STRAY_QUOTE = "a quote is misplaced or never closed"
+_QUOTED_ROWS = "that may be short rows, but lie between quotes and are read as part of a text"
 
 
 @dataclass(frozen=True)
@@ -179,7 +180,7 @@ def _rows(converter: Converter, lines: _Lines, header: _Header) -> Iterator[Fiel
             header, reader = later, later.reader(lines)
             yield b""
             continue
-        if fault or _swallows_rows(lines.of_row(), cells, header):
+        if fault or _swallows_rows(converter, lines.of_row(), cells, header):
             lines.put_back_all_but_first()
             cause = f", or the row is too long ({fault})" if fault else ", and takes in other rows"
             yield RejectedLine(lines.row_line, _STRAY_QUOTE + cause)
@@ -204,22 +205,28 @@ def _later_header(converter: Converter, lines: _Lines, header: _Header) -> _Head
     return None
 
 
-def _swallows_rows(taken: list[bytes], cells: list[str], header: _Header) -> bool:
+def _swallows_rows(converter: Converter, taken: list[bytes], cells: list[str], header: _Header) -> bool:
     """Whether most lines of a quoted cell are whole rows by themselves, as when two stray quotes have paired up.
 
-    The line that holds the row's own time proves nothing.
+    The line that holds the row's own time proves nothing. Nor do lines with fewer cells than the row, which may be a
+    pasted log, so they are only named.
     """
     if len(taken) < 2:
         return False
-    own_time, rows = header.time_in(cells), 0
+    own_time, widths = header.time_in(cells), list[int]()
     lines = [line.decode(errors="replace") for line in [taken[0].replace(b'"', b""), *taken[1:]]]
     own_line = 0 if own_time is None else len(_LINE_END.findall(" ".join(cells[: header.columns["ts"][0]])))
     inner = [line for number, line in enumerate(lines) if number != own_line and line.strip()]
     for line in inner:
         alone = next(header.reader([line[: csv.field_size_limit()].rstrip("\r\n")], strict=False))
-        if len(alone) >= header.least_cells and (time := header.time_in(alone)) is not None:
-            rows += own_time is None or abs(time - own_time) < _NEAR_S
-    return 2 * rows > len(inner)
+        time = header.time_in(alone) if len(alone) >= header.least_cells else None
+        if time is not None and (own_time is None or abs(time - own_time) < _NEAR_S):
+            widths.append(len(alone))
+    if 2 * sum(width >= min(len(cells), len(header.names)) for width in widths) > len(inner):
+        return True
+    if 2 * len(widths) > len(inner):
+        converter.remarks.left_out[_QUOTED_ROWS][converter.source] += len(widths)
+    return False
 
 
 def _cell(field: str, cells: list[str], places: list[int]) -> str:
