@@ -742,3 +742,29 @@ def test_short_rows_that_are_read_as_a_text_are_named(read, notes):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have the form of a log that was pasted into a text")
 def test_two_stray_quotes_around_rows_that_are_shorter_than_the_last_cost_one_row(read):
     assert len(read(SHORT_ROWS_BETWEEN_QUOTES, rejected=["quote"])) == 3
+
+
+@pytest.mark.parametrize("written", ["2026-01-15 10:{:02}", "2026-01-15T10:{:02}:00Z", None])
+@pytest.mark.parametrize("offset", ["00:07:07", "-01:30"])
+def test_a_whole_date_on_a_quarter_hour_is_read_beside_a_time_into_a_stream(read, written, offset):
+    dates = [written.format(n) if written else int(TS) + 60 * n for n in range(20)]
+    rows = [{"date": date, "time": offset, "user": "u", "text": "x"} for date in dates]
+    for content in (json_lines(rows), "date,time,user,text\n" + "".join(f"{date},{offset},u,x\n" for date in dates)):
+        assert sorted(each.ts for each in read(content)) == [TS + 60 * n for n in range(20)]
+
+
+@pytest.mark.parametrize("place", [0, 2, 5])
+def test_no_row_is_put_at_another_zones_midnight(read, place):
+    rows = [f"2026-01-14T23:00:00.000Z,{time},u,x\n" for time in ("10:01", "10:00", "10:02", "10:15", "10:16")]
+    rows.insert(place, "2026-01-15T10:00:07Z,11:00,u,x\n")
+    assert [each.ts for each in read("date,time,user,text\n" + "".join(rows), rejected=['"ts"'] * 5)] == [TS + 7]
+
+
+@pytest.mark.parametrize(
+    ("suffix", "hours"),
+    [("+01", -1), ("UTC+01:00", -1), ("GMT+1", -1), ("UTC", 0), ("p.m.", 12), ("CET", None), ("60", None)],
+)
+def test_a_column_that_is_joined_to_a_whole_time_is_never_dropped(read, suffix, hours):
+    table = f"a,b,user,text\n{ISO},,u,x\n2026-01-15 10:00:00,{suffix},u,x\n"
+    messages = read(table, names={"ts": "a+b"}, rejected=['"ts"'] * (hours is None))
+    assert [each.ts for each in messages[1:]] == ([] if hours is None else [TS + 3600 * hours])

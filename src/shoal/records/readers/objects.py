@@ -200,7 +200,9 @@ def _field(name: str, values: list[Any]) -> object:
     if len(values) == 1:
         return _flat_text(values[0], "") if name == "text" else _plain(values[0])
     parts = [_flat_text(value, " ") for value in values]
-    return joined(name, list(map(str, parts))) if all(isinstance(part, str) for part in parts) else []
+    if not all(isinstance(part, str) for part in parts):
+        return []
+    return tuple(parts) if name == "ts" else joined(map(str, parts))
 
 
 def _plain(value: object) -> object:

@@ -10,6 +10,7 @@ import xxhash
 from shoal.records.parse import HALF_A_PAIR, LINE_TOO_LONG, LONGEST_LINE_BYTES, NOT_UTF8
 from shoal.records.readers.cells import name_cell, time_cell
 from shoal.records.readers.chunk import Chunk
+from shoal.records.readers.joining import JoinedTime, joined_time
 from shoal.records.readers.layout import SPARE_ROOM, DayOrder, Layout, Places, plain
 from shoal.records.readers.overlaps import FileOverlaps, made_id
 from shoal.records.readers.paths import room_in, room_name_in
@@ -19,7 +20,7 @@ from shoal.records.readers.waiting import HeldBack
 from shoal.records.receipt import RejectedLine
 from shoal.records.times import epoch_seconds
 
-Fields = dict[str, Any]
+Fields = dict[str, Any]  # a time in several columns is a tuple of their cells
 Row = tuple[int, Fields | RejectedLine | bytes]  # its number in the file; bytes are a line that needs no change
 
 PADDING = " \t\n\v\f\r\u00a0"  # around a name, an id or a room, in any format; the parser looks for the same
@@ -36,7 +37,7 @@ def with_one_room(fields: Fields) -> Fields:
 
 
 class Converter:
-    """Holds what the rows so far have shown: their day order, and which of them were equal.
+    """Holds what the rows so far have shown: their day order, if their dates are whole times, and which were equal.
 
     A row that lacks an id or a room is given one, whatever the other rows have.
     """
@@ -55,6 +56,7 @@ class Converter:
         self._room_name = None if layout.names_room else room_name_in(source)
         self.size_bytes = size_bytes
         self._orders: set[DayOrder] = set()
+        self._whole_dates = 0  # the sum of the rows' evidence
         self._undecided = HeldBack[Row]()
         self._repeats = repeats or Repeats()
         self._told = False
@@ -91,10 +93,18 @@ class Converter:
             yield Chunk(self.source, bytes(body), numbers, rejected)
 
     def finish(self) -> Iterator[Chunk]:
-        """The rows that waited for the whole file's day order."""
+        """The rows that waited for the rest of the file to show how their dates are read."""
         return self.chunks(self._undecided.taken(), last=True)
 
     def _line(self, number: int, fields: Fields, last: bool) -> bytes:
+        if type(fields.get("ts")) is tuple:
+            fields["ts"] = joined_time(fields["ts"], is_mapped="ts" in self.layout.names)
+            self._whole_dates += fields["ts"].evidence
+        if isinstance(joined := fields.get("ts"), JoinedTime):
+            if joined.if_midnight and self._whole_dates <= 0 and not last:
+                self._undecided.add((number, fields))
+                return b""
+            fields["ts"] = joined.if_midnight if joined.if_midnight and self._whole_dates < 0 else joined.text
         if type(ts := fields.get("ts")) in (str, int, Decimal):
             if isinstance(ts, Decimal) and abs(ts.adjusted()) < _MOST_TIME_DIGITS:
                 ts = f"{ts:f}"  # a JSON number with an exponent is how Java writes it, and was not rounded

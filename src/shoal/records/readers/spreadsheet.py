@@ -10,7 +10,7 @@ from functools import cached_property
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
 from shoal.records.readers.cells import name_cell, time_cell
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
-from shoal.records.readers.joining import joined
+from shoal.records.readers.joining import joined, joined_time
 from shoal.records.readers.layout import Layout, Places
 from shoal.records.readers.rows import PADDING, Converter, Fields, Row, with_one_room
 from shoal.records.receipt import RejectedLine
@@ -74,7 +74,7 @@ class _Header:
     def time_in(self, cells: list[str]) -> float | None:
         """In either day order."""
         try:
-            time = time_cell(_cell("ts", cells, self.columns["ts"]).strip())
+            time = time_cell(joined_time(_parts(cells, self.columns["ts"]), is_mapped=False).text)
             return epoch_seconds(time if isinstance(time, str) else next(iter(time.values())))
         except ValueError:
             return None
@@ -175,7 +175,7 @@ def _rows(converter: Converter, lines: _Lines, header: _Header) -> Iterator[Fiel
             return
         except csv.Error as error:
             cells, fault = [], str(error)
-        has_time = _MAY_BE_TIME.search(_cell("ts", cells, header.columns["ts"]))
+        has_time = _MAY_BE_TIME.search(_cell(cells, header.columns["ts"]))
         if not has_time and (later := _later_header(converter, lines, header)):
             header, reader = later, later.reader(lines)
             yield b""
@@ -229,10 +229,14 @@ def _swallows_rows(converter: Converter, taken: list[bytes], cells: list[str], h
     return False
 
 
-def _cell(field: str, cells: list[str], places: list[int]) -> str:
+def _cell(cells: list[str], places: list[int]) -> str:
     if len(places) == 1 and places[0] < len(cells):
         return cells[places[0]]
-    return joined(field, [cells[at] for at in places if at < len(cells)])
+    return joined(_parts(cells, places))
+
+
+def _parts(cells: list[str], places: list[int]) -> tuple[str, ...]:
+    return tuple(cells[at] for at in places if at < len(cells))
 
 
 def _fields(cells: list[str], header: _Header) -> Fields | None:
@@ -241,13 +245,15 @@ def _fields(cells: list[str], header: _Header) -> Fields | None:
         raise ValueError(
             f"the row has {len(cells)} cells and the header {len(names)}; quote any cell with a delimiter in it"
         )
-    fields = {}
+    fields: Fields = {}
     for field, places in header.columns.items():
         if places[0] < len(cells):
-            cell = _cell(field, cells, places)
+            cell = _cell(cells, places)
             fields[field] = cell if field == "text" else cell.strip(PADDING)
     if not any(map(str.strip, fields.values())):
         return None
+    if "ts" in fields and len(header.columns["ts"]) > 1:
+        fields["ts"] = _parts(cells, header.columns["ts"])
     if fields.get("id", "").lower() in _NO_ID:
         del fields["id"]
     fields = with_one_room(fields)
