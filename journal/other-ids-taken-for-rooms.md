@@ -11,3 +11,4 @@ nothing but the bare `name` beside it names the room. Otherwise the room is what
 **Test.** `test_a_chat_id_that_may_be_the_messages_own_does_not_displace_the_rooms_name` in tests/records/test_exports.py, and the one after it.
 
 **Cost and limits.** A document with only `id` and `name` has the form of Telegram's, and is read so. The note says which id was taken.
+The fix was [narrowed later](rooms-merged-by-outer-names.md).

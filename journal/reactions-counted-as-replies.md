@@ -14,3 +14,6 @@ Replies under an unusual name are now left out too, and the note names them.
 The tester of clients, a model, then found that `quoted_posts`, and any array inside an object called `thread`, passed for replies. The whole name
 must now be one for replies, and an object passes that on only to a plain wrapper such as `data`. The test is
 `test_a_name_that_only_resembles_one_for_replies_is_none`.
+
+That left out `latestComments` and `post_comments`. Any name that ends in `replies`, `comments` or `children` now counts again, unless it starts as
+`quoted` or `forwarded` does.

@@ -11,6 +11,6 @@ column of its own, which `--map` had dropped, is now joined too.
 
 **Test.** `test_a_date_and_the_time_of_day_beside_it_are_read_however_they_were_saved` in tests/records/test_exports.py, and the one after it.
 
-**Cost and limits.** With dates at another zone's midnight, written in UTC, a row at a whole quarter hour is misread. The file's other rows are rejected, so it does not pass unseen.
+**Cost and limits.** The rule for another zone's midnight rejected sound rows, and was [replaced](whole-dates-rejected.md).
 
 The same tester found that `20260115090004` was read as milliseconds in the year 2612. It is now read as a date and a time.
