@@ -5,6 +5,9 @@ lack a text. Release 0.3.0 read them.
 
 **Cause.** An object with two of a message's fields was searched only under the usual names for arrays, so that its quotations would not count.
 
-**Fix.** It is also searched under `posts`, and under any name if it has a bare `name`, as rooms do.
+**Fix.** It is also searched under `posts`, `entries`, `chats`, `lines` and `events`.
 
 **Test.** `test_a_room_that_says_who_made_it_and_when_is_no_message` in tests/records/test_exports.py.
+
+**What lost.** Taking any such object with a `name` for a room counted the forwards of a picture that gave its sender's name.
+So under other names for the array, these rooms are still refused.

@@ -768,3 +768,8 @@ def test_a_column_that_is_joined_to_a_whole_time_is_never_dropped(read, suffix, 
     table = f"a,b,user,text\n{ISO},,u,x\n2026-01-15 10:00:00,{suffix},u,x\n"
     messages = read(table, names={"ts": "a+b"}, rejected=['"ts"'] * (hours is None))
     assert [each.ts for each in messages[1:]] == ([] if hours is None else [TS + 3600 * hours])
+
+
+def test_a_picture_with_its_senders_name_is_no_room(read):
+    rows = [{"ts": TS, "user": "7", "name": "Ann", "forwarded": [row(7)]}, row(1)]
+    assert [each.text for each in read(json.dumps(rows), rejected=["text"])] == ["line 1"]

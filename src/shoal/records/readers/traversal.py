@@ -13,6 +13,8 @@ from shoal.records.readers.rows import PADDING, Row
 from shoal.records.readers.waiting import HeldBack
 
 USUAL_ARRAYS = ("messages", "comments", "data", "items", "records", "rows", "results")
+# In a room that says who made it and when, and so is nearly a message itself.
+_ROOMS_ARRAYS = (*USUAL_ARRAYS, "posts", "entries", "chats", "lines", "events")
 # Beside the array, in Discord, Twitch, Slack, Telegram and Element exports.
 # An id outlasts a name, and no two rooms share one.
 _ROOM_IDS = ("channel.id", "streamer.id", "channel_id", "room_id", "chat_id")
@@ -63,15 +65,11 @@ class _Array:
 
 
 def holds_chat(value: object, objects: ObjectReader) -> bool:
-    """Whether this is no row, but has some inside it. What is attached to a row, such as a quotation, makes no room.
-
-    A room may say who made it and when, as a message does. It is known by its `name`, or by that of its array.
-    """
+    """Whether this is no row, but has some inside it. What is attached to a row, such as a quotation, makes no room."""
     if isinstance(value, dict) and objects.is_nearly_chat(value):
         if objects.is_chat(value):
             return False
-        if "name" not in value:
-            value = {key: inner for key, inner in value.items() if key in (*USUAL_ARRAYS, "posts")}
+        value = {key: inner for key, inner in value.items() if key in _ROOMS_ARRAYS}
     return _has_chat(value, objects, _DEEPEST)
 
 
