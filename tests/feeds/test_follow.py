@@ -371,9 +371,11 @@ def test_a_log_without_ids_counts_right_through_any_cuts_rotations_and_restarts(
 
     def cut(keeps_copy):
         lines = log.path.read_text().splitlines(keepends=True)
+        kept = chance.randrange(6, 90)
         if keeps_copy:
             log.rename()
-        log.path.write_text("".join(lines[-chance.randrange(6, 90) :]))
+            kept = max(kept, 9)  # three seconds, since a late line in a flood gives a rotation the bytes of two
+        log.path.write_text("".join(lines[-kept:]))
 
     for start in range(0, 600, 50):
         for second in range(start, start + 50):
@@ -440,7 +442,7 @@ def test_a_log_of_one_time_counts_once_when_it_is_edited_with_a_backup(log, read
     rows = [{"ts": START, "user": "ann", "text": f"line {n}"} for n in range(200)]
     log.path.write_text(lines_of(*rows))
     reader.ids()
-    log.rename()
+    log.path.rename(f"{log.path}.bak")
     log.path.write_text(lines_of(*rows[1:]))
     assert len(set(reader.ids())) == 200
 
@@ -530,3 +532,72 @@ def test_a_flood_goes_on_into_a_shorter_log_with_the_same_long_header(log, reade
 def test_a_byte_order_mark_costs_no_line(log, reader):
     log.path.write_text(without_ids(range(3)), encoding="utf-8-sig")
     assert len(set(reader.ids())) == 3
+
+
+def flood(second, bots, repeats):
+    return lines_of(*({"ts": START + second, "user": f"bot{n}", "text": "buy"} for n in range(bots))) * repeats
+
+
+def append(path, text):
+    with path.open("a") as file:
+        file.write(text)
+
+
+@pytest.mark.parametrize("banner", [lines_of({"event": "opened"}, {"format": 2}), ""], ids=["banner", "bare"])
+@pytest.mark.parametrize(("bots", "repeats", "seconds"), [(1, 5, 2), (1, 1, 2), (9, 1, 1), (9, 1, 2), (3, 2, 30)])
+def test_a_flood_that_is_written_out_of_order_counts_apart_across_a_rotation(
+    log, reader, banner, bots, repeats, seconds
+):
+    lines = "".join(flood(second, bots, repeats) for second in range(seconds))
+    log.path.write_text(banner + without_ids(range(-30, 0)) + lines)
+    reader.ids()
+    log.rename()
+    log.path.write_text(banner + lines)
+    assert len(set(reader.ids())) == 30 + 2 * bots * repeats * seconds
+
+
+@pytest.mark.parametrize("meanwhile", ["ids", "restart", "stop"])
+@pytest.mark.parametrize(("bots", "repeats"), [(1, 1), (1, 5), (9, 1)])
+@pytest.mark.parametrize("old_writer_lags", [False, True])
+def test_a_flood_counts_apart_while_one_of_two_writers_stays_in_the_renamed_log(
+    log, reader, meanwhile, bots, repeats, old_writer_lags
+):
+    log.path.write_text(without_ids(range(-30, 0)))
+    reader.ids()
+    paths = [log.rename(), log.path]
+    for start in range(0, 20, 5):
+        for path in reversed(paths) if old_writer_lags else paths:
+            append(path, "".join(flood(second, bots, repeats) for second in range(start, start + 5)))
+            getattr(reader, meanwhile)()
+            if meanwhile == "restart":
+                reader.ids()
+    reader.restart()
+    assert len(set(reader.ids())) == 30 + 2 * 20 * bots * repeats
+
+
+def test_a_log_of_one_flood_counts_once_when_an_edit_with_a_backup_changes_nothing(log, reader):
+    log.path.write_text(flood(0, 1, 20))
+    reader.ids()
+    shutil.copy(log.path.rename(f"{log.path}.bak"), log.path)
+    assert len(set(reader.ids())) == 20
+
+
+def test_a_log_that_is_cut_while_the_feed_is_stopped_counts_once_though_its_copy_has_unread_lines(log, reader):
+    log.path.write_text(without_ids(range(200)))
+    reader.ids()
+    reader.stop()
+    append(log.path, without_ids(range(200, 220)))
+    log.rename()
+    log.path.write_text(without_ids(range(150, 400)))
+    reader.restart()
+    assert len(set(reader.ids())) == 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rotation with a second writer leaves the same files")
+def test_a_log_that_is_cut_down_to_unread_lines_counts_once_though_it_is_kept_as_a_rotated_one(log, reader):
+    log.path.write_text(without_ids(range(200)))
+    reader.ids()
+    append(log.path, without_ids(range(200, 220)))
+    log.rename()
+    log.path.write_text(without_ids(range(200, 220)))
+    assert len(set(reader.ids())) == 220

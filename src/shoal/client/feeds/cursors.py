@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 MARK_BYTES = 4096  # holds many ids and times, so no two logs share it
 OLD_BYTES = 1 << 20  # of a log that is not to be sent, this much is marked
+BACKUP_ENDINGS = (".bak", ".orig", "~")  # as sed, patch and editors name the file that they replace
 COPY_SLACK_S = 2.0  # a copy may be closed a little after its last byte was read
 UNFINISHED = (EOFError, zlib.error, lzma.LZMAError, zstandard.ZstdError, gzip.BadGzipFile)
 
@@ -79,7 +80,7 @@ class Cursor(msgspec.Struct, eq=False):
     """`head` marks the log's first bytes, and `tail` those before `offset`. An `old` log is not to be sent.
 
     `first_lines` marks each whole line in the head, so that a copy which is shorter than the head can be known. A
-    longer one is known as far as it matches the `passed` waypoints.
+    longer one is known as far as it matches the `passed` waypoints. `late_lines` were read after it was rotated.
     """
 
     offset: int = 0
@@ -90,6 +91,7 @@ class Cursor(msgspec.Struct, eq=False):
     first_lines: bytes = b""
     moved_at: float | None = None
     passed: list[Waypoint] = []
+    late_lines: int = 0
 
     def mark_head(self, head: bytes) -> None:
         self.head, self.first_lines = FileMark.of(head), _line_marks(head)
@@ -124,6 +126,10 @@ class LogFile:
 
     def close(self) -> None:
         self._file.close()
+
+    @property
+    def is_backup(self) -> bool:
+        return self.path.name.endswith(BACKUP_ENDINGS)
 
     def stat(self) -> os.stat_result:
         return os.fstat(self._file.fileno())

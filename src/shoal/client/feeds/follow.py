@@ -75,7 +75,8 @@ class LogFollower:
         self._live: LogFile | None = None
         self._scanned_at = 0.0
         self._fragment = b""
-        self._seems_edited = False  # the file that is being read
+        self._follows: Cursor | None = None  # the file before this one, while this may prove to be it rewritten
+        self._seems_edited = False
         if checkpoint := spool.checkpoint:
             self._cursors = msgspec.json.decode(checkpoint, type=list[Cursor])
         else:
@@ -205,7 +206,8 @@ class LogFollower:
 
     def _is_of_short_renamed_log(self, cursor: Cursor) -> bool:
         """A new log can begin with all of a short one, as in a flood. Its lines then show whether it is a copy."""
-        renamed = (each for each in self._files.values() if each is not self._live and each.live_at > -math.inf)
+        others = (each for each in self._files.values() if each is not self._live and not each.is_backup)
+        renamed = (each for each in others if each.live_at > -math.inf)
         return cursor.offset < CHUNK_BYTES and any(each.cursor is cursor and each.stat().st_nlink for each in renamed)
 
     def _read(self, file: LogFile, ended: bool) -> bool:
@@ -249,30 +251,39 @@ class LogFollower:
             cursor.mark_head(block.lstrip(b"\0")[:MARK_BYTES])
         lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
         cursor.move(len(read), body.count(b"\n"), tail)
+        if file is not self._live and not file.is_backup:
+            cursor.late_lines += len(lines)
         self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
         chunks = self._converted(file, Chunk(str(file.path), body, lines))
         self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
         self._spool.add(chunks, msgspec.json.encode(self._cursors), self._repeats.changes())
 
     def _turn_to(self, file: LogFile, cursor: Cursor, last: Cursor) -> None:
-        """A new file seems to be the last one edited if it starts alike, or if no copy of that one is kept."""
+        """A new file seems to be the last one edited if that is gone, or is kept as a backup and starts alike."""
         self._repeats.next_file()
+        self._follows = last if file.may_repeat or not cursor.offset else None
         self._seems_edited = False
         if not cursor.offset and not last.old:
             self._scan(any_name=True)  # the copy may have been compressed since the last one
-            others = (each for each in self._files.values() if each is not file and each.stat().st_nlink)
+            others = [each for each in self._files.values() if each is not file and each.stat().st_nlink]
             with contextlib.suppress(OSError, *UNFINISHED):
-                self._seems_edited = not self._is_held(last, others) or file.repeats_start_of(last)
+                is_alike = file.repeats_start_of(last)
+                self._seems_edited = not self._is_held(last, (one for one in others if not (is_alike and one.is_backup)))
 
     def _converted(self, file: LogFile, chunk: Chunk) -> list[Chunk]:
         """Lines that show the log to have been copied, cut or edited are given their ids anew."""
         chunks = list(self._json_lines.converted(chunk, last=True))
-        recurrence = self._repeats.recurrence
-        is_copy = file.may_repeat and bool(recurrence.times) and not recurrence.has_new_row
-        if is_copy or recurrence.span_times or (self._seems_edited and recurrence.single_rows > 1):
+        if self._follows and self._is_rewritten(file, self._follows):
             self._repeats.start_again()
             return list(self._json_lines.converted(chunk, last=True))
         return chunks
+
+    def _is_rewritten(self, file: LogFile, last: Cursor) -> bool:
+        """In doubt it was rotated. A writer that stayed in the last file shares any flood with those in this one."""
+        recurrence = self._repeats.recurrence
+        if file.may_repeat and recurrence.rows and not recurrence.new_rows:
+            return True
+        return recurrence.suggests_rewrite if self._seems_edited else recurrence.shows_rewrite(last.late_lines)
 
     def _keep_unconverted(self, file: LogFile, body: bytes, lines: range, rejected: list[RejectedLine]) -> None:
         if rejected:

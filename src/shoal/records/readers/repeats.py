@@ -5,12 +5,15 @@ the same log rewritten, whose rows must get the ids that they had. The rows that
 """
 
 from array import array
+from collections import Counter
 from dataclasses import dataclass, field
 from itertools import chain, islice
 
 import xxhash
 
 REPEATS_WITHIN = 500_000  # rows; equal rows have equal times, so in an export they lie close together
+REPLAYED_TIMES = 3  # a line that is written a second late gives a plain rotation two
+RECURRING_PER_NEW_ROW = 4  # an edit changes few rows, while most of those after a rotation are new
 _START_AGAIN, _NEXT_FILE = 0, 1  # among the changes, these stand in place of a key, with a count of 0
 
 
@@ -18,15 +21,33 @@ _START_AGAIN, _NEXT_FILE = 0, 1  # among the changes, these stand in place of a 
 class Recurrence:
     """What is known of this file's rows that an earlier file had too.
 
-    Equal rows have equal times, so those that a rotation parts are all of the moment of the rotation. A file whose
-    recurring rows `span_times` was therefore rewritten. One with several `single_rows`, which had been written just
-    once, may have been.
+    A single row had been written just once, so it is unlikely to be a flood's. Those that came while nearly all of the
+    file's rows recurred are `replayed`.
     """
 
     span_times: bool = False
     single_rows: int = 0
-    has_new_row: bool = False
+    rows: int = 0
+    new_rows: int = 0
     times: dict[str, float] = field(default_factory=dict)  # by witness, since one relay may lag behind another
+    replayed: list[tuple[str, float]] = field(default_factory=list)
+
+    def add(self, witness: str, ts: float, is_single: bool) -> None:
+        self.span_times |= self.times.setdefault(witness, ts) != ts
+        self.single_rows += is_single
+        self.rows += 1
+        if is_single and self.rows >= RECURRING_PER_NEW_ROW * self.new_rows:
+            self.replayed.append((witness, ts))
+
+    @property
+    def suggests_rewrite(self) -> bool:
+        """A flood across a rotation can look the same, so this needs another sign that there was no rotation."""
+        return self.span_times or self.single_rows > 1
+
+    def shows_rewrite(self, doubtful_rows: int) -> bool:
+        """Whether the file goes back in time and says it all again, even without so many of the rows that do."""
+        moments = set(self.replayed[: max(len(self.replayed) - doubtful_rows, 0)])
+        return any(times >= REPLAYED_TIMES for times in Counter(witness for witness, _ in moments).values())
 
 
 class Repeats:
@@ -59,9 +80,8 @@ class Repeats:
             self._former, self._earlier, self._counts = {}, self._counts, {}
         before = self._counts.get(key) or self._earlier.get(key, 0)
         if not before and self._goes_on and (before := self._former.get(key, 0)):
-            self.recurrence.span_times |= self.recurrence.times.setdefault(witness, ts) != ts
-            self.recurrence.single_rows += before == 1
-        self.recurrence.has_new_row |= not before
+            self.recurrence.add(witness, ts, is_single=before == 1)
+        self.recurrence.new_rows += not before
         self._counts[key] = before + 1
         self._note(key, before + 1)
         return before + 1
