@@ -8,12 +8,14 @@ sent the account.
 **Fix.** While the tag is withdrawn, a connection keeps the account that it last spoke under. A rename that no listener saw no
 longer matters for anybody who is alone at an address.
 
-For a connection that had not yet spoken, the listener asks with `WHOIS`, once every 2 s at most. The message goes out at once under its
-mask, and the answer becomes an alias from that mask to the account.
+**Test.** `test_a_speaker_keeps_their_account_while_the_server_tells_none` in tests/feeds/test_speakers.py. Two expected failures
+there show what is left.
 
-**Test.** `test_a_speaker_keeps_their_account_while_the_server_tells_none` in tests/feeds/test_speakers.py, and the two after it. Two expected
-failures there show what is left.
+**Cost and limits.** A connection that had not spoken before the withdrawal still counts twice. An alias from every mask to its
+account would mend that, but would store every account's host. Without `message-tags` there is no id to agree on. A clone that is
+renamed unseen shows nothing by which to know it.
 
-**Cost and limits.** Such an alias stores the account's host. Sending one for every account would need no question, but would store every host.
-Somebody who quits before the question, or logs out while the tag is withdrawn, still counts twice. Without `message-tags` there is no id to agree on.
-A clone that is renamed unseen cannot be told from a new connection.
+**Tried and undone.** The listener asked with `WHOIS`, and gave the mask to the account by an alias. The tester of the fixes to feeds, a model,
+showed that this put other people's messages under a named account, which is worse than a double count. A clone's mask is its person's key, so
+nothing freed it for the next holder. That could be mended, but the answer also says only who is logged in now. Somebody who speaks and then logs in
+gives the listener the same lines as somebody who was logged in all along. `test_nobody_elses_messages_go_to_an_account_while_the_server_tells_none` guards against both.

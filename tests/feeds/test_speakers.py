@@ -12,7 +12,7 @@ import pytest
 from irctokens import tokenise
 
 import shoal
-from shoal.client.feeds.irc import accounts, listener, speakers
+from shoal.client.feeds.irc import listener, speakers
 from shoal.client.feeds.irc.listener import IrcServer, Listener
 from shoal.client.feeds.irc.session import Login, Session
 from shoal.client.feeds.spool import Spool
@@ -155,50 +155,24 @@ def test_a_speaker_keeps_their_account_while_the_server_tells_none(room):
     assert room.users() == 1
 
 
-def answer_questions(session, logged_in):
-    for request in iter(session.next_request, None):
-        if request.command == "WHOIS":
-            if account := logged_in.get(nick := request.params[0]):
-                session.hear(tokenise(f":s 330 me {nick} {account} :is logged in as"))
-            session.hear(tokenise(f":s 318 me {nick} :End of /WHOIS list."))
-
-
-@pytest.fixture
-def untold(room, monkeypatch):
-    """The first of two listeners, whose server has withdrawn the tag."""
-    monkeypatch.setattr(accounts, "ASK_EVERY_S", 0)
+@pytest.mark.xfail(strict=True, reason="a listener that is told no account cannot know one that it never saw")
+def test_a_first_message_counts_once_while_the_server_tells_no_accounts(room):
     room.listen()
     room.join("ann")
     room.listeners[0].hear(tokenise(":s CAP me DEL :account-tag"))
-    return room.listeners[0]
-
-
-def test_a_first_message_counts_once_while_the_server_tells_no_accounts(room, untold):
-    room.say("ann", "ann", tags=";account=anna")
-    room.rename("ann", "a^")
-    room.say("a^", tags=";account=anna")
-    answer_questions(untold, {"a^": "anna"})
-    room.say("a^", tags=";account=anna")
+    room.say("ann", tags=";account=anna")
     assert room.users() == 1
 
 
-def test_only_what_is_said_while_logged_in_goes_to_an_account_that_was_asked_for(room, untold):
+def test_nobody_elses_messages_go_to_an_account_while_the_server_tells_none(room):
+    room.join("ann", "bob")
+    (session := room.listeners[0]).hear(tokenise(":s CAP me DEL :account-tag"))
     room.say("ann")
-    answer_questions(untold, {})
-    room.say("ann", tags=";account=anna")
-    answer_questions(untold, {"ann": "anna"})
-    untold.hear(tokenise(":s CAP me ACK :account-tag"))
-    room.say("ann")
-    assert room.users() == 2
-    assert [each["same_as"] for each in untold.records if "same_as" in each] == ["home@h", "account:anna", "home@h"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody can be asked about a connection that has gone")
-def test_a_message_counts_once_if_its_speaker_quits_while_the_server_tells_no_accounts(room, untold):
-    room.say("ann", tags=";account=anna")
+    session.hear(tokenise(":s 330 me ann anna :is logged in as"))
     room.leave("ann")
-    answer_questions(untold, {})
-    assert room.users() == 1
+    room.join("ann")
+    room.say("ann")
+    assert "account:anna" not in json.dumps(session.records)
 
 
 @pytest.mark.xfail(strict=True, reason="IRC shows nothing but the nick that tells two clones apart")

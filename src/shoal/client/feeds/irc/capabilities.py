@@ -20,11 +20,8 @@ class Capabilities:
 
     @property
     def troubles(self) -> list[str]:
-        lost = list(filter(self.is_withdrawn, COUNTED_BY))
+        lost = [name for name in COUNTED_BY if name in self._denied - self.enabled]
         return [f"the server has withdrawn {' and '.join(lost)}, so copies may count twice"] if lost else []
-
-    def is_withdrawn(self, name: str) -> bool:
-        return name in self._denied and name not in self.enabled
 
     def answers_to(self, line: Line) -> list[Line]:
         verb, names = line.params[1].upper(), [each.partition("=")[0] for each in line.params[-1].split()]

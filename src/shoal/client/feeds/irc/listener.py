@@ -154,5 +154,5 @@ async def _arrived(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -
 async def _ask(session: Session, writer: asyncio.StreamWriter) -> None:
     while True:
         await asyncio.sleep(REQUEST_S if session.welcomed else REQUEST_S / 10)
-        if session.welcomed and (request := session.next_request()):
+        if session.welcomed and (request := session.rooms.next_request()):
             writer.write(bytes_of(request))

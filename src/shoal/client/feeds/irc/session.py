@@ -13,11 +13,10 @@ import xxhash
 from irctokens.hostmask import Hostmask, hostmask
 from irctokens.line import Line, build
 
-from shoal.client.feeds.irc.accounts import AccountQuestions
 from shoal.client.feeds.irc.capabilities import Capabilities
 from shoal.client.feeds.irc.keyholders import Keyholders
 from shoal.client.feeds.irc.rooms import JoinedRooms
-from shoal.client.feeds.irc.speakers import LISTENER_IDENT, Record, Speakers, account_key, is_listener
+from shoal.client.feeds.irc.speakers import LISTENER_IDENT, Record, Speakers, is_listener
 from shoal.client.feeds.irc.wire import readable
 from shoal.records.times import epoch_seconds
 from shoal.runtime.errors import CommandError
@@ -79,7 +78,6 @@ class Session:
             self.replies.append(build("PASS", [login.password]))
         self.replies += build("NICK", [login.nick]), build("USER", [LISTENER_IDENT, "0", "*", "Shoal listener"])
         self.speakers = Speakers(shared, holders or Keyholders(), self.records)
-        self._questions = AccountQuestions(self.speakers)
         self.rooms = JoinedRooms(rooms, remembered, self._room_key, self.speakers.listeners_in)
         self._handlers: dict[str, Callable[[Line, float], object]] = {
             "PRIVMSG": self._message,
@@ -99,10 +97,8 @@ class Session:
             "001": self._welcome,
             "004": self._note_program,
             "005": self._note_supported,
-            "318": lambda line, _: self._questions.answer_ends(self._fold(line.params[1])),
             "322": lambda line, _: self.rooms.in_list(line.params[1], _users(line.params[2])),
             "323": lambda *_: self.rooms.listed(),
-            "330": lambda line, _: self._questions.is_logged_in(self._fold(line.params[1]), line.params[2]),
             "353": self._names,
             "381": self._became_operator,
             "405": lambda line, _: self.rooms.over_limit(line.params[1]),
@@ -120,9 +116,6 @@ class Session:
         """Why this connection does not hear all that it should."""
         operator = [f"the server refused it as an operator ({self._not_operator})"] if self._not_operator else []
         return [*operator, *self._capabilities.troubles, *self.rooms.troubles]
-
-    def next_request(self) -> Line | None:
-        return self.rooms.next_request() or self._questions.next_request()
 
     def hear(self, line: Line) -> None:
         """Raises CommandError for a server that cannot be used, and ConnectionError when it hangs up."""
@@ -167,9 +160,7 @@ class Session:
         is_untold = "account-tag" not in self._capabilities.enabled  # then it keeps the account that it last had
         speaker = self.speakers.spoke(*self._who(line.hostmask), ts)
         speaker.account = tags.get("account") or (speaker.account if is_untold else None)
-        user = account_key(speaker.account) if speaker.account else self.speakers.key(speaker, ts, id_)
-        if not speaker.account and self._capabilities.is_withdrawn("account-tag"):
-            self._questions.spoke_untold(speaker, line.hostmask.nickname, ts)
+        user = f"account:{speaker.account}" if speaker.account else self.speakers.key(speaker, ts, id_)
         self.rooms.in_use(room)
         self.records.append(
             {"id": id_, "ts": ts, "room": self._fold(room), "user": user, "nick": line.hostmask.nickname, "text": text}
@@ -218,7 +209,6 @@ class Session:
             self._nick = line.params[0]
         else:
             self.speakers.rename(self._fold(line.hostmask.nickname), self._fold(line.params[0]), ts)
-            self._questions.renamed(self.speakers.named(self._fold(line.params[0])), line.params[0])
 
     def _readdress(self, line: Line, ts: float) -> None:
         self.speakers.readdress(self._fold(line.hostmask.nickname), readable("@".join(line.params[:2])).lower(), ts)

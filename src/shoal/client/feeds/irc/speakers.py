@@ -31,10 +31,6 @@ def is_listener(address: str) -> bool:
     return address.lstrip("~").startswith(f"{LISTENER_IDENT}@")
 
 
-def account_key(account: str) -> str:
-    return f"account:{account}"
-
-
 @dataclass(eq=False)
 class Speaker:
     """One connection. It has a `person` from its first message on."""
@@ -66,9 +62,6 @@ class Speakers:
 
     def listeners_in(self, room: str) -> int:
         return sum(room in each.rooms for each in self._listeners)
-
-    def named(self, nick: str) -> Speaker | None:
-        return self._by_nick.get(nick)
 
     def join(self, nick: str, address: str, room: str, ts: float) -> None:
         """The address is empty if the server has given only the nick."""
@@ -133,12 +126,6 @@ class Speakers:
                 alone_since = max(self._last_left(address, "quit", "part"), ts - RENEW_S)
                 self._announce(person, address, ts, alone_since - 3 * SLACK_S)
         return speaker.mask
-
-    def give_to_account(self, mask: str, account: str, ts: float) -> None:
-        """Until the mask next speaks with no account, which announces it anew."""
-        self._records.append({"user": mask, "ts": ts, "same_as": account_key(account)})
-        if (person := self._holders.get(mask)) and mask in person.announced:
-            self._holders.give(mask, person, 0.0)
 
     def forget_stale(self, now: float) -> None:
         for address in [address for address, ts in self._shared.items() if ts < now - REMEMBER_S]:
