@@ -16,4 +16,4 @@ the two after it.
 split a person whom the others have followed rightly, which is the commoner case.
 
 **Cost and limits.** The spool keeps the mask of everybody without an account who spoke in the last day. A listener knows only the
-aliases that it sent itself in that day.
+aliases that it sent itself in that day. At first it trusted them too far, and [overruled other listeners](irc-restarted-listener-overruled.md).

@@ -13,6 +13,7 @@ from irctokens import tokenise
 
 import shoal
 from shoal.client.feeds.irc import listener, speakers
+from shoal.client.feeds.irc.keyholders import Keyholders
 from shoal.client.feeds.irc.listener import IrcServer, Listener
 from shoal.client.feeds.irc.session import Login, Session
 from shoal.client.feeds.spool import Spool
@@ -26,15 +27,26 @@ class Room:
 
     def __init__(self):
         self.listeners, self.present, self.said, self._seconds = [], [], 0, itertools.count(START, 5)
+        self._spools = {}
 
-    def listen(self, names_hosts=True):
-        session = Session("irc.test:6667", Login("me"), [], {})
+    def listen(self, names_hosts=True, after=None):
+        """`after` is a listener that was stopped, and whose spool this one has."""
+        shared, holders = self._spools.pop(after, None) or ({}, Keyholders())
+        session = Session("irc.test:6667", Login("me"), [], shared, holders=holders)
+        self._spools[session] = shared, holders
+        session.records += after.records if after else []
         tags = ":message-tags account-tag"
         for line in (f":s CAP * LS {tags}", f":s CAP * ACK {tags}", ":s 001 me :hi", "@msgid=x :me!i@h PRIVMSG me :?"):
             session.hear(tokenise(line))
         session.hear(tokenise(f":s 353 me = #a :{' '.join(nick + '!home@h' * names_hosts for nick in self.present)}"))
         self.listeners.append(session)
         return session
+
+    @contextlib.contextmanager
+    def first_listener_down(self):
+        stopped = self.listeners.pop(0)
+        yield
+        self.listen(after=stopped)
 
     def do(self, nick, command, tags=""):
         ts = next(self._seconds)
@@ -64,10 +76,12 @@ class Room:
             self.said += 1
             self.do(nick, f"PRIVMSG #a :line {self.said}", tags)
 
-    def users(self):
-        """How many people are counted, once each message is shown to count once."""
-        result = shoal.analyze([record for session in self.listeners for record in session.records])
-        assert result.messages == self.said
+    def users(self, last=None):
+        """How many people are counted in all messages, or in the `last` few, once each is shown to count once."""
+        earlier = {f"line {self.said - back}" for back in range(last or self.said, self.said)}
+        records = (record for session in self.listeners for record in session.records)
+        result = shoal.analyze([record for record in records if record.get("text") not in earlier])
+        assert result.messages == (last or self.said)
         return result.users
 
 
@@ -183,6 +197,69 @@ def test_a_clone_that_is_renamed_unseen_is_the_same_person(room):
     room.join("rob")
     room.say("rob")
     assert room.users() == 2
+
+
+@pytest.fixture
+def clones(room):
+    """Two listeners have heard two clones, and one of those under a second nick."""
+    room.listen()
+    room.join("ann", "bob")
+    room.say("ann", "bob")
+    room.rename("ann", "anna")
+    room.say("anna", "bob")
+    return room
+
+
+def test_a_restarted_listener_does_not_split_a_clone_that_took_its_first_nick_back(clones):
+    with clones.first_listener_down():
+        clones.rename("anna", "ann")
+    clones.say("ann", "bob")
+    assert clones.users() == 2
+
+
+def test_a_restarted_listener_does_not_renew_the_alias_of_a_nick_that_changed_hands(clones):
+    with clones.first_listener_down():
+        clones.rename("anna", "annie")
+        clones.rename("bob", "anna")
+    clones.say("anna")
+    clones.wait(900)
+    clones.say("anna", "annie")
+    assert clones.users() == clones.users(last=2) == 2
+
+
+def test_a_restarted_listener_does_not_give_a_clone_that_is_left_alone_to_whoever_was_last_alone(clones):
+    clones.leave("bob")
+    clones.say("anna")
+    clones.join("bob")
+    clones.say("bob")
+    with clones.first_listener_down():
+        clones.rename("bob", "rob")
+        clones.say("anna")
+        clones.leave("anna")
+    clones.wait(900)
+    clones.say("rob")
+    assert clones.users() == clones.users(last=2) == 2
+
+
+def test_a_restarted_listener_does_not_give_the_address_to_a_clone_that_first_spoke_while_it_was_down(room):
+    room.listen()
+    room.join("ann")
+    room.say("ann")
+    with room.first_listener_down():
+        room.join("bob")
+        room.say("bob")
+    room.say("ann")
+    room.leave("ann")
+    room.say("bob")
+    assert room.users() == room.users(last=2) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to a lone listener this is a newcomer with that nick")
+def test_a_restarted_listener_does_not_split_a_clone_that_took_the_former_nick_of_another(clones):
+    with clones.first_listener_down():
+        clones.rename("bob", "ann")
+    clones.say("ann", "anna")
+    assert clones.users() == 2
 
 
 def heard_by_listeners(*runs):

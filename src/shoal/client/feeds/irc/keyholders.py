@@ -2,6 +2,7 @@
 
 An alias outlives the connection that sent it. A listener that forgot its aliases would take a mask that it had given to
 an address for a free one, and two clones would then be that one person. So this outlasts connections and restarts.
+But names may change hands in the gap, and only another listener would know. So an alias from before it is never renewed.
 """
 
 import json
@@ -28,6 +29,21 @@ class Keyholders:
         people = [Keyholder(**json.loads(note)) for note in notes]
         self._by_name = {name: person for person in people for name in (person.key, *person.announced)}
         self._changed_keys = set[str]()
+        self._lost_sight_of = set[Keyholder]()
+
+    def lose_sight(self) -> None:
+        self._lost_sight_of = set(self._by_name.values())
+
+    def is_out_of_sight(self, person: Keyholder) -> bool:
+        return person in self._lost_sight_of
+
+    def find_again(self, person: Keyholder, name: str) -> None:
+        """One of their names becomes their key. It needs no alias, so it stands for whoever any listener last said."""
+        self._lost_sight_of.discard(person)
+        if name != person.key:
+            person.announced[person.key] = 0.0
+            person.announced.pop(name, None)
+            self.change_key(person, name)
 
     def get(self, name: str) -> Keyholder | None:
         return self._by_name.get(name)
@@ -46,6 +62,12 @@ class Keyholders:
         self._by_name[name], person.announced[name] = person, ts
         self._changed_keys.add(person.key)
 
+    def take_back(self, name: str, person: Keyholder, ts: float) -> None:
+        """If it was theirs, it becomes a key of its own, and so stands for whoever any listener last said."""
+        if person.announced.pop(name, None) is not None:
+            self._by_name[name] = Keyholder(name, seen_at=ts)
+            self._changed_keys.update((person.key, name))
+
     def change_key(self, person: Keyholder, key: str) -> None:
         self._changed_keys.update((person.key, key))
         self._by_name[key], person.key = person, key
@@ -54,6 +76,7 @@ class Keyholders:
         for name, person in list(self._by_name.items()):
             if person.seen_at <= before and person not in present:
                 self._changed_keys.add(self._by_name.pop(name).key)
+                self._lost_sight_of.discard(person)
 
     def changes(self) -> dict[str, bytes | None]:
         """A note for each key that has changed since the last call, or None if nobody has that key now."""

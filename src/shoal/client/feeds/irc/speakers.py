@@ -54,6 +54,7 @@ class Speakers:
 
     def __init__(self, shared: dict[str, float], holders: Keyholders, records: list[Record]) -> None:
         self._shared, self._holders, self._records = shared, holders, records
+        holders.lose_sight()
         self._by_nick: dict[str, Speaker] = {}
         self._at_address = defaultdict[str, set[Speaker]](set)
         self._left_at: dict[tuple[str, Leaving], float] = {}  # for each address that others stayed at, or may have
@@ -155,16 +156,27 @@ class Speakers:
     def _person_of(self, speaker: Speaker, has_company: bool, ts: float, message_id: str) -> Keyholder:
         """One who comes back under their last mask is who they were. One who is alone is whoever has the address."""
         address, mask = speaker.address, speaker.mask
-        known = self._holders.get(mask)
-        if known and known.mask == mask and all(each.person is not known for each in self._at_address.get(address, ())):
-            return known
+        known, present = self._holders.get(mask), self._at_address[address]
+        if known and known.mask == mask and all(each.person is not known for each in present):
+            return self._found(known, address if known.key == address and not has_company else mask, address, ts)
         if not has_company:
             if address not in self._shared:
-                return self._holders.get_or_add(address)
+                return self._found(self._holders.get_or_add(address), address, address, ts)
             if (holder := self._holders.get(address)) and ts - self._last_left(address, "part", "split") > SPLIT_S:
-                return holder
+                return self._found(holder, address, address, ts)
+        if known and self._holders.is_out_of_sight(known) and all(each.mask != known.mask for each in present):
+            return self._found(known, mask, address, ts)
         key = f"{mask}/{message_id}" if known else mask
         return self._holders.get_or_add(key)
+
+    def _found(self, person: Keyholder, name: str, address: str, ts: float) -> Keyholder:
+        """After a gap they are whoever `name` now stands for, and nothing says who was last alone, or since when."""
+        if self._holders.is_out_of_sight(person):
+            self._holders.find_again(person, name)
+            self._left_at[address, "quit"] = ts
+            if len(self._at_address[address]) > 1:
+                self._holders.take_back(address, person, ts)
+        return person
 
     def _wear(self, person: Keyholder, mask: str, ts: float) -> None:
         self._announce(person, mask, ts, ts - SLACK_S if mask not in person.announced else ts)
