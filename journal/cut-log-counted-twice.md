@@ -9,7 +9,7 @@ copy kept beside it, and 250 were counted. A flood that went on after a log was 
 recurring rows have two times, the log was rewritten, and the counts start again. If no copy is kept, or the two files start
 alike, two recurring rows that had each been written just once show that too. One would not do, since a flood often
 has a single line before the rotation. Otherwise the counts go on. Starting again
-holds for that file alone.
+holds for that file alone. This lost lines at a plain rotation, and was [narrowed](rotation-taken-for-a-cut.md).
 
 The tester of clients, a model, found more of the kind. An edited rotated file counted twice, because only the last file was compared. So did a log
 whose every line was edited. Two shared lines at the start, such as a banner, lost a flood after a plain rotation. The same rule mends these.

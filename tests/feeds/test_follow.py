@@ -593,6 +593,15 @@ def test_a_log_that_is_cut_while_the_feed_is_stopped_counts_once_though_its_copy
     assert len(set(reader.ids())) == 400
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut that keeps a copy leaves the same files")
+def test_lines_count_apart_though_a_new_log_begins_by_repeating_each_of_the_last_three_seconds(log, reader):
+    log.path.write_text(without_ids(range(200)))
+    reader.ids()
+    log.rename()
+    log.path.write_text(without_ids(range(197, 200)))
+    assert len(set(reader.ids())) == 203
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rotation with a second writer leaves the same files")
 def test_a_log_that_is_cut_down_to_unread_lines_counts_once_though_it_is_kept_as_a_rotated_one(log, reader):
     log.path.write_text(without_ids(range(200)))
