@@ -268,7 +268,9 @@ class LogFollower:
             others = [each for each in self._files.values() if each is not file and each.stat().st_nlink]
             with contextlib.suppress(OSError, *UNFINISHED):
                 is_alike = file.repeats_start_of(last)
-                self._seems_edited = not self._is_held(last, (one for one in others if not (is_alike and one.is_backup)))
+                self._seems_edited = not self._is_held(
+                    last, (one for one in others if not (is_alike and one.is_backup))
+                )
 
     def _converted(self, file: LogFile, chunk: Chunk) -> list[Chunk]:
         """Lines that show the log to have been copied, cut or edited are given their ids anew."""

@@ -2,7 +2,7 @@
 
 An alias outlives the connection that sent it. A listener that forgot its aliases would take a mask that it had given to
 an address for a free one, and two clones would then be that one person. So this outlasts connections and restarts.
-But names may change hands in the gap, and only another listener would know. So an alias from before it is never renewed.
+But names may change hands in the gap, and only another listener would know. So no alias from before it is renewed.
 """
 
 import json
