@@ -21,8 +21,9 @@ def published(tmp_path_factory):
     """The flags that name a cluster with one result."""
     path = tmp_path_factory.mktemp("input") / "chat.jsonl.gz"
     path.write_bytes(gzip.compress(json_lines(RECORDS).encode()))
+    (copy := path.with_name("copy.jsonl.gz")).write_bytes(path.read_bytes())
     with rig(3, clock=START) as cluster:
-        assert shoal_json("send", path, path, "--cluster", cluster.directory)["saved"] == 2 * len(RECORDS)
+        assert shoal_json("send", path, copy, "--cluster", cluster.directory)["saved"] == 2 * len(RECORDS)
         cluster.close_through(END)
         cluster.latest()
         yield "--cluster", cluster.directory
