@@ -9,11 +9,14 @@ import subprocess
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from shoal.deploy.etcd_config import etcd_program, read_etcd_config
 from shoal.deploy.etcd_last_copy import LastCopy
 from shoal.deploy.etcd_peers import Peers
+from shoal.deploy.etcd_supervisor import Supervisor
 from shoal.deploy.local.etcd import client_tls, local_members
+from shoal.ledger.etcd.restart import Waiting
 from shoal.ledger.etcd.wal import last_added, log_position
 from shoal.node.tls import client_context
 from tests.support.etcd import PATIENCE_S, etcd_cluster, patiently, until
@@ -290,3 +293,19 @@ async def test_an_old_disk_that_lists_two_members_does_not_go_on_alone_while_a_t
     assert "alone" not in etcd.log(0)
     etcd.start(1)
     await assert_kept(etcd, "a", 0, 1, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It cannot tell its successor from its own lost disk.")
+async def test_an_old_machine_leaves_the_running_member_of_its_name_alone(etcd, tmp_path):
+    """Its etcd has failed, since the cluster has removed it."""
+    identity, config = await etcd.identity(0), read_etcd_config(etcd.directory / "etcd0.json")
+    (folder := tmp_path / "old machine").mkdir()
+    peers = Peers(config := replace(config, dir=str(folder)))
+    async with peers.session:
+        booted = Supervisor(config, peers, None, trust_disk=False)
+        booted._state = Waiting(log_position(etcd.disk(0)), failures=1)
+        for _ in range(30):
+            if await booted._join(config.others[0]):
+                break
+            await asyncio.sleep(1)
+        assert int(identity) in {voter.id for voter in await peers.voters(config.others[0])}

@@ -13,7 +13,7 @@ from shoal.records.receipt import Receipt
 
 @pytest.fixture
 def lines_in_each_turn(monkeypatch):
-    async def save(parts, parsed):
+    async def save(parts, parsed, token):
         return Receipt(0, 0, [])
 
     async def count(bodies):
@@ -24,7 +24,9 @@ def lines_in_each_turn(monkeypatch):
             return parse(body, first_line)
 
         monkeypatch.setattr(api_records, "parse", counted)
-        saves = asyncio.gather(*(api_records._save_body(parts, body, lambda bad_lines: None) for body in bodies))
+        saves = asyncio.gather(
+            *(api_records._save_body(parts, body, "relay", lambda bad_lines: None) for body in bodies)
+        )
         while not saves.done():
             turn += 1
             await asyncio.sleep(0)
