@@ -1,13 +1,12 @@
 """The allowlist hides the people who were listed, and not whoever has their names."""
 
-from shoal.identity.names import former_holder
 from tests.erasure.test_finding import BOT, acting, much_later, publish, rename, rule, until_noted
 from tests.support.cluster import rig, shoal_json
 from tests.support.scripted import END, START
 from tests.support.shift import read
 
 
-def test_a_listed_bot_stays_hidden_when_it_is_renamed_and_whoever_takes_its_name_is_shown():
+def test_whoever_takes_a_listed_bots_name_is_shown_until_it_is_listed_again():
     def hidden(version):
         report = read(cluster, "/v1/report", version=version)
         assert report.get("hidden") == shoal_json("groups", "--version", version, *where).get("hidden")
@@ -18,14 +17,14 @@ def test_a_listed_bot_stays_hidden_when_it_is_renamed_and_whoever_takes_its_name
 
     with rig(1, clock=START) as cluster:
         where, first = ("--cluster", cluster.directory), allow()
-        result = publish(cluster, START, rename(START + 1, BOT, "renamed") + acting(START, user="renamed"))
-        assert hidden(1) == [former_holder(BOT, START + 1)]
+        result = publish(cluster, START, acting(START))
+        assert hidden(1) == [BOT]
         case = cluster.when_sealed("GET", f"/v1/case?group={result['groups'][0]['id']}").json()
         assert case["allowlisted"] == first
-        assert BOT in publish(cluster, END, acting(END))["groups"][0]["members"]
+        assert BOT in publish(cluster, END, rename(END, BOT, "renamed") + acting(END))["groups"][0]["members"]
         assert hidden(2) == []
         assert (second := allow()) != first and hidden(2) == [BOT]
-        assert hidden(1) == [former_holder(BOT, START + 1)]
+        assert hidden(1) == [BOT]
         cluster.close_through(END + 1050)
         assert allow() == second
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
-from shoal.identity.names import as_shown, founding_name, held_until
+from shoal.identity.names import as_shown
 from shoal.ledger.calls import MOST_KEYS
 from shoal.ledger.interface import Entry, Ledger
 from shoal.ledger.rewriting import rewrite_entries
@@ -183,15 +183,12 @@ class Allowlist(msgspec.Struct):
         }
 
     def hiding_in(self, result: Result) -> Callable[[str], bool]:
-        """Whether it hides a member. A person stays hidden through a rename, and the name's next holder is not."""
+        """Whether it hides a member. Neither the name's next holder is hidden, nor one who has freed it."""
         times = self.times
 
         def hides(member: str) -> bool:
-            until = held_until(member)
-            if until and member in times:
-                return True
             since = result.held_since.get(member, -math.inf)
-            return any(since <= each <= (until or math.inf) for each in times.get(founding_name(member), ()))
+            return any(since <= each for each in times.get(member, ()))
 
         return hides
 

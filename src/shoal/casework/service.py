@@ -23,7 +23,7 @@ from shoal.casework.nicks import Nicks
 from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search, Term
 from shoal.casework.sightings import Sightings
-from shoal.identity.names import as_shown, founding_name
+from shoal.identity.names import as_shown
 from shoal.records.record import stable_hash
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
@@ -128,7 +128,6 @@ class Casework:
             evidence, messages = None, None
         hidden = {name for each in report.hidden or () for name in each.members}
         allowlist = await self.decisions.allowlist()
-        listed = hidden.union(map(founding_name, hidden - allowlist.users))
         track, user = report.tracking.get(group.id), as_shown(origin.filter.user or "")
         if not any(user in (name, *report.other_names.get(name, ())) for name in group.members):
             origin = replace(origin, filter=replace(origin.filter, user=None))
@@ -137,7 +136,7 @@ class Casework:
             made_at=int(self._wall()),
             origin=origin,
             verdicts=await self.decisions.verdicts_on(group.id),
-            allowlisted=[replace(e, users=users) for e in allowlist.entries if (users := sorted(listed & {*e.users}))],
+            allowlisted=[replace(e, users=users) for e in allowlist.entries if (users := sorted(hidden & {*e.users}))],
             report=replace(report, tracking={group.id: replace(track, left=[])} if track else {}),
             members_left=len(track.left) if track else 0,
             evidence=evidence,
