@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import os
 import resource
 import select
@@ -16,7 +17,7 @@ import psutil
 import pytest
 
 from shoal.node.http import connections, rooms
-from tests.node.test_bodies import begin, begin_post
+from tests.node.test_bodies import begin, begin_post, post
 from tests.support.cluster import json_lines, rig, wait_for
 from tests.support.scripted import END, START, chatter, sighting
 
@@ -124,6 +125,14 @@ def test_backlog_that_comes_slowly_leaves_room_for_live_records(tmp_path, monkey
         live = json_lines(sighting(number, END + 60) for number in range(10_000)).encode()
         assert cluster.call("POST", "/v1/records", live).json().get("saved") == 10_000
         assert status_of(wait_for(lambda: select.select(senders, [], [], 0)[0], "a refusal")[0]) == 503
+
+
+def test_live_records_with_no_last_line_feed_are_no_backlog(tmp_path, monkeypatch):
+    no_room = "import shoal.node.http.rooms as rooms; rooms.MOST_BACKLOG_BYTES = 0"
+    with node_with(no_room, tmp_path, monkeypatch) as (cluster, _):
+        short, long = sighting("short", START), {**sighting("long", START), "text": "." * 50_000}
+        for body in map(json.dumps, (short, long, [short], [long])):
+            assert [post(cluster, each)[0] for each in (body.encode(), iter([body.encode()]))] == [200, 200]
 
 
 def test_slow_bodies_of_backlog_that_outgrow_their_room_together_all_finish(tmp_path, monkeypatch):

@@ -9,6 +9,8 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass
+from itertools import takewhile
 
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Signal
@@ -16,44 +18,57 @@ from shoal.runtime.tasks import Signal
 LONGEST_WAIT_S = 120.0  # for one piece, behind bodies that only trickle
 
 
+@dataclass(eq=False)
+class _Body:
+    claim: int
+    taken: int = 0
+
+
 class BacklogRoom:
     def __init__(self, most: int, refusal: str) -> None:
-        self._free, self._refusal = most, refusal
-        self._waiting, self._changed, self._moved_at = list[object](), Signal(), -math.inf
+        self._most, self._free, self._refusal = most, most, refusal
+        self._waiting, self._passing = list[_Body](), set[_Body]()
+        self._changed, self._moved_at = Signal(), -math.inf
 
     @contextlib.contextmanager
-    def share(self, at_most: int, patience_s: float) -> Iterator[Callable[[int], Awaitable[None]]]:
-        """Gives the call that takes more. That raises RetryLater if no body has moved for `patience_s` of its wait."""
-        taken, now = 0, asyncio.get_running_loop().time
+    def share(self, claim: int, patience_s: float) -> Iterator[Callable[[int], Awaitable[None]]]:
+        """Gives the call that takes more. That raises RetryLater if no body has moved for `patience_s` of its wait.
+
+        `claim` is what the body is expected to need. Past it there is no waiting, or all might wait for each other.
+        """
+        body, now = _Body(claim), asyncio.get_running_loop().time
 
         async def take(amount: int) -> None:
-            nonlocal taken
-
-            def may_go() -> bool:
-                """No body begins while another waits, or small ones would keep a large one out for good."""
-                is_next = taken or not self._waiting or self._waiting[0] is may_go
-                return bool(is_next) and max(at_most - taken, amount) <= self._free
-
-            if not may_go():
-                await self._wait(may_go, patience_s)
-            self._free, self._moved_at, taken = self._free - amount, now(), taken + amount
+            if not self._may_take(body, amount):
+                await self._wait(body, amount, patience_s if body.taken + amount <= claim else 0)
+            if not body.taken and self._waiting:
+                self._passing.add(body)
+            self._free, self._moved_at, body.taken = self._free - amount, now(), body.taken + amount
 
         try:
             yield take
         finally:
-            if taken:
-                self._free, self._moved_at = self._free + taken, now()
+            if body.taken:
+                self._passing.discard(body)
+                self._free, self._moved_at = self._free + body.taken, now()
                 self._changed.fire()
 
-    async def _wait(self, may_go: Callable[[], bool], patience_s: float) -> None:
+    def _may_take(self, body: _Body, amount: int) -> bool:
+        """Those that begin while others wait leave room for the largest, or small ones could keep it out for good."""
+        if max(body.claim - body.taken, amount) > self._free:
+            return False
+        ahead = [] if body.taken else [each.claim for each in takewhile(lambda each: each is not body, self._waiting)]
+        return not ahead or sum(each.claim for each in self._passing) + body.claim + max(ahead) <= self._most
+
+    async def _wait(self, body: _Body, amount: int, patience_s: float) -> None:
         began = (now := asyncio.get_running_loop().time)()
-        self._waiting.append(may_go)
+        self._waiting.append(body)
         try:
-            while not may_go():
+            while not self._may_take(body, amount):
                 left_s = min(max(began, self._moved_at) + patience_s, began + LONGEST_WAIT_S) - now()
                 if left_s <= 0:
                     raise RetryLater(self._refusal)
                 await self._changed.after(self._changed.count, left_s)
         finally:
-            self._waiting.remove(may_go)
+            self._waiting.remove(body)
             self._changed.fire()

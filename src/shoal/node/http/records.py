@@ -99,30 +99,35 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
         return await read_body(request, MOST_BODY_BYTES, hold)
     with contextlib.ExitStack() as unadmitted:
         front, first = await _read_front(request, unadmitted.enter_context(rooms.long_fronts.share()))
-        if len(first.rows) and not is_backlog(float(first.ts.max()), keeper.liveness.now(), keeper.calendar.page):
+        size = len(front) if (has_ended := request.content.at_eof()) else size
+        if len(first.rows):
+            is_live = not is_backlog(float(first.ts.max()), keeper.liveness.now(), keeper.calendar.page)
+        else:
+            is_live = has_ended  # such as one line with no line feed. Nothing more of it can come slowly
+        if is_live or size <= SMALL_BYTES:
             unadmitted.close()
             return await read_body(request, MOST_BODY_BYTES, hold, front)
-        sender, is_zipped = (request.remote, first.relay_names[-1]), front.startswith(GZIP_MARK)
-        turn = keeper.backlog_queue.turn(size * (UNZIPS_TO if is_zipped else 1), sender)
+        unzipped = min(size * UNZIPS_TO, MOST_BODY_BYTES) if front.startswith(GZIP_MARK) else 0
+        turn = keeper.backlog_queue.turn(max(size, unzipped), (request.remote, first.relay_names[-1]))
         end_turn = await stack.enter_async_context(turn)
         read_ahead = min(size, READ_AHEAD_BYTES)  # what it may have buffered besides, whenever it waits
-        at_most = read_ahead + (request.content_length or MOST_BODY_BYTES) + is_zipped * MOST_BODY_BYTES
-        hold_backlog = stack.enter_context(rooms.backlog.share(at_most, STALLED_AFTER_S))
-        await hold_backlog(read_ahead)
+        hold_backlog = stack.enter_context(rooms.backlog.share(read_ahead + size + unzipped, STALLED_AFTER_S))
 
-    async def hold_both(amount: int) -> None:
-        await hold_backlog(amount)
-        hold_body(amount)
+        async def hold_both(amount: int) -> None:
+            await hold_backlog(amount)
+            hold_body(amount)
 
-    stalled = asyncio.get_running_loop().call_later(STALLED_AFTER_S, end_turn)  # so that it keeps nobody else out
-    try:
-        return await read_body(request, MOST_BODY_BYTES, hold_both, front)
-    finally:
-        stalled.cancel()
+        stalled = asyncio.get_running_loop().call_later(STALLED_AFTER_S, end_turn)  # so that it keeps nobody else out
+        try:
+            await hold_backlog(read_ahead)
+            unadmitted.close()
+            return await read_body(request, MOST_BODY_BYTES, hold_both, front)
+        finally:
+            stalled.cancel()
 
 
 async def _read_front(request: web.Request, hold: Callable[[int], None]) -> tuple[bytes, Parsed]:
-    """Reads until it has a whole record, or has passed the longest. A body with none there is not taken for live."""
+    """Reads until it has a whole record, or has passed the longest. A longer body with none is not taken for live."""
     front = bytearray()
     for sample_bytes in SAMPLES_BYTES:
         while len(front) < sample_bytes and (piece := await next_piece(request)):
