@@ -14,6 +14,9 @@ tells when two connections would be one person, and only then does the listener 
 with the other alone. Of 400 in which nobody takes another's former nick, 10 differed before and none does now. Of 400 in which some do, 40 differed, 14 of those
 by a wrong person. Now 9 differ, all by a split.
 
+A full test run showed the bug with one listener too, but only when a quarter hour began at certain lines of
+`test_connections_that_speak_together_are_different_people_after_any_restarts`. Its ten seeds now pass wherever that falls, and the test fixes it at a line that failed.
+
 **Wrong guess.** A person who was found in company first kept the address, so a clone that had first spoken in the gap became that person once it was alone.
 Forgetting the address split others. It now becomes a key of its own.
 

@@ -264,7 +264,8 @@ def test_a_restarted_listener_does_not_split_a_clone_that_took_the_former_nick_o
 
 def heard_by_listeners(*runs):
     """Each run is a spool's folder, and the lines of each connection that a listener makes before it is ended."""
-    seconds, records = itertools.count(int(time.time()) - 600, 5), []
+    renewal = (time.time() // speakers.RENEW_S - 1) * speakers.RENEW_S  # always falls at the same line of a long run
+    seconds, records = itertools.count(int(renewal) - 130, 5), []
 
     async def listen(spool, connections):
         done = asyncio.Event()
