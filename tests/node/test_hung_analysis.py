@@ -7,6 +7,7 @@ import pytest
 
 from tests.node.test_bounds import node_with
 from tests.promises.machines import for_each
+from tests.support.cluster import wait_for
 from tests.support.scripted import START, sighting
 
 SETTINGS = {"window_s": 10, "every_s": 20, "horizon_s": 20}
@@ -55,6 +56,10 @@ def test_hung_processes_fail_no_range(tmp_path, monkeypatch, names):
 def test_the_seat_that_holds_up_the_others_is_left_out_of_the_next_attempt(tmp_path, monkeypatch, fault):
     with node_with(NEVER_ENDS_ON_ONE_NODE.format(fault=fault), tmp_path, monkeypatch, 3, **SETTINGS) as (cluster, _):
         cluster.save(sighting(number, START + number) for number in range(20))
+        for name in cluster.local.configs:  # so that the lead gives every node a seat
+            wait_for(lambda name=name: cluster.call("GET", "/v1/status", node=name).json().get("healthy"), "health")
         cluster.close_through(START + 20)
         result = cluster.latest()
         assert (result["failure"], result["messages"]) == (None, 20)
+        log = "".join(cluster.local.layout.log(name).read_text() for name in cluster.local.configs)
+        assert "did not end within 3 s" in log, "the fault never took effect"

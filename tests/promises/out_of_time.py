@@ -1,7 +1,7 @@
 """Tells a trial that only ran out of time from one whose record shows a loss or a wrong answer."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 CUT_OFF = "the trial was cut off"
 NO_ANSWER = "no node could answer within"
@@ -13,8 +13,8 @@ def only_ran_out_of_time(history, found, trouble):
     What is excused is only what was never asked or never came: the read-back, the audit, and the reissues that were
     still due. A listing that was only ever put off with 503 or not answered never came, nor did an audit that gave up
     waiting for an answer. Each answer that was given, and each version as of the windows that it read, is checked as
-    usual.
-    The cluster must have been at work: it acknowledged records and published versions, and no node exited.
+    usual. The cluster must have been at work: it acknowledged records and published versions, no node exited, and no
+    window is lost.
     """
     last_words = trouble.strip().rpartition("\n")[2]
     is_cut_off, is_unsettled = last_words == CUT_OFF, history.settled_at() == math.inf
@@ -23,12 +23,12 @@ def only_ran_out_of_time(history, found, trouble):
         return False
     is_any_saved = any(call["answer"]["saved"] for call in history.receipts())
     is_any_published = any(call["answer"]["to"] > history.header["origin"] for call in history.versions())
-    if not is_any_saved or not is_any_published or history.of("exited"):
+    if not is_any_saved or not is_any_published or history.of("exited") or _has_lost_a_window(history):
         return False
 
     put_off = _listings_put_off(history)
     audits = history.of("verify")
-    unanswered = [each for each in audits if isinstance(each["answer"], str) and NO_ANSWER in each["answer"]]
+    unanswered = [each for each in audits if _gave_up(each["answer"])]
 
     def is_unfinished(violation):
         match violation.check:
@@ -39,18 +39,44 @@ def only_ran_out_of_time(history, found, trouble):
             case "groups_match_the_central_run" if violation.evidence == "no version was verified":
                 return is_unsettled or is_cut_off or 0 < len(unanswered) == len(audits)
             case "groups_match_the_central_run":
-                return any(
-                    violation.evidence.startswith(f"verify of version {each['version']} ") for each in unanswered
-                )
+                return any(violation.evidence.endswith(f": {each['answer']}") for each in unanswered)
         return False
 
     return all(map(is_unfinished, found))
 
 
+def _span(call):
+    return "from {from} to {to}".format_map(call["request"])
+
+
+def _gave_up(answer):
+    """A client that looks for a lost object gives up in the same words."""
+    return isinstance(answer, str) and NO_ANSWER in answer and "has no copy" not in answer
+
+
 def _listings_put_off(history):
-    """The ranges that were asked for after the cluster had settled, and got 503 or no answer every time."""
-    statuses = defaultdict(set)
+    """The ranges that were asked for after the cluster had settled, and only ever got 503 or no answer.
+
+    A starved node breaks off a listing that it cannot audit in time, but a range for which most are broken is not late.
+    """
+    tries = defaultdict(list)
     for call in history.of("messages"):
         if call["began"] >= history.settled_at():
-            statuses["from {from} to {to}".format_map(call["request"])].add(call["status"])
-    return [span for span, seen in statuses.items() if seen <= {503, None}]
+            tries[_span(call)].append(call)
+
+    def is_put_off(calls):
+        waits = sum(call["status"] == 503 or "TimeoutError" in str(call["answer"]) for call in calls)
+        return all(call["status"] in (503, None) for call in calls) and 2 * waits > len(calls)
+
+    return [span for span, calls in tries.items() if is_put_off(calls)]
+
+
+def _has_lost_a_window(history):
+    """Whether a range was refused more than once for a missing window, and never answered afterwards."""
+    refusals = Counter()
+    for call in sorted(history.of("query", "messages"), key=lambda call: call["ended"]):
+        if call["status"] == 409 and "missing" in str(call["answer"]):
+            refusals[_span(call)] += 1
+        elif call["status"] == 200 and not call["request"].get("allow_missing"):
+            del refusals[_span(call)]
+    return max(refusals.values(), default=0) > 1

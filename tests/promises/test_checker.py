@@ -371,11 +371,23 @@ def test_running_out_of_time_excuses_no_loss_and_no_wrong_answer(spoil, trouble,
     assert only_ran_out_of_time(history, violations(history, single_faults=True), trouble) == is_only_late
 
 
+def lose_a_window_for_good(events):
+    """After its result was published, so the run never settles."""
+    events["settled"]["problem"] = "gave up"
+    del events["verify"]
+    for name in ("query", "messages"):
+        events[name].update(status=409, answer="1 window is missing", retry_after="1")
+
+
 @pytest.mark.parametrize(
     ("spoil", "is_only_late"),
     [
         (lambda e: e["messages"].update(status=503, answer="short of CPU"), True),
         (lambda e: e["messages"].update(status=409, answer="a window is missing"), False),
+        (lambda e: e["messages"].update(status=None, answer="TimeoutError()"), True),
+        (lambda e: e["messages"].update(status=None, answer="ClientPayloadError()"), False),
+        (lambda e: e["verify"].update(exit=1, answer=f"{NO_ANSWER} 20 s; the last was: n2 has no copy of 38"), False),
+        (lose_a_window_for_good, False),
         (lambda e: e.pop("messages"), False),
         (lambda e: answer(e, "messages").pop(0), False),
         (lambda e: e["verify"].update(exit=1, answer=f"shoal verify: {NO_ANSWER} 20 s"), True),
