@@ -1,15 +1,19 @@
 """A ledger that is put back to an earlier state."""
 
+import asyncio
 import contextlib
 import sqlite3
 import subprocess
 
+import pytest
 import uvloop
 
+from shoal.ledger.interface import LedgerWentBack
+from shoal.ledger.mark import OwnMark
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.node.config import read_node_config
 from tests.support.cluster import rig, wait_for
-from tests.support.etcd import closing
+from tests.support.etcd import closing, until
 from tests.support.scripted import END, START, chatter
 
 
@@ -40,3 +44,19 @@ def test_a_node_stops_though_others_have_written_the_old_ledger_past_what_it_saw
         (cluster.directory / "old.db").symlink_to(old)
         ended = subprocess.run(cluster.local.layout.argv("n0"), capture_output=True, text=True, timeout=90)
         assert ended.returncode == 1 and "the ledger has gone backwards" in ended.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a node marks the ledger only once a minute")
+async def test_the_mark_shows_a_ledger_that_has_lost_only_the_last_write(tmp_path):
+    file, path, old = tmp_path / "mark", tmp_path / "ledger.db", tmp_path / "old.db"
+    async with closing(SqliteLedger(str(path))) as ledger:
+        renewing = asyncio.create_task(OwnMark(ledger, "n0", file).keep_renewing())
+        await until(file.exists)
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            database.execute("VACUUM INTO ?", [str(old)])
+        await ledger.swap("seal", 0, b"")
+        renewing.cancel()
+    await write_a_lot(old)
+    async with closing(SqliteLedger(str(old))) as ledger:
+        with pytest.raises(LedgerWentBack):
+            await OwnMark(ledger, "n0", file).check()
