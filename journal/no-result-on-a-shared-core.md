@@ -60,7 +60,7 @@ I counted every call and profiled the nodes, with a fifth of the core taken. The
 | A read that took 0.5 s was sent to another etcd member too, and each write was preceded by a read. | Both go by how long recent answers took. |
 | With short periods, each node spun its core and three peers' every 13 s, to see whether it was starved. That was 9% of the core. | It does so once a minute. |
 | The supervisors of etcd made TLS handshakes, up to 7 a second. | They make none while all is well. |
-| Each refresh threw away the reissue that had begun. | It is finished, and stands still during the refresh. |
+| Each refresh threw away the reissue that had begun. | While the node sheds work it is finished, and stands still during the refresh. |
 | [Load was listed as an outage](load-was-listed-as-an-outage.md), and closing waited for that. | It is not. |
 
 One change lost. I had the lead go on with reviews and reissues for as long as it shed work. First results then shared the core with a reissue all the time, and
@@ -82,8 +82,12 @@ so I cannot say what each gains alone.
 | Without it | 20% | 21, 21 | 3 to 12 | One had a slip of mine, and was stopped. Failed: repair went one at a time. |
 | All | 20% | 21 | 3 to 5 | Healthy after 90 s. Failed: not settled in time. |
 | All | 20% | 22 | 2 to 4 | Healthy after 81 s. Failed: not settled in time. |
+| All, on a quieter machine | 20% | 31 | 2 to 3 | Passed in 288 s. |
+| The same | 20% | 32 | 1 to 2 | Passed in 308 s. |
+| The same | 20% | 33 | 2 to 4 | Settled. Failed: cut off at ten minutes, with 11 of 16 audits done. I had started another cluster on the cores beside it. |
+| All, in the full suite | 0 | 1 | | Failed: cut off in its audit. |
 
-In the last two, every range had been reissued two minutes after the traffic ended. What ran out of time was the read-back. Its queries go one after another, while the
+With seeds 21 and 22, every range had been reissued two minutes after the traffic ended. What ran out of time was the read-back. Its queries go one after another, while the
 scenario's own polls ask for more queries and listings than that core can answer. Each took about 6 s.
 
 ## What the suite does about it

@@ -45,3 +45,10 @@ def test_a_full_node_still_takes_a_second_seat_of_a_running_query():
             seats.enter_context(order.seated(plan("query", str(number))))
         assert order.has_room_for(plan("query", "0"))
         assert not order.has_room_for(plan("query", "another"))
+
+
+def test_a_reissue_stands_still_for_a_refresh_only_on_a_node_that_sheds_work():
+    precedence, kinds = Precedence(lambda _: None), ("refresh", "reissue", "query")
+    assert list(filter(precedence.must_give_way, kinds)) == ["query"]
+    precedence.is_shedding = True
+    assert list(filter(precedence.must_give_way, kinds)) == ["reissue", "query"]

@@ -66,7 +66,7 @@ class Refresher(Results):
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )
-        precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
+        precedence = self._precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
         self.handlers |= releases.handlers
         self.handlers |= Worker(
             name,
@@ -85,6 +85,7 @@ class Refresher(Results):
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
         super()._shed(keeper, is_shedding)
         self.pool.take_turns(is_shedding)
+        self._precedence.is_shedding = is_shedding
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [*super().duties(), self.tables.keep_ready()]

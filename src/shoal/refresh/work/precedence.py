@@ -26,12 +26,17 @@ class Precedence:
     """`on_refreshing` is told whether this node has a seat in a refresh."""
 
     def __init__(self, on_refreshing: Callable[[bool], None]) -> None:
+        self.is_shedding = False
         self._seated: list[Plan] = []
         self._on_refreshing, self._changed = on_refreshing, Signal()
 
     @property
     def is_refreshing(self) -> bool:
         return any(plan.job.kind == "refresh" for plan in self._seated)
+
+    def must_give_way(self, kind: JobKind) -> bool:
+        """A reissue does only when CPU is short, since between regions it would lose much and save nothing."""
+        return kind == "query" or (kind == "reissue" and self.is_shedding)
 
     def has_room_for(self, query: Plan) -> bool:
         others = (plan.attempt for plan in self._seated if plan.job.kind == "query")

@@ -112,7 +112,7 @@ class Worker:
         lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         with self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
             others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
-            giving_way = () if plan.job.kind == "refresh" else boxes.values()
+            giving_way = boxes.values() if self._precedence.must_give_way(plan.job.kind) else ()
             holds = [spawn(self._precedence.give_way(box.hold)) for box in giving_way]
             try:
                 own = self._fill(plan, seat, boxes, lost), self._overrun(plan, boxes.values()), _lose_mail(lost)
