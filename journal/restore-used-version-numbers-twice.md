@@ -14,3 +14,20 @@ plant a seed, so a cluster that may go back to it has to start under this one. I
 
 **Test.** `test_no_version_number_is_used_twice_and_the_gap_stops_nothing` in `tests/cluster/test_backup_faults.py`, and
 the test of each level after it.
+
+## A cluster that could still go back to 0.2.0
+
+It was left out at first, and repeated numbers. Release 0.2.0 needs the retained numbers to have no gap, and nobody knows
+how far the lost cluster went, so one ledger cannot serve both. Now there is one rule for every backup: the release that
+first starts the folder decides. This one finishes the upgrade and skips. Release 0.3.0 does neither.
+
+That also removed a trap. The seed's path was kept where 0.3.0 and 0.2.0 do not look, so neither planted the backup.
+
+**Cost.** Going back to 0.2.0 from a backup now takes one start with 0.3.0, and deleting `seed` from the configurations.
+
+**Rejected.** Telling 0.2.0 that the versions before the gap have expired would lose them on the way back. Numbering them
+anew would break every link and verdict that names one. Finishing the upgrade at the first new version would leave
+a live cluster only seconds in which to go back.
+
+**Test.** The level-2 case of `test_a_backup_from_before_the_upgrade_is_finished_uses_no_version_number_twice`, which was
+expected to fail. The test of going back, in `tests/cluster/test_upgrade.py`, now takes the steps above.

@@ -188,10 +188,7 @@ def test_after_the_lanes_have_grown_an_erasure_and_a_backup_that_was_cut_short_a
         assert all(shoal_json("verify", "--version", each, "--cluster", new.directory)["ok"] for each in (1, 2))
 
 
-CAN_GO_BACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 cannot read a gap in the numbers")
-
-
-@pytest.mark.parametrize("level", [pytest.param(2, marks=CAN_GO_BACK), 3])
+@pytest.mark.parametrize("level", [2, 3])
 def test_a_backup_from_before_the_upgrade_is_finished_uses_no_version_number_twice(tmp_path, level):
     with rig(1, clock=START) as old:
         shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
@@ -201,6 +198,18 @@ def test_a_backup_from_before_the_upgrade_is_finished_uses_no_version_number_twi
     folder.finish(backup)
     with restored(folder.path, tmp_path / "new") as new:
         assert publish(new, START)[0]["version"] > used
+
+
+def test_a_backup_from_before_the_upgrade_is_finished_lists_no_published_time_as_an_outage(tmp_path):
+    with rig(1, clock=START) as old:
+        publish(old, START)
+        old.save([sighting("open", END + 9)])
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+    backup = (folder := BackupFolder(tmp_path / "backup")).read()
+    backup.snapshot.entries[calendar.KEY] = calendar.encode_page(replace(backup.page, level=3))
+    folder.finish(backup)
+    with restored(folder.path, tmp_path / "new") as new:
+        assert [each["from"] for each in new.status()["outages"]] == [END]
 
 
 def test_a_restored_cluster_updates_no_backup_that_has_more_than_it_began_with(tmp_path):

@@ -10,7 +10,7 @@ from shoal.client.cluster import Refused
 from shoal.deploy.local.ports import Ports
 from tests.support import site as sites
 from tests.support.cluster import call, json_lines, shoal, shoal_json, up, wait_for
-from tests.support.release import RELEASE_0_2, release_environment, require_release
+from tests.support.release import RELEASE_0_2, RELEASE_0_3, release_environment, require_release
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 
 
@@ -201,7 +201,17 @@ def test_a_backup_from_before_the_upgrade_is_finished_restores_a_cluster_that_ca
         first = answer(old, "GET", "/v1/results/1").json()
     with up(tmp_path / "old"):
         shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", tmp_path / "old")
-    shoal("restore", tmp_path / "backup", "--dir", tmp_path / "new")
-    for release in ({}, {"env": second_release}):
-        with up(tmp_path / "new", **release) as (_, new):
+
+    def serves(folder, **release):
+        with up(tmp_path / folder, **release) as (_, new):
             assert holds(answer(new, "GET", "/v1/results/1").json(), first)
+            return folder == "onward" and answer(new, "GET", "/v1/upgrade").json()["state"]
+
+    for folder in ("onward", "back"):
+        assert "delete `seed`" in shoal("restore", tmp_path / "backup", "--dir", tmp_path / folder).stderr
+    assert serves("onward") == "finished"
+    require_release(RELEASE_0_3)
+    serves("back", env=release_environment(tmp_path / "third", RELEASE_0_3))
+    config = json.loads((file := tmp_path / "back" / "config" / "n0.json").read_text())
+    file.write_text(json.dumps({key: value for key, value in config.items() if key != "seed"}))
+    serves("back", env=second_release)

@@ -10,7 +10,7 @@ from shoal.access import leavers
 from shoal.backup.folder import Backup
 from shoal.ledger.etcd.dropping import HISTORY_KEY
 from shoal.refresh.archive.entries import HEAD, Head
-from shoal.windows.calendar import KEY, Outage, Page, Span, decode_page, encode_page, roster_key
+from shoal.windows.calendar import KEY, Outage, Page, Span, encode_page, roster_key
 from shoal.windows.erasures import DUE, Erasure, number_at
 from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.placement import Placement, Roster
@@ -18,7 +18,6 @@ from shoal.windows.save.lineage import LIVES
 from shoal.windows.settings import Member
 from shoal.windows.store.lost import LOST
 
-SEED_LEVEL = 3  # release 0.2.0 can start from no seed, and refuses a configuration that has one
 UNKEPT_LEVEL = 4  # release 0.3.0 knows only outages
 NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
 
@@ -30,7 +29,7 @@ def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
 
 def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
     """As the backup's own release can read them."""
-    old, page = backup.snapshot.entries, _page(backup).with_lanes(len(placement.crews))
+    old, page = backup.snapshot.entries, _page(backup, placement, backup.page.level)
     of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES
     entries = {key: value for key, value in old.items() if not key.startswith(of_old_hosts)}
     lacking = set(backup.lacking)
@@ -49,15 +48,10 @@ def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
     }
 
 
-def newest_entries(entries: dict[str, bytes], erasures: Sequence[Erasure], wall: float) -> dict[str, bytes]:
-    """What this release writes over those `entries`. Release 0.3.0 cannot read a gap in the versions' numbers.
-
-    A cluster can go back to 0.2.0 only once a newer release has started it, so such a one keeps its level if it can.
-    """
-    page, head = decode_page(entries[KEY]), msgspec.json.decode(entries[HEAD], type=Head)
-    if page.level < SEED_LEVEL and not erasures:
-        return {}
-    newest = {KEY: encode_page(replace(page, level=NEWEST_LEVEL)), HEAD: msgspec.json.encode(_skipping(head, wall))}
+def newest_entries(backup: Backup, placement: Placement, erasures: Sequence[Erasure], wall: float) -> dict[str, bytes]:
+    """What this release writes over the restored entries. No earlier one can read a gap in the versions' numbers."""
+    page, head = _page(backup, placement, NEWEST_LEVEL), _skipping(_head(backup), wall)
+    newest = {KEY: encode_page(page), HEAD: msgspec.json.encode(head)}
     due = {DUE: b"%d" % erasures[-1].last_step} if erasures else {}
     return newest | due | {each.key: each.encoded for each in erasures}
 
@@ -83,12 +77,12 @@ def _head(backup: Backup) -> Head:
     return head
 
 
-def _page(backup: Backup) -> Page:
+def _page(backup: Backup, placement: Placement, level: int) -> Page:
     """Windows that the backup lacks must never read as sealed and empty.
 
     So those before the next range expire, and the rest are shown as an outage. No query may start in either.
     """
-    page = backup.page.forgetting_below(backup.snapshot.floor)
+    page = replace(backup.page, level=level).forgetting_below(backup.snapshot.floor)
     settings, kept_through, head = page.settings, page.closed, backup.head
     if not backup.has_messages:
         if head.done:
@@ -106,4 +100,4 @@ def _page(backup: Backup) -> Page:
         outages = (*(each for each in outages if each.end < start), Outage(start, end))
     kept = (span for span in page.opened if span.first <= kept_through) if backup.has_messages else ()
     opened = tuple(Span(span.first, min(span.last, kept_through), 0, ()) for span in kept)
-    return replace(page, roster=0, away=(), slow=(), opened=opened, outages=outages)
+    return replace(page, roster=0, away=(), slow=(), opened=opened, outages=outages).with_lanes(len(placement.crews))

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from shoal.backup.catching_up import CaughtUp
-from shoal.backup.entries import SEED_LEVEL, newest_entries, placement_of, restored_entries
+from shoal.backup.entries import newest_entries, placement_of, restored_entries
 from shoal.backup.folder import Backup, BackupFolder
 from shoal.backup.records import keep_in
 from shoal.backup.withdrawals import Withdrawals
@@ -26,7 +26,7 @@ from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.local.ports import Ports
 from shoal.deploy.revoking import host_of, issued_in
 from shoal.node import seed
-from shoal.node.config import SEED_SUFFIX, NodeConfig
+from shoal.node.config import NodeConfig
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import progress
@@ -96,14 +96,11 @@ def _write_seeds(
     """`seeds` has each node's configuration file, and the path from there to the folder that it is to start from."""
     placement, folders = placement_of(backup := latest.backup, nodes), dict[str, Path]()
     for name, (file, relative) in seeds.items():
-        if backup.page.level < SEED_LEVEL:
-            file.with_suffix(SEED_SUFFIX).write_text(relative)
-        else:
-            write_private(file, replace(read_config(file, NodeConfig, "a node's configuration"), seed=relative))
+        write_private(file, replace(read_config(file, NodeConfig, "a node's configuration"), seed=relative))
         folders[name] = (file.parent / relative).resolve()
         (folders[name] / seed.OBJECTS).mkdir(mode=0o700, parents=True)
     entries = restored_entries(backup, placement)
-    newest = newest_entries(entries, latest.erasures, time.time())
+    newest = newest_entries(backup, placement, latest.erasures, time.time())
     if latest.erasures:  # an earlier release must refuse the cluster, since it would not make them
         entries, newest = entries | newest, {}
     seed.write_entries(folders[nodes[0].name], entries, newest)

@@ -28,8 +28,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     `settings`, `founders` and `first_tokens` make the cluster when the first node starts; then the ledger rules.
     A node that is not a founder needs its own `url`, and joins through `POST /v1/nodes`.
 
-    With a `seed`, the folder that `shoal restore` wrote for this node, the cluster is made from that instead. Its
-    path may also be in a file beside this one, with the suffix `.seed`.
+    With a `seed`, the folder that `shoal restore` wrote for this node, the cluster is made from that instead. Some
+    restored folders have its path in a file beside this one, with the suffix `.seed`.
 
     `peer_token` serves only without `tls`. Release 0.1.0 wrote `tokens`, in the clear, in place of `first_tokens`.
     """
