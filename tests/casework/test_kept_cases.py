@@ -180,3 +180,15 @@ def test_a_querys_group_takes_a_verdict_and_a_case_names_nobody_else():
         assert [(each["group"], each["version"], each["messages"]) for each in shoal_json("cases", *at)] == [
             (group["id"], None, 90)
         ]
+
+
+@pytest.mark.parametrize("listed", [15, 14])
+def test_a_verdict_on_a_group_that_the_allowlist_hides_keeps_its_case(listed):
+    with rig(1, clock=float(START)) as cluster:
+        id = group_of(publish(cluster, START, bots(1)), BOT)["id"]
+        cluster.request("PATCH", "/v1/allowlist", json={"add": bot_names(0)[:listed], "reason": "ours"})
+        cluster.request("PUT", f"/v1/verdicts/{id}?version=1", json={"verdict": "benign", "reason": "our feeds"})
+        (kept,) = wait_for(lambda: read(cluster, "/v1/cases"), "the case", 20)
+        case = read(cluster, "/v1/case", group=id, kept="true")
+        assert (kept["messages"], case["report"]["groups"][0]["members"]) == (90, bot_names(0))
+        assert read(cluster, "/v1/report")["groups"] == []

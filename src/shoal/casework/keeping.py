@@ -43,7 +43,7 @@ class Keeping:
         history: History,
         archive: Archive,
         store: CaseStore,
-        case_of: Callable[[Result, str, Origin], Awaitable[CaseFile | None]],
+        case_of: Callable[[Result, str, Origin], Awaitable[CaseFile]],
         query: Callable[[int, int, tuple[str, ...] | None, bool], Awaitable[Result]],
     ) -> None:
         self._decisions, self._history, self._archive, self._store = decisions, history, archive, store
@@ -176,9 +176,9 @@ class Keeping:
             await or_none(self._archive.memory(await self._archive.fresh_head()))
         basis = Basis.of(result, group)
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
-        if case := await self._case_of(result, group.id, origin):
-            ids = (await self._archive.restored.read()).ids_of(group.id)
-            await self._store.add(case, ended, lambda each: each.group in ids and each.is_of(basis))
+        case = await self._case_of(result, group.id, origin)
+        ids = (await self._archive.restored.read()).ids_of(group.id)
+        await self._store.add(case, ended, lambda each: each.group in ids and each.is_of(basis))
 
     async def _in_version(self, version: int, id: str) -> Found | None:
         if (published := await self._archive.read(version)) is None:

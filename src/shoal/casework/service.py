@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 from shoal.casework.case import CaseFile, Origin
 from shoal.casework.case_search import CaseSearch
 from shoal.casework.case_store import CaseCatalog, CaseStore
-from shoal.casework.decisions import AllowlistChange, ChangedAllowlist, Decisions
+from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, Decisions
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
 from shoal.casework.freeings import FreeingsKeeper
@@ -113,10 +113,11 @@ class Casework:
         cases = await self.keeping.listed(term.text if term.kind == "group" else None)
         return replace(found, cases=[case for case in cases if term.kind == "group" or term.is_among(case.keywords)])
 
-    async def _case_of(self, result: Result, group: str, origin: Origin) -> CaseFile | None:
-        """None for a group that the allowlist hides."""
-        report = await self.report(result, group)
-        return await self.case(report, origin) if report.groups else None
+    async def _case_of(self, result: Result, group: str, origin: Origin) -> CaseFile:
+        """A group that the allowlist hides altogether is kept with every member, since the verdict is on them."""
+        if not (report := await self.report(result, group)).groups:
+            report = report_of(result, Allowlist(), [await self.decisions.verdicts_on(group)], group)
+        return await self.case(report, origin)
 
     async def case(self, report: Report, origin: Origin) -> CaseFile:
         """Of a report's one group."""
