@@ -10,3 +10,13 @@ both sides, characters that are shown by number can be typed so, and spaces are 
 
 **Test.** `test_names_and_rooms_are_taken_as_they_are_shown` in `tests/node/test_console_truth.py`. An older test typed
 two names with a comma, and now uses two lines.
+
+## Spaces at the ends, tabs and line feeds
+
+A tester, a model, left this as a lead. Fields drop the spaces around what is typed, so ` bob` was looked up and
+allowlisted as `bob`. A tab was shown as `\t`, which could not be typed back.
+
+Names and rooms now show these by number, as `\x20` and `\x09`, and every field reads that. A backslash that would be
+misread is shown as `\x5c`. Reading `\t` as a tab was rejected, since `site\tom` is an ordinary name. So was keeping
+typed spaces, since a pasted name often has one. The test is
+`test_a_name_that_no_field_takes_is_shown_in_a_form_that_one_does`.

@@ -11,6 +11,7 @@ from tests.support.scripted import START, bot_names, bots, sighting
 from tests.support.shift import group_of, read
 
 ODD = ["smith, john", "Straße", "right\u200fleft", "two  spaces"]
+UNTYPABLE = {" padded ": r"\x20padded\x20", "tab\tand\nline": r"tab\x09and\x0aline", r"dos\tom\x01": r"dos\tom\x5cx01"}
 ROOM = '"VIP" lounge'
 
 
@@ -18,7 +19,7 @@ ROOM = '"VIP" lounge'
 def cluster():
     """Two groups. In the second version the one with odd names says something else."""
     with rig(3, clock=float(START), retain_s=7200) as cluster:
-        crew = [*ODD, *BOTS[len(ODD) :]]
+        crew = [*ODD, *UNTYPABLE, *BOTS[len(ODD) + len(UNTYPABLE) :]]
         first = publish(cluster, 0, acting(0, crew), bots(2)[90:], [sighting("vip", START + 9, room=ROOM)])
         publish(cluster, 1, acting(1, crew, text="verify your password at login.phish.example/v"))
         cluster.odd, cluster.plain = (group_of(first, name)["id"] for name in (BOTS[-1], bot_names(1)[0]))
@@ -192,6 +193,19 @@ def test_names_and_rooms_are_taken_as_they_are_shown(cluster, page):
     page.get_by_label("Reason").fill("ours")
     press(page, "Add to the allowlist")
     assert wait_for(lambda: allowlisted(cluster), "the names") == [ODD[2], ODD[0]]
+
+
+@pytest.mark.parametrize(("name", "shown"), UNTYPABLE.items())
+def test_a_name_that_no_field_takes_is_shown_in_a_form_that_one_does(cluster, page, name, shown):
+    go(page, cluster.odd, cluster.odd)
+    assert shown in part(page, "Why each member is in it").locator("tbody td:first-child a").all_inner_texts()
+    look_up(page, "user", shown)
+    expect(page.locator("main")).to_contain_text("1 group in the 2 retained versions")
+    go(page, "Decisions", "Decisions")
+    page.get_by_label("Names").fill(shown)
+    page.get_by_label("Reason").fill("ours")
+    press(page, "Add to the allowlist")
+    assert wait_for(lambda: allowlisted(cluster), "the name") == [name]
 
 
 def test_a_click_after_typing_in_a_filter_is_not_lost(cluster, page):

@@ -2,7 +2,7 @@
 
 import { get, send, signature } from "./api.js";
 import { action, askingAction, badge, choice, el, field, fill, filtered, form, later, link, problem, said } from "./dom.js";
-import { search, section, table, unspelled } from "./dom.js";
+import { named, search, section, table, unspelled } from "./dom.js";
 import { count, counted, moment } from "./format.js";
 import { userLink } from "./report.js";
 
@@ -190,7 +190,7 @@ function allowlistParts(allowlist) {
     const columnsOf = (kept) => [...about, ["", removal, "tight"], ["", removalOfAll(kept), "tight"]];
     fill(
       listed,
-      Object.entries(notes).map(([name, why]) => el("p.callout.warn", { role: "alert" }, said(name), " ", said(why), ".")),
+      Object.entries(notes).map(([name, why]) => el("p.callout.warn", { role: "alert" }, named(name), " ", said(why), ".")),
       names("Find a name", rowsOf(entries), columnsOf, listed.querySelector(".filter")?.value),
     );
     drawTakenOff({ removed });

@@ -3,6 +3,8 @@
 import { count } from "./format.js";
 
 const UNSEEN = /(?![\u200c\u200d])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu;
+const BY_NUMBER = /\\(?:x[0-9a-f]{2}|u[0-9a-f]{4}|U000[0-9a-f]{5})/g;
+const BY_LETTER = { "\t": "\\t", "\n": "\\n", "\r": "\\r" };
 
 const present = (children) => [children].flat(Infinity).filter((child) => child || child === 0);
 
@@ -20,20 +22,27 @@ export function el(spec, ...children) {
   return fill(node, children);
 }
 
-/** Control characters and direction marks are spelled out, as the commands do. */
-export function spelled(text) {
-  return text.replace(UNSEEN, (character) => {
-    const code = character.codePointAt(0);
-    const [mark, digits] = code < 0x100 ? ["x", 2] : code < 0x10000 ? ["u", 4] : ["U", 8];
-    return "\\" + ({ 9: "t", 10: "n", 13: "r" }[code] ?? mark + code.toString(16).padStart(digits, "0"));
-  });
+function byNumber(character) {
+  const code = character.codePointAt(0);
+  const [mark, digits] = code < 0x100 ? ["x", 2] : code < 0x10000 ? ["u", 4] : ["U", 8];
+  return `\\${mark}${code.toString(16).padStart(digits, "0")}`;
 }
 
-/** What was typed, with the characters that `spelled` shows by their numbers put back. */
+/** Control characters and direction marks are spelled out, as the commands do. */
+export const spelled = (text) => text.replace(UNSEEN, (character) => BY_LETTER[character] ?? byNumber(character));
+
+/** A name or a room, in a form that gives it back when it is typed. Fields drop spaces around what is typed. */
+export function spelledName(name) {
+  const literal = name.replace(BY_NUMBER, (shown) => (unspelled(shown) === shown ? shown : byNumber("\\") + shown.slice(1)));
+  return literal.replace(UNSEEN, byNumber).replace(/^\s|\s$/g, byNumber);
+}
+
+/** What was typed, with the characters that `spelledName` shows by their numbers put back. */
 export function unspelled(text) {
-  return text.replace(/\\(?:x[0-9a-f]{2}|u[0-9a-f]{4}|U000[0-9a-f]{5})/g, (shown) => {
+  return text.replace(BY_NUMBER, (shown) => {
     const character = String.fromCodePoint(parseInt(shown.slice(2), 16));
-    return spelled(character) === shown ? character : shown;
+    const isShownSo = /[\s\\]/.test(character) || spelled(character) !== character;
+    return isShownSo && byNumber(character) === shown ? character : shown;
   });
 }
 
@@ -42,6 +51,8 @@ export const folded = (text) => text.normalize("NFKC").toLowerCase().toUpperCase
 
 /** A user's text, kept from reordering what is around it. */
 export const said = (text) => el("bdi", spelled(text));
+
+export const named = (name) => el("bdi", spelledName(name));
 
 /** A list is a repeated parameter, and an absent value is left out. */
 export function search(parameters) {
@@ -98,7 +109,7 @@ export function choice(name, options, value, blank) {
 export const joined = (nodes, separator = " ") => present(nodes).flatMap((node, i) => (i ? [separator, node] : [node]));
 
 /** The first few, and a button for the rest. */
-export function some(items, most, show = said, separator = ", ") {
+export function some(items, most, show = named, separator = ", ") {
   const onclick = () => fill(holder, joined(items.map(show), separator));
   const rest = items.length > most && [" ", el("button.plain", { onclick }, `+${count(items.length - most)}`)];
   const holder = el("span", joined(items.slice(0, most).map(show), separator), rest);
@@ -127,7 +138,7 @@ export function filtered(label, rows, words, show, value = "") {
   const holder = el("div");
   const oninput = ({ target }) => {
     const text = folded(target.value.trim());
-    const holds = (word) => [word, spelled(word)].some((each) => folded(each).includes(text));
+    const holds = (word) => [word, spelled(word), spelledName(word)].some((each) => folded(each).includes(text));
     const kept = rows.filter((row) => words(row).some((word) => word && holds(word)));
     fill(holder, kept.length ? show(kept) : el("p.note", "Nothing matches."));
   };

@@ -1,7 +1,7 @@
 // The parts of a group's page that come from its members' saved messages.
 
 import { get } from "./api.js";
-import { action, el, fill, filtered, said, section, some, spelled, table } from "./dom.js";
+import { action, el, fill, filtered, named, section, some, spelled, table } from "./dom.js";
 import { count, counted, moment, percent } from "./format.js";
 import { bar } from "./plots.js";
 import { hasGaps, keywordLink, nicksOf, userLink } from "./report.js";
@@ -44,7 +44,7 @@ export function membersAndSamples(evidence, source, report) {
   async function showSamplesOf({ name }) {
     const everyone = action("Show the whole group's", () => fill(holder, samples(evidence.samples)), "button.plain");
     const theirs = (await get("evidence", { ...source, member: name })).samples;
-    fill(holder, el("p", "From ", said(name), " only. ", everyone), samples(theirs));
+    fill(holder, el("p", "From ", named(name), " only. ", everyone), samples(theirs));
     holder.parentElement.scrollIntoView({ block: "start" });
   }
   const hasKeywords = evidence.keywords.length > 0;
@@ -74,8 +74,8 @@ function samples(messages) {
   const unknown = { title: "The record named no relay, or the node that took it in is down." };
   const columns = [
     ["Time (UTC)", (each) => moment(each.ts), "tight"],
-    ["User", (each) => [userLink(each.user), shown(each) !== each.user && el("small", "as ", said(shown(each)))]],
-    ["Room", (each) => said(each.room)],
+    ["User", (each) => [userLink(each.user), shown(each) !== each.user && el("small", "as ", named(shown(each)))]],
+    ["Room", (each) => named(each.room)],
     ["Relays", (each) => (each.relays.length ? some(each.relays, 3) : el("span.note", unknown, "not known"))],
     ["Text", (each) => el("div.text", marked(each)), "wide"],
   ];

@@ -1,7 +1,7 @@
 // Triage: one result's groups, strongest first.
 
 import { address, badge, choice, clickDone, el, field, fill, link, place, problem, said, section, some } from "./dom.js";
-import { table, unspelled } from "./dom.js";
+import { named, spelledName, table, unspelled } from "./dom.js";
 import { count, counted, percent } from "./format.js";
 import { sparkline } from "./plots.js";
 import { filterOf, heading, keywordLink, missingWindows, nextRefresh, readReport, titleOf, wholeness } from "./report.js";
@@ -66,7 +66,7 @@ function filterable(first, filter) {
     apply();
   }
   const applyIfCleared = ({ target }) => target.type === "search" && !target.value && apply();
-  const input = (name, type = "search") => el("input", { name, type, value: filter[name] });
+  const input = (name, type = "search") => el("input", { name, type, value: filter[name] && spelledName(filter[name]) });
   const pick = (name, blank, ...options) => choice(name, options, filter[name], blank);
   const controls = el(
     "form.filters",
@@ -106,7 +106,7 @@ function ranking(report, filter) {
     report.version && ["History", (group) => pastOf(report.tracking[group.id]), "tight"],
     ["Timeline", (group) => sparkline(group.timeline, report), "tight"],
     ["Keywords", (group) => first(group.keywords, 4, keywordLink), "wide"],
-    ["Busiest rooms", (group) => first(group.rooms, 2, said), "half"],
+    ["Busiest rooms", (group) => first(group.rooms, 2, named), "half"],
     ["Verdict", (group) => verdictOf(report, group.id), "tight"],
   ];
   const { left_out: leftOut, busiest_rooms_only: isPartial } = report.filter ?? {};

@@ -2,7 +2,8 @@
 
 import { get, lookUp } from "./api.js";
 import { signed } from "./decisions.js";
-import { address, badge, choice, el, folded, form, link, said, section, some, table, unspelled, visit } from "./dom.js";
+import { address, badge, choice, el, folded, form, link, named, said, section, some, table, unspelled } from "./dom.js";
+import { visit } from "./dom.js";
 import { count, counted, span } from "./format.js";
 import { keywordLink, outages, userLink } from "./report.js";
 
@@ -26,7 +27,7 @@ export async function lookUpPage(parameters) {
       .map((entry) => el("p.callout", words, said(entry.reason), signed(entry)));
   const groups = new Set(found.matches.map((match) => match.current_id)).size;
   return [
-    el("h1", `${kind[0].toUpperCase()}${kind.slice(1)} `, said(text)),
+    el("h1", `${kind[0].toUpperCase()}${kind.slice(1)} `, named(text)),
     el("p.note", `${counted(groups, "group")} in the ${counted(found.searched, "retained version")} searched.`),
     found.people?.length > 0 && el("p", "This name is or was an alias or a nick of ", some(found.people, 5, userLink), "."),
     listing("On the allowlist: ", allowlist.entries),
@@ -63,7 +64,7 @@ export function matchesTable({ matches, unreadable, people }, page) {
     ["Version", ({ result: { version } }) => link("groups", { version }, String(version)), "number"],
     ["Range (UTC)", ({ result }) => [span(result), el("small", remarks(result))], "tight"],
     ["Group", ({ result: { version }, group, current_id: id }) => link("group", { version, group }, id), "id"],
-    matches[0]?.member && ["As member", (match) => said(match.member)],
+    matches[0]?.member && ["As member", (match) => named(match.member)],
     ["History", (match) => match.status && badge(match.status)],
     ["Score", (match) => count(match.score), "number"],
     ["Members", (match) => count(match.size), "number"],

@@ -1,6 +1,6 @@
 // The small timeline of the ranking, and the plot of a group's members against time.
 
-import { el, said, spelled } from "./dom.js";
+import { el, named, spelled } from "./dom.js";
 import { clock, count, moment } from "./format.js";
 
 const [STRONG, FAINT] = ["#0b6e99", "#b4bdc6"];
@@ -36,7 +36,7 @@ export function membersPlot(evidence) {
     canvas.title = `${time} · ${spelled(row.map((member) => member.name).slice(0, 5).join(", "))}`;
   };
 
-  const names = height <= MOST_LABELLED && members.map((member) => el("div", said(member.name)));
+  const names = height <= MOST_LABELLED && members.map((member) => el("div", named(member.name)));
   const label = to - from > 86400 ? moment : clock;
   const ticks = Array.from({ length: TICKS + 1 }, (_, i) => el("span", label(from + (i * width * binS) / TICKS)));
   const sharing = members.length > height ? `about ${count(members.length / height)} members` : "one member";

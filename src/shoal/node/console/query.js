@@ -21,8 +21,9 @@ export async function queryPage() {
 
 /** A name that holds a comma goes in double quotes. */
 function roomsIn(text) {
-  const pieces = unspelled(text).match(/[ \t]*"[^"\n]+"[ \t]*(?=[,\n]|$)|[^,\n]+/g)?.map((piece) => piece.trim()) ?? [];
-  return pieces.flatMap((piece) => (/^"[^"]+"$/.test(piece) ? piece.slice(1, -1) : piece.split(/(?<=^#.*\S)\s+(?=#)/)));
+  const pieces = text.match(/[ \t]*"[^"\n]+"[ \t]*(?=[,\n]|$)|[^,\n]+/g)?.map((piece) => piece.trim()) ?? [];
+  const rooms = pieces.flatMap((piece) => (/^"[^"]+"$/.test(piece) ? piece.slice(1, -1) : piece.split(/(?<=^#.*\S)\s+(?=#)/)));
+  return rooms.map(unspelled);
 }
 
 /** It is asked here first, so that a refusal leaves the form as it was. The node keeps the answer. */

@@ -1,7 +1,7 @@
 // What the pages of one result share: where it comes from, how fresh and whole it is, and its exports.
 
 import { download, get } from "./api.js";
-import { action, address, el, joined, link, place, said, some } from "./dom.js";
+import { action, address, el, joined, link, named, place, said, some } from "./dom.js";
 import { clock, count, counted, duration, span } from "./format.js";
 import { live } from "./status.js";
 
@@ -118,4 +118,4 @@ export const keywordLink = (keyword) => el("a.chip", { href: address("lookup", {
 /** The names that a member showed, when the feed knows them by a key. */
 export const nicksOf = (report, member) => (Object.hasOwn(report.nicks, member) ? report.nicks[member] : []);
 
-export const userLink = (user) => link("lookup", { user }, said(user));
+export const userLink = (user) => link("lookup", { user }, named(user));
