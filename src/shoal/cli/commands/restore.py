@@ -57,7 +57,7 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
     elif backup.page.level < NEWEST_LEVEL:
         note("Starting it with this release finishes its upgrade. To go back, start it with 0.3.0 instead.")
         if backup.page.level == LEAST_LEVEL:
-            note("To go on back to 0.2.0, stop it once it has served, and delete `seed` from each node's configuration.")
+            note("To go on back to 0.2.0, stop it once it serves, and delete `seed` from each node's configuration.")
     _say_what_came_along(latest, arguments.dir)
     if backup.lacking:
         note(f"The backup lacks {counted(len(backup.lacking), 'object')}, which the cluster will show as missing.")
