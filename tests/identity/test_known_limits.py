@@ -1,4 +1,4 @@
-"""What is still miscounted. In heavy traffic most copies have no stamp."""
+"""What is still miscounted."""
 
 import pytest
 
@@ -8,24 +8,6 @@ from shoal.records.record import Stamp
 from shoal.records.stamps import Witnesses
 from tests.identity.test_clocks import old_key
 from tests.identity.test_people import LONG, count, path, renames, rows, said
-from tests.identity.test_several_clocks import by, people
-
-
-@pytest.mark.xfail(
-    strict=True, reason="without a stamp, a fast relay's copy looks like the right one beside a slow one"
-)
-def test_an_unstamped_copy_keeps_its_time_beside_a_fast_one_when_another_relay_is_as_slow():
-    assert [row[2] for row in rows(count([said("a", 110.0), said("a", 150.0)], [], clocks=[-40, 40]))] == [110]
-
-
-@pytest.mark.xfail(strict=True, reason="without a stamp, the first text looks like a slow relay's cut copy")
-def test_an_unstamped_edit_counts_when_it_follows_by_the_error_of_a_relay_that_cuts():
-    assert len(rows(count([said("a", 110.0, text=LONG[:19]), said("a", 150.0, text=LONG)], [], clocks=[-40]))) == 2
-
-
-@pytest.mark.xfail(strict=True, reason="without stamps, it looks like a right relay's edit")
-def test_an_unstamped_cut_copy_counts_once_beside_only_a_fast_relays_whole_one():
-    assert len(rows(count([said("a", 110.0, text=LONG[:19]), said("a", 150.0, text=LONG)], [], clocks=[-9, 31]))) == 1
 
 
 @pytest.mark.xfail(strict=True, reason="these aliases name no relay, so the second trip looks like copies")
@@ -47,9 +29,3 @@ def test_older_stamps_show_a_slow_relays_cut_copy_of_an_edit_in_the_second_of_th
 def test_two_renames_at_one_instant_give_the_same_person_in_every_range():
     near, far = (rows(count([said("c")], path("abc", 60, 0), since=since)) for since in (50, 90))
     assert near == far
-
-
-@pytest.mark.xfail(strict=True, reason="without a stamp, it looks like a message that only the slow relay saw")
-def test_a_slow_clocks_rename_takes_no_unstamped_message_of_the_names_last_holder():
-    aliases = by("right", renames(160, "a", "b")) + by("relay", renames(160, "a", "b"), -40)
-    assert people([said("b", 140.0)], aliases, clocks=[-40]) == ["b"]

@@ -7,6 +7,7 @@ from collections import defaultdict
 import msgspec
 import zstandard
 
+from shoal.records.marks import unmarked
 from shoal.records.record import Alias, Message, decode, encode
 from shoal.records.reported import plain, relays_of, with_relays
 from shoal.refresh.archive.entries import Head, Published
@@ -40,7 +41,9 @@ class History:
         """A sealed window's messages and aliases, encoded."""
         if window not in self._contents:
             parts = [unpack(self.blobs[copy.digest]) for copy in self.seals[window].copies]
-            self._contents[window] = {record for part in parts for record in (*part.messages, *as_sent(part.aliases))}
+            self._contents[window] = {
+                unmarked(record) for part in parts for record in (*part.messages, *as_sent(part.aliases))
+            }
         return self._contents[window]
 
     def was_up_between(self, start, end):

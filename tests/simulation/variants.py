@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 from shoal.native.blobs import split, unlisted
 from shoal.records.lifetime import Lifetime
+from shoal.records.marks import unmarked
 from shoal.records.record import encode
 from shoal.refresh.lead import retention, review
 from shoal.windows import outages, retuning
@@ -49,7 +50,11 @@ async def _confirm_what_is_held(self, call):
         ):
             contents = unpack(blob)
             held.update(contents.messages, as_sent(contents.aliases), map(encode, contents.heard))
-    return self._calendar.page.epoch if held.issuperset(split(unlisted(call.batch))) else None
+    return (
+        self._calendar.page.epoch
+        if set(map(unmarked, held)).issuperset(map(unmarked, split(unlisted(call.batch))))
+        else None
+    )
 
 
 async def _confirm_before_sync(self, call):

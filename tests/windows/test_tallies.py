@@ -7,17 +7,20 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.native import blobs
+from shoal.native.copies import distinct
 from shoal.records.parse import parse
 from shoal.records.record import Alias, Message, encode
 from shoal.records.reported import notes_on, relays_of
 from shoal.runtime import memory as memory_module
 from shoal.windows.calendar import Page
 from shoal.windows.save import tallies
-from shoal.windows.save.quota import name_bytes
+from shoal.windows.save.quota import Bill, exemptions, name_bytes
 from shoal.windows.seal.contents import pack, unpack
 from shoal.windows.settings import EarlierTiming, Settings, Window
 from shoal.windows.store.interface import Batches, Bookmark
+from tests.identity.test_marks import saved
 from tests.support.cluster import json_lines
+from tests.support.scripted import sighting
 
 SETTINGS = Settings(lanes=1)
 FIRST, LAST = Window(0, 600), Window(0, 605)  # of a period
@@ -185,9 +188,6 @@ async def test_a_new_owner_of_a_full_lane_refuses_nothing_that_the_last_one_took
     assert await save(FIRST, said(600, ["ann"], 3, 100_000) + said(600, ["bob"])) == (1, {"lane"})
 
 
-@pytest.mark.xfail(
-    strict=True, reason="copies in different seconds are rows in the analysis, and so take room in the lane"
-)
 async def test_twenty_relays_whose_stamps_are_seconds_apart_do_not_fill_the_lane(owner):
     save, names = owner(64 << 20), [f"u{n}" for n in range(100)]
     assert [await save(FIRST, restamped(names, 10, 90_000.0 + relay)) for relay in range(20)] == [(1000, set())] * 20
@@ -198,3 +198,13 @@ async def test_the_nodes_of_one_machine_share_its_memory_for_known_copies(owner,
     monkeypatch.setattr(memory_module, "_machine_bytes", lambda: 100 << 20)
     save, records = owner(1 << 30, nodes_here=nodes_here), said(600, [f"user{n}" for n in range(2000)], 10, 10)
     assert [(await save(FIRST, records))[0] for _ in range(2)] == [20_000, saved_again]
+
+
+async def test_a_refused_line_is_not_reported_as_saved_for_its_copy_from_another_relay(owner):
+    save = owner(64 << 30)
+    await save(FIRST, said(600, ["ann"], 500, 100_000))
+    copies = saved(sighting("late", 90_001, "ann") | {"relay": relay} for relay in "ab")
+    assert await save(FIRST, copies) == (0, {"name"})
+    assert not exemptions(
+        copies, distinct(copies), b"", 600, dict.fromkeys(Bill(copies, 600, None).accounts.tolist(), "name")
+    )

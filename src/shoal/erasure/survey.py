@@ -65,7 +65,8 @@ class Survey:
     def _holders(self) -> NameHolders:
         records, stamps, life = list(self._records), list(self._stamps), self._calendar.settings.alias_life
         timing = self._timing.after_vote(records, stamps)
-        self.said, aliases = timing.utterances(records, stamps), timing.aliases(self.aliases, self._scope.end, stamps)
+        self.said = timing.utterances(records, stamps)
+        aliases = timing.aliases(self.aliases, self._scope.end, stamps, records)
         return NameHolders(aliases, self.said, life, self._scope.since, set(plain(self.aliases)).difference(aliases))
 
     async def all_of(self, who: Identity) -> NameHolders:

@@ -26,8 +26,10 @@ class TrueTiming(NamedTuple):
         (vote := ReadersVote(((self.voted_to, FOREVER),))).add(lambda: [Stubs.of(list(records))], stamps)
         return self._replace(clocks=adopted(self.clocks, vote.outvoted(self.horizon_s, self.clocks))[0])
 
-    def aliases(self, saved: Collection[Alias], until: int, stamps: Sequence[Stamp] = ()) -> list[Alias]:
-        return without_mistimed(list(saved), self.clocks, until, Team.solo(), stamps)
+    def aliases(
+        self, saved: Collection[Alias], until: int, stamps: Sequence[Stamp], records: Sequence[bytes]
+    ) -> list[Alias]:
+        return without_mistimed(list(saved), self.clocks, until, Team.solo(), stamps, lambda _: records)
 
     def utterances(self, records: Sequence[bytes], stamps: Sequence[Stamp]) -> list[Utterance]:
         messages, numbers = list(map(decode_message, records)), dict[str, int]()

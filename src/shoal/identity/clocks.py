@@ -12,6 +12,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import astuple, replace
 
+from shoal.records.marks import mark_for
+
 AGREE_S = 2.0  # times this close differ by rounding and by the way to the relay, not by a wrong clock
 MOST_BYTES = 128 << 10  # of findings, which go into the head and each result, and to every seat
 FINDING_BYTES = 96  # beyond its relay's name
@@ -137,6 +139,11 @@ class KnownClocks:
 
     def __init__(self, clocks: Clocks) -> None:
         self._of_relay, self.bands = of_each_relay(clocks), banded(clocks)
+        self._by_mark = {mark_for(relay): relay for relay in self._of_relay}
+
+    def relay_marked(self, mark: int) -> str:
+        """Only a relay with findings needs its real name."""
+        return self._by_mark.get(mark) or f"\0{mark}"
 
     def of(self, relays: Iterable[str], ts: float) -> list[WrongClock]:
         """Those that hold for these relays' time `ts`."""

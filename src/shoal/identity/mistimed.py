@@ -5,26 +5,36 @@ That goes by their relays (repeats.py). Those that name none, like all from befo
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
+from itertools import chain
 
 from shoal.collectives.team import Team
-from shoal.identity.aliases import Spoken
+from shoal.identity.aliases import NOTHING_KNOWN, Spoken
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
 from shoal.identity.repeats import Reports, TrueTimes, surely_right, true_times
-from shoal.records.record import Alias, Stamp, stable_hashes
+from shoal.records.marks import NO_RELAY, mark_in
+from shoal.records.record import Alias, Stamp, decode_stub, stable_hashes
 from shoal.records.reported import plain, relays_of
+
+RecordsOf = Callable[[set[str]], Iterable[bytes]]
+"""Gives the saved messages of some names, and perhaps of others."""
 
 
 def without_mistimed(
-    aliases: list[Alias], clocks: Clocks, until: int, team: Team, stamps: Iterable[Stamp] = ()
+    aliases: list[Alias],
+    clocks: Clocks,
+    until: int,
+    team: Team,
+    stamps: Iterable[Stamp] = (),
+    records_of: RecordsOf = lambda _: (),
 ) -> list[Alias]:
     """Of the aliases from before `until`, and less their relays. A collective operation, if any clock is wrong.
 
     Each freeing of a name looks like the last, so one that is half of a rename goes by the other half.
 
     A slow clock's giving of a name stays, since the messages that only that relay saw need it, unless the name still
-    had another holder then. Its aliases may show that, or else the `stamps` of what a right relay saw it say.
+    had another holder then. Its aliases may show that, or else a stamp or mark of a right relay that saw it speak.
     """
     if not clocks:
         return plain(aliases)
@@ -35,7 +45,7 @@ def without_mistimed(
     given = {(name, to): histories[name].true_times(to) for name, own in times.items() for to in own if to != name}
     renamed_at, kept = _renames(given, team), list[Alias]()
     early = {name for (name, _), some in given.items() if any(ts < true for ts, true in some.items())}
-    spoke = _rightly_seen(early, stamps, findings)
+    spoke = _rightly_seen(early, stamps, records_of, findings) if early else NOTHING_KNOWN
     for name, own in times.items():
         doubtful = (freeings := own.pop(name, {})).keys() - surely_right(freeings, findings)
         halves = {ts: renamed_at[name, ts] for ts in doubtful if (name, ts) in renamed_at}
@@ -52,12 +62,12 @@ def without_mistimed(
     return kept
 
 
-def _rightly_seen(names: set[str], stamps: Iterable[Stamp], findings: KnownClocks) -> Spoken:
+def _rightly_seen(names: set[str], stamps: Iterable[Stamp], records_of: RecordsOf, findings: KnownClocks) -> Spoken:
     by_hash = dict(zip(stable_hashes(names).tolist(), names, strict=True))
-    theirs = (each for each in stamps if each.name_hash in by_hash) if names else ()
-    return Spoken.of(
-        0, ((by_hash[each.name_hash], each.ts) for each in theirs if not findings.of([each.relay], each.ts))
-    )
+    stamped = ((by_hash[each.name_hash], each.ts, each.relay) for each in stamps if each.name_hash in by_hash)
+    marks = ((decode_stub(record), mark_in(record)) for record in records_of(names))
+    marked = ((each.user, each.ts, findings.relay_marked(mark)) for each, mark in marks if mark != NO_RELAY)
+    return Spoken.of(0, ((name, ts) for name, ts, relay in chain(stamped, marked) if not findings.of([relay], ts)))
 
 
 def _renames(given: dict[tuple[str, str], TrueTimes], team: Team) -> dict[tuple[str, float], float]:

@@ -1,8 +1,9 @@
 """From saved records to counted messages: each one once, under its person's name, at that person's seat."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -11,7 +12,7 @@ from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases, Holder, Spoken, contested
-from shoal.identity.copies import Copies, copies_among, message_keys, repeated, roughly_among, true_times
+from shoal.identity.copies import Copies, copies_among, in_turns, message_keys, repeated, roughly_among, true_times
 from shoal.identity.mistimed import without_mistimed
 from shoal.identity.nearby import Nearby, Outside
 from shoal.identity.same_message import CopyRules
@@ -93,7 +94,7 @@ def counted(
         until = nearby.aliases_until
         known = [each for each in aliases if earliest <= each.ts < until]
         stamps = (each for each in seat.stamps if nearby.since <= each.ts < nearby.until)
-        known = without_mistimed(known, nearby.clocks, until, team, stamps)
+        known = without_mistimed(known, nearby.clocks, until, team, stamps, partial(_records_of, seat, nearby))
         # A later giving says whose the later copies are. A later freeing would change what the range calls people.
         known = [alias for alias in known if alias.ts < question.end or alias.user != alias.same_as]
         _find_times_said(seat, {alias.user for alias in known}, nearby)
@@ -125,15 +126,25 @@ def _find_times_said(seat: _Seat, aliased: set[str], nearby: Nearby) -> None:
         return
     now, around = np.flatnonzero(has_alias[stack.user] & seat.inside), np.flatnonzero(has_alias[outside.user])
     user = np.append(stack.user[now], outside.user[around])
-    rivals = repeated(message_keys(user, np.append(stack.at("id", now), outside.id[around])))
-    now, around = now[rivals[rivals < len(now)]], around[rivals[rivals >= len(now)] - len(now)]
+    keys, rules = message_keys(user, np.append(stack.at("id", now), outside.id[around])), _rules(seat, nearby)
     seat.said_at = stack.each(lambda part: part.ts), outside.ts.copy()
-    records, rules = [*stack.records(now), *outside.records(around)], _rules(seat, nearby)
-    for place, ts in true_times(user[rivals].tolist(), records, rules).items():
-        if place < len(now):
-            seat.said_at[0][now[place]] = ts
-        else:
-            seat.said_at[1][around[place - len(now)]] = ts
+    for rivals in in_turns(repeated(keys), keys):
+        own, others = now[rivals[rivals < len(now)]], around[rivals[rivals >= len(now)] - len(now)]
+        records = [*stack.records(own), *outside.records(others)]
+        for place, ts in true_times(user[rivals].tolist(), records, rules).items():
+            if place < len(own):
+                seat.said_at[0][own[place]] = ts
+            else:
+                seat.said_at[1][others[place - len(own)]] = ts
+
+
+def _records_of(seat: _Seat, nearby: Nearby, names: set[str]) -> Iterator[bytes]:
+    """Those in the range, and just before and after it."""
+    stack, outside = seat.stack, seat.outside
+    numbers = [stack.numbers[name] for name in names if name in stack.numbers]
+    is_near = np.isin(outside.user, numbers) & (outside.ts >= nearby.since) & (outside.ts < nearby.until)
+    yield from stack.each_record(np.flatnonzero(np.isin(stack.user, numbers) & seat.inside))
+    yield from outside.records(np.flatnonzero(is_near))
 
 
 def _rules(seat: _Seat, nearby: Nearby) -> CopyRules:

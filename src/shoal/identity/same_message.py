@@ -6,20 +6,39 @@
 | Of which one is cut short or restyled | If their times agree, or their relays' wrong clocks account for the gap |
 
 The earliest whole copy counts, of those that no wrong clock stamped. All this goes only by the sightings, their own
-stamps and the stored findings. Every range that holds one of them has the same, and so picks the same copy.
+stamps and marks, and the stored findings. Every range that holds one of them has the same, and so picks the same copy.
+
+Stamps name all the relays that gave a time, and a mark names only one. So a copy that has only a mark can be blamed on
+no other relay, and on its own only by an error that accounts for the gap.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, product
+from types import MappingProxyType
 from typing import NamedTuple
 
 from shoal.identity import texts
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
+from shoal.records.marks import NO_RELAY, mark_for
 from shoal.records.record import Message
 from shoal.records.stamps import Witnesses
 
 MOST_SLOW = 8  # clocks among one message's relays, so that one text said again and again stays cheap
+
+
+Marks = Mapping[Message, int]
+
+
+class _Senders(NamedTuple):
+    """The relays that are known to have given one time. Unless it `is_stamped`, there may well be others."""
+
+    relays: set[str]
+    is_stamped: bool
+
+    @property
+    def stamped(self) -> set[str]:
+        return self.relays if self.is_stamped else set()
 
 
 class OneMessage(NamedTuple):
@@ -58,8 +77,8 @@ class CopyRules:
     def __init__(self, clocks: Clocks, witnesses: Witnesses) -> None:
         self._findings, self._witnesses = KnownClocks(clocks), witnesses
 
-    def messages(self, sightings: Sequence[Message]) -> list[OneMessage]:
-        wordings = [self._timed(some) for some in texts.wordings(sightings)]
+    def messages(self, sightings: Sequence[Message], marks: Marks = MappingProxyType({})) -> list[OneMessage]:
+        wordings = [self._timed(some, marks) for some in texts.wordings(sightings)]
         if len(wordings) == 1:
             return [OneMessage(wordings[0].in_time[0], wordings[0].copies, wordings[0].mistimed)]
         firsts = [each.in_time[0] for each in wordings]
@@ -70,7 +89,7 @@ class CopyRules:
         for pairs, is_altered in (cuts, True), (either_way, True), ([(whole, cut) for cut, whole in cuts], False):
             for odd, right in pairs:
                 is_free = not (wordings[odd].is_outvoted or wordings[right].is_outvoted)
-                if is_free and self._is_mistimed_copy(wordings[odd], wordings[right], is_altered):
+                if is_free and self._is_mistimed_copy(wordings[odd], wordings[right], is_altered, marks):
                     wordings[odd].is_outvoted = True
                     joins.join(odd, right)
         for one, other in restyled:
@@ -89,36 +108,43 @@ class CopyRules:
             by_message.setdefault(joins.root(place), []).append(wording)
         return list(map(_message_of, by_message.values()))
 
-    def _timed(self, copies: list[Message]) -> _Wording:
+    def _senders(self, copies: list[Message], marks: Marks) -> _Senders:
+        stamped, marked = self._witnesses.relays(copies), {marks.get(each, NO_RELAY) for each in copies}
+        others = marked.difference([NO_RELAY], map(mark_for, stamped))
+        return _Senders(stamped.union(map(self._findings.relay_marked, others)), bool(stamped))
+
+    def _timed(self, copies: list[Message], marks: Marks) -> _Wording:
         if len(moments := _moments(copies)) == 1:
             return _Wording(moments, copies)
-        relays = [self._witnesses.relays(each) for each in moments]
+        senders = [self._senders(each, marks) for each in moments]
         ts = [each[0].ts for each in moments]
         places = range(min(len(ts), MOST_SLOW + 1))
-        at = max(at for at in places if self._follows_slow_clocks(at, ts, relays))
-        later = (moments[i] for i in range(at + 1, len(ts)) if self._lags(ts[i], relays[i], ts[at], relays[at]))
+        at = max(at for at in places if self._follows_slow_clocks(at, ts, senders))
+        later = (moments[i] for i in range(at + 1, len(ts)) if self._lags(ts[i], senders[i], ts[at], senders[at]))
         return _Wording(moments, moments[at], set(chain(*moments[:at], *later)))
 
-    def _follows_slow_clocks(self, at: int, ts: list[float], relays: list[set[str]]) -> bool:
+    def _follows_slow_clocks(self, at: int, ts: list[float], senders: list[_Senders]) -> bool:
         """Whether every earlier moment is a slow relay's, and this one is not known to be a wrong relay's.
 
         A moment without stamps is taken for a slow relay's if that one's error accounts for it, and for no other.
         """
+        relays = [each.stamped for each in senders[: at + 1]]
         if at and relays[at] and (self._is_slow(ts[at], relays[at]) or self._blamed(ts[at], relays[at], ts[0])):
             return False
-        unknown = [self._blamed(ts[i], set(), ts[at]) for i in range(at) if not relays[i]]
+        unknown = [self._blamed(ts[i], senders[i].relays, ts[at]) for i in range(at) if not relays[i]]
         is_enough = all(unknown) and len({each.relay for some in unknown for each in some}) >= len(unknown)
         return is_enough and all(self._is_slow(ts[i], relays[i]) for i in range(at) if relays[i])
 
     def _is_slow(self, ts: float, relays: set[str]) -> bool:
         return relays <= {each.relay for each in self._findings.of(relays, ts) if each.most < 0}
 
-    def _lags(self, ts: float, relays: set[str], true_ts: float, majority: set[str]) -> bool:
+    def _lags(self, ts: float, senders: _Senders, true_ts: float, right: _Senders) -> bool:
         """A later copy moves no message, so for this its own stamps are proof enough."""
+        relays, majority = senders.stamped, right.stamped
         if 0 < len(relays) < len(majority) and relays.isdisjoint(majority):
             return True
-        fast = {each.relay for each in self._findings.of(relays, ts) if each.most > 0}
-        return relays <= fast if relays else bool(self._blamed(ts, relays, true_ts))
+        fast = {each.relay for each in self._findings.of(senders.relays, ts) if each.most > 0}
+        return bool(senders.relays and senders.relays <= fast) or bool(not relays and self._blamed(ts, relays, true_ts))
 
     def _blamed(self, ts: float, relays: set[str], true_ts: float) -> list[WrongClock]:
         """The clocks that may have given this time. A copy that any other relay is known to have sent is right."""
@@ -126,16 +152,20 @@ class CopyRules:
         clocks = [each for each in suspects if each.explains(ts, true_ts)]
         return clocks if relays <= {each.relay for each in clocks} else []
 
-    def _is_mistimed_copy(self, one: _Wording, other: _Wording, is_altered: bool) -> bool:
-        """Without a stamp of its own, a text is taken for such a copy only if a relay with that error alters texts."""
+    def _is_mistimed_copy(self, one: _Wording, other: _Wording, is_altered: bool, marks: Marks) -> bool:
+        """A relay that only lags at times has its mark on right copies too, as a slow one has not.
+
+        So with no stamp or slow relay's mark, a text is taken for such a copy only if that relay alters texts.
+        """
         if not self._findings.bands or abs(one.ts - other.ts) <= AGREE_S:
             return False
-        relays, theirs = self._witnesses.relays(one.in_time), self._witnesses.relays(other.in_time)
+        (relays, is_stamped), (theirs, _) = self._senders(one.in_time, marks), self._senders(other.in_time, marks)
         blamed = self._blamed(one.ts, relays, other.ts)
-        if relays:
+        if is_stamped or (relays and one.ts < other.ts and self._is_slow(one.ts, relays)):
             is_explained = bool(blamed) or self._are_both_mistimed(one.ts, relays, other.ts, theirs)
             return is_explained and relays.isdisjoint(theirs)
-        return is_altered and not (one.mistimed or other.mistimed) and any(each.alters for each in blamed)
+        is_free = relays.isdisjoint(theirs) if relays else not (one.mistimed or other.mistimed)
+        return is_altered and is_free and any(each.alters for each in blamed)
 
     def _are_both_mistimed(self, ts: float, relays: set[str], other_ts: float, theirs: set[str]) -> bool:
         """Whether only wrong relays gave either time, and their errors together account for the gap."""

@@ -198,7 +198,13 @@ static inline Keyed keyed(Span record) {
 static inline int compare(const Keyed *a, const Keyed *b) {
     if (a->high != b->high) return a->high < b->high ? -1 : 1;
     if (a->low != b->low) return a->low < b->low ? -1 : 1;
-    return memcmp(a->record.at, b->record.at, Py_MIN(a->record.size, b->record.size));
+    return memcmp(a->record.at, b->record.at, Py_MIN(unmarked_size(a->record), unmarked_size(b->record)));
+}
+
+/* Of two copies, so that the order in which they came decides nothing. */
+static inline bool has_less_mark(Span a, Span b) {
+    size_t size = unmarked_size(a);
+    return a.size == b.size && memcmp(a.at + size, b.at + size, a.size - size) < 0;
 }
 
 /* A merge sort that drops copies, and returns how many records are left. `spare` has room for half of them. */
@@ -210,7 +216,7 @@ static size_t sort_distinct(Keyed *records, size_t size, Keyed *spare) {
     memcpy(left, records, (left_end - left) * sizeof(Keyed));
     while (left < left_end && right < right_end) {
         int order = compare(left, right);
-        *out++ = *(order <= 0 ? left : right);
+        *out++ = *(order > 0 || (!order && has_less_mark(right->record, left->record)) ? right : left);
         left += order <= 0, right += order >= 0;
     }
     while (left < left_end) *out++ = *left++;

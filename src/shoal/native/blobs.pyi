@@ -15,7 +15,7 @@ def nicks(blob: bytes, /) -> set[tuple[str, str]]:
     """Each name with each nick that its messages show. Other records are passed over."""
 
 def ordered(blob: bytes, /) -> bytes:
-    """The distinct records, in byte order."""
+    """The distinct records, in byte order. Of those that differ only in their marks, the first."""
 
 def starting_with(ordered: bytes, prefix: bytes, /) -> bytes: ...
 def listed(blob: bytes, /) -> bytes:

@@ -1,4 +1,4 @@
-/* Drops the copies among records: in a blob by comparing them whole, and over time by their fingerprints. */
+/* Drops the copies among records: in a blob by comparing them, and over time by their fingerprints. */
 #include "buffer.h"
 #include "record.h"
 
@@ -26,7 +26,7 @@ static inline Place *find(const Set *set, Span record, uint32_t hash) {
         if (!place->filled) return place;
         size_t start = place->filled - 1;
         if (place->hash == hash && record.size <= set->blob.size - start &&
-            !memcmp(set->blob.at + start, record.at, record.size))
+            !memcmp(set->blob.at + start, record.at, unmarked_size(record)))
             return place;
     }
 }
@@ -110,7 +110,8 @@ static inline PyObject *picked(RecordSet *set, PyObject *blob, Pass pass) {
                 break;
             }
             records[count] = (Span){at, next - at};
-            Hash128 hash = keyed_xxh3(at, next - at, secret, sizeof secret);
+            /* Less the number of fields too, so that a marked message is known from its copy with no mark. */
+            Hash128 hash = keyed_xxh3(at + 1, unmarked_size(records[count]) - 1, secret, sizeof secret);
             prints[count] = (Print){hash.high ?: 1, hash.low & ~(uint64_t)SAVED};
             if (set) __builtin_prefetch(&set->prints[prints[count].high & (set->size - 1)]);
         }

@@ -1,5 +1,5 @@
 /* Deals parsed records to their windows. */
-#include "module.h"
+#include "record.h"
 #include "row.h"
 
 #define GOLDEN 0x9E3779B97F4A7C15ULL /* 2**64 over the golden ratio, which scatters neighbouring numbers */
@@ -38,7 +38,7 @@ typedef struct {
 } Hand;
 
 typedef struct {
-    Py_buffer blob, rows, lanes, slots;
+    Py_buffer blob, rows, lanes, slots, marks;
     PyObject *relays;
     Numbering windows, sightings;
     uint32_t *hand_of_row;
@@ -55,6 +55,10 @@ static inline Row row_at(const Deal *deal, size_t number) {
     return row;
 }
 
+static inline bool gets_mark(const Deal *deal, Row row) {
+    return deal->marks.len && row.size && ((const uint8_t *)deal->blob.buf)[row.start] == FIXARRAY + MESSAGE_FIELDS;
+}
+
 static bool measure_hands(Deal *deal, size_t count) {
     for (size_t i = 0; i < count; i++) {
         Row row = row_at(deal, i);
@@ -65,7 +69,7 @@ static bool measure_hands(Deal *deal, size_t count) {
                number = number_of(&deal->windows, integer_at(&deal->lanes, i), integer_at(&deal->slots, i));
         Hand *hand = &deal->hands[deal->hand_of_row[i] = number];
         if (number == known) *hand = (Hand){0};
-        hand->size += row.size;
+        hand->size += row.size + MARK_BYTES * gets_mark(deal, row);
         if (row.relay && row.relay != hand->last_relay)
             number_of(&deal->sightings, number, hand->last_relay = row.relay);
     }
@@ -86,6 +90,11 @@ static PyObject *fill_hands(Deal *deal, size_t count) {
         Row row = row_at(deal, i);
         Hand *hand = &deal->hands[deal->hand_of_row[i]];
         memcpy(hand->out, (const char *)deal->blob.buf + row.start, row.size);
+        if (gets_mark(deal, row)) {
+            *(uint8_t *)hand->out = FIXARRAY + MARKED_FIELDS;
+            memcpy(hand->out + row.size, (const char *)deal->marks.buf + MARK_BYTES * row.relay, MARK_BYTES);
+            hand->out += MARK_BYTES;
+        }
         hand->out += row.size;
     }
     return hands;
@@ -106,12 +115,14 @@ static PyObject *list_sightings(Deal *deal) {
 static PyObject *deal(PyObject *module, PyObject *args) {
     Deal deal = {0};
     PyObject *hands, *dealt = NULL;
-    if (!PyArg_ParseTuple(args, "y*y*O!y*y*", &deal.blob, &deal.rows, &PyList_Type, &deal.relays, &deal.lanes,
-                          &deal.slots))
+    if (!PyArg_ParseTuple(args, "y*y*O!y*y*|y*", &deal.blob, &deal.rows, &PyList_Type, &deal.relays, &deal.lanes,
+                          &deal.slots, &deal.marks))
         return NULL;
     size_t count = deal.rows.len / sizeof(Row);
     if ((size_t)deal.lanes.len != count * sizeof(int64_t) || deal.slots.len != deal.lanes.len || count >= UINT32_MAX)
         PyErr_SetString(PyExc_ValueError, "each row needs a lane and a slot, of 64 bits");
+    else if (deal.marks.len && deal.marks.len != MARK_BYTES * PyList_GET_SIZE(deal.relays))
+        PyErr_SetString(PyExc_ValueError, "each relay needs a mark");
     else if (!start_numbering(&deal.windows, count) || !start_numbering(&deal.sightings, count) ||
              !(deal.hand_of_row = PyMem_New(uint32_t, count)) || !(deal.hands = PyMem_New(Hand, count)))
         PyErr_NoMemory();
@@ -120,7 +131,7 @@ static PyObject *deal(PyObject *module, PyObject *args) {
     void *arrays[] = {deal.windows.pairs,    deal.windows.places, deal.sightings.pairs,
                       deal.sightings.places, deal.hand_of_row,    deal.hands};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(arrays); i++) PyMem_Free(arrays[i]);
-    Py_buffer *views[] = {&deal.blob, &deal.rows, &deal.lanes, &deal.slots};
+    Py_buffer *views[] = {&deal.blob, &deal.rows, &deal.lanes, &deal.slots, &deal.marks};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(views); i++) PyBuffer_Release(views[i]);
     return dealt;
 }

@@ -7,10 +7,12 @@
 
 #define NOT_A_BLOB "the bytes are not whole records"
 
-enum { FIXSTR = 0xA0, FIXARRAY = 0x90, FLOAT64 = 0xCB, UINT8 = 0xCC, UINT64 = 0xCF, STR8 = 0xD9, STR16, STR32 };
+enum { FIXSTR = 0xA0, FIXARRAY = 0x90, FLOAT64 = 0xCB, UINT8 = 0xCC, UINT32 = 0xCE, UINT64, STR8 = 0xD9, STR16, STR32 };
 enum { MESSAGE_TAG, ALIAS_TAG, HEARD_TAG, STAMP_TAG };
 /* With the tag. Release 0.1.0 stored messages without the nick. */
-enum { ALIAS_FIELDS = 4, OLD_MESSAGE_FIELDS = 6, MESSAGE_FIELDS = 7 };
+enum { ALIAS_FIELDS = 4, OLD_MESSAGE_FIELDS = 6, MESSAGE_FIELDS = 7, MARKED_FIELDS = 8 };
+/* A marked message ends in a 32-bit integer, which is passed over when records are compared (records/marks.py). */
+enum { MARK_BYTES = 5 };
 
 typedef struct {
     const uint8_t *at;
@@ -54,20 +56,27 @@ static inline const uint8_t *read_float(const uint8_t *at, const uint8_t *end, d
 }
 
 static inline bool is_message(const uint8_t *at, const uint8_t *end) {
-    return end - at >= 2 && at[1] == MESSAGE_TAG &&
-           (at[0] == FIXARRAY + MESSAGE_FIELDS || at[0] == FIXARRAY + OLD_MESSAGE_FIELDS);
+    return end - at >= 2 && at[1] == MESSAGE_TAG && at[0] >= FIXARRAY + OLD_MESSAGE_FIELDS &&
+           at[0] <= FIXARRAY + MARKED_FIELDS;
+}
+
+/* Only a marked message has so many fields, and so it is longer than its mark. */
+static inline size_t unmarked_size(Span record) {
+    return record.size - (*record.at == FIXARRAY + MARKED_FIELDS ? MARK_BYTES : 0);
 }
 
 static inline const uint8_t *read_message(const uint8_t *at, const uint8_t *end, Message *message) {
     if (!at || !is_message(at, end)) return NULL;
-    bool has_nick = *at == FIXARRAY + MESSAGE_FIELDS;
+    bool has_nick = *at >= FIXARRAY + MESSAGE_FIELDS, has_mark = *at == FIXARRAY + MARKED_FIELDS;
     message->nick = (Span){at, 0};
     at = read_string(at + 2, end, &message->user);
     at = read_string(at, end, &message->id);
     at = read_float(at, end, &message->ts);
     at = read_string(at, end, &message->room);
     at = read_string(at, end, &message->text);
-    return has_nick ? read_string(at, end, &message->nick) : at;
+    if (has_nick) at = read_string(at, end, &message->nick);
+    if (!at || !has_mark) return at;
+    return end - at >= MARK_BYTES && *at == UINT32 ? at + MARK_BYTES : NULL;
 }
 
 /* Passes over a record of any kind. Each kind has one float, which is its time. */

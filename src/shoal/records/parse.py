@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from shoal.native import dealing, lines
 from shoal.records.folding import fold, starts_piece
+from shoal.records.marks import marks_for
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import MESSAGE_PREFIXES
 from shoal.records.times import LATEST_S, epoch_seconds
@@ -60,10 +61,11 @@ class Parsed:
         return replace(self, rows=self.rows[wanted])
 
     def deal(
-        self, lanes: NDArray[np.int64], slots: NDArray[np.int64]
+        self, lanes: NDArray[np.int64], slots: NDArray[np.int64], *, is_marked: bool = False
     ) -> tuple[list[tuple[tuple[int, int], bytes]], list[tuple[int, int, str]]]:
         """Given each row's lane and slot: a blob for each such pair, and each distinct lane, slot and relay."""
-        return dealing.deal(self.blob, self.rows, self.relay_names, lanes, slots)
+        marks = marks_for(self.relay_names) if is_marked else b""
+        return dealing.deal(self.blob, self.rows, self.relay_names, lanes, slots, marks)
 
     # The rest make a Python object for each row, so they are for samples and rejections.
 

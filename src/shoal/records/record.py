@@ -1,6 +1,7 @@
 """The four things that a window holds, and their one canonical encoding.
 
 Equal records encode to equal bytes, so a window is a set of byte strings and copies merge by equality.
+A saved message may also end in a mark (marks.py), which is left out of that.
 In byte order, all records of one kind are adjacent, and so are all messages of one name and layout.
 """
 
@@ -65,7 +66,8 @@ decode_message = msgspec.msgpack.Decoder(Message).decode
 decode_stub = msgspec.msgpack.Decoder(Stub).decode
 
 # An encoding starts with its array's length and its tag. Release 0.1.0 stored messages without the `nick`.
-MESSAGE_PREFIXES = b"\x96\x00", encode(Message("", "", 0.0, "", ""))[:2]
+MARKED_PREFIX = b"\x98\x00"  # of a message with one more field (marks.py)
+MESSAGE_PREFIXES = b"\x96\x00", encode(Message("", "", 0.0, "", ""))[:2], MARKED_PREFIX
 ALIAS_PREFIX = encode(Alias("", 0.0, ""))[:2]
 HEARD_PREFIX = encode(Heard("", 0.0))[:2]
 STAMP_PREFIX = encode(Stamp(0, "", 0.0))[:2]

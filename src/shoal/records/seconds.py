@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.native import blobs
+from shoal.records.marks import mark_sizes
 from shoal.records.parse import ROW
 from shoal.records.record import MESSAGE_PREFIXES
 
@@ -35,7 +36,9 @@ def first_in_each_second(ordered: bytes) -> bytes:
     if 4 * np.count_nonzero((names[1:] == names[:-1]) & (seconds[1:] == seconds[:-1])) <= len(rows):
         return ordered  # too few could go to be worth it, and counting merges them as well
     is_message = np.frombuffer(ordered, np.uint8)[rows["start"] + 1] == MESSAGE_PREFIXES[0][1]
-    floored = blobs.split(messages_at(ordered, rows[is_message], seconds[is_message]))
+    blob, ends = messages_at(ordered, rows[is_message], seconds[is_message]), rows["start"] + rows["size"]
+    ends -= mark_sizes(ordered, rows["start"])
+    floored = [blob[start:end] for start, end in zip(rows["start"].tolist(), ends.tolist(), strict=True)]
     firsts = dict(zip(reversed(floored), reversed(range(len(floored))), strict=True))
     kept = rows[["start", "size"]][sorted(firsts.values())]
     return b"".join(ordered[start : start + size] for start, size in kept.tolist())

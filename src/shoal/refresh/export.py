@@ -15,6 +15,7 @@ from shoal.identity.clocks import adopted
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.identity.vote import ReadersVote
+from shoal.records.marks import decode_with_mark
 from shoal.records.question import Question
 from shoal.records.record import Alias, Message, Stamp, decode_message, encode, stable_hashes
 from shoal.records.seconds import first_in_each_second
@@ -101,7 +102,7 @@ async def lines(
 
     def of_lane(lane: int, blobs: list[bytes]) -> bytes:
         windows = windows_of(lane, blobs)
-        messages = [decode_message(record) for each in windows for record in each.messages]
+        messages = [decode_with_mark(record) for each in windows for record in each.messages]
         stamps = [stamp for each in windows for stamp in each.stamps]
         their_stamps.extend(each for each in stamps if each.name_hash in aliased_hashes)
         waiting.extend(each for each in messages if each.user in aliased)
@@ -170,6 +171,7 @@ async def _lane_by_lane(objects: Objects, by_lane: dict[int, list[Source]]) -> A
 
 def _listed(message: Message) -> dict[str, object]:
     fields = asdict(message)
+    fields.pop("mark", None)
     if not message.nick:
         del fields["nick"]
     return fields

@@ -6,9 +6,10 @@
 | is over half full | if it would pass `FAIR_BYTES` | crowded |
 | is full | unless its token has a share of the reserve left | lane |
 
-A message is charged to its name once, however many times relays stamp it. Its copies in other seconds are rows in the
-analysis, so they take room in the lane. Those in the same second take only their own bytes, until the window is read.
-So does the note of an alias's relay. It is refused with its account, but no line is rejected for a note.
+A message is charged to its name once, however many times relays stamp it. Its copies in other seconds are rows in
+tables, so they take some room in the lane, but never reach the detector. Those in the same second take only their own
+bytes, until the window is read. So does the note of an alias's relay. It is refused with its account, but no line is
+rejected for a note.
 
 So loud senders, under however many names, take only half of a lane, and ordinary users keep the rest.
 
@@ -29,6 +30,7 @@ from numpy.typing import NDArray
 
 from shoal.native import blobs
 from shoal.native.copies import RecordSet
+from shoal.records.marks import unmarked
 from shoal.records.reported import REPORTED_PREFIX, aliases_in, packed_relays
 from shoal.records.seconds import messages_at
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
@@ -40,6 +42,7 @@ BYTES_A_HORIZON = 256 << 20  # a node keeps three horizons in memory, and the sm
 LEAST_BYTES = 4 << 20  # however short the window: several times a request of `shoal send`
 FAIR_BYTES = 32 << 10  # about 50 ordinary messages
 ROW_BYTES = 512  # what the analysis needs for a record, beyond the record itself
+COPY_BYTES = 128  # a copy's columns and keys, until counting drops it
 TIMES_HELD = 4  # a record's bytes are in memory for three horizons, and once more in the analysis
 SLOT_SHARE = 1 / 6  # of a node's memory, since a horizon usually has six slots
 RESERVE_SHARE = 1 / 4  # of a lane's limit, half of it within the limit: so one token alone can save just that
@@ -79,7 +82,11 @@ def accounts_of(
 
 def exemption(record: bytes) -> int:
     """Listed among the refused accounts, it says that this record of one of them is saved all the same."""
-    return xxhash.xxh3_64_intdigest(record)
+    return xxhash.xxh3_64_intdigest(unmarked(record))
+
+
+def _records(blob: bytes) -> list[bytes]:
+    return list(map(unmarked, blobs.split(blob)))
 
 
 class _Charged:
@@ -97,7 +104,7 @@ class _Charged:
 class Bill:
     """What a blob of one slot's records would cost each account.
 
-    `bytes` are for the messages and aliases that are new, and `held_bytes` for all that the records add to memory.
+    `bytes` are for the messages and aliases that are new, and `held_bytes` add the sizes of their copies.
     """
 
     def __init__(self, blob: bytes, slot: int, unmet: Callable[[bytes], bytes] | None) -> None:
@@ -113,8 +120,10 @@ class Bill:
             messages = _Charged(self._new, slot)
             seconds = _Charged(unmet(messages_at(blob, rows, np.floor(rows["ts"]))), slot)
         self.bytes = self._sums(messages, (messages.rows["size"] + ROW_BYTES) * ~messages.is_note)
-        self.held_bytes = self._sums(own, own.rows["size"]) + self._sums(seconds, ROW_BYTES * ~seconds.is_note)
-        self.lane_bytes = int(self.held_bytes.sum() + (TIMES_HELD - 1) * seconds.rows["size"][~seconds.is_note].sum())
+        self.held_bytes = self._sums(own, own.rows["size"]) + self._sums(messages, ROW_BYTES * ~messages.is_note)
+        counted, rows = (each.rows["size"][~each.is_note] for each in (messages, seconds))
+        in_tables = (TIMES_HELD - 2) * rows.sum() + COPY_BYTES * (len(rows) - len(counted))
+        self.lane_bytes = int(self.held_bytes.sum() + in_tables + counted.sum())
         self.of_aliases = self._places[own.is_alias]  # places among the accounts
         self.alias_bytes = int((own.rows["size"][own.is_alias & ~own.is_note] + DECODED_ALIAS_BYTES).sum())
         if own.is_note.any():
@@ -132,17 +141,17 @@ class Bill:
             return self._blob
         own, goes = self._own, is_refused[self._places]
         if but_copies and self._timeless:
-            new, timeless = set(blobs.split(self._new)), blobs.split(self._timeless)
+            new, timeless = set(_records(self._new)), _records(self._timeless)
             goes &= own.is_alias | np.array([timeless[place] in new for place in own.places.tolist()])
         return joined(self._blob, np.delete(own.all_rows, own.places[goes]))
 
 
 def exemptions(offered: bytes, fresh: bytes, taken: bytes, slot: int, refused: dict[int, Limit]) -> dict[int, Limit]:
     """For the records of refused accounts that were saved before, or are copies."""
-    own, gone = _Charged(offered, slot), set(blobs.split(fresh)).difference(blobs.split(taken))
+    own, gone = _Charged(offered, slot), set(_records(fresh)).difference(_records(taken))
     spans = zip(own.accounts.tolist(), own.rows[["start", "size"]].tolist(), strict=True)
     theirs = ((account, offered[start : start + size]) for account, (start, size) in spans if account in refused)
-    return {exemption(record): refused[account] for account, record in theirs if record not in gone}
+    return {exemption(record): refused[account] for account, record in theirs if unmarked(record) not in gone}
 
 
 class Quota:

@@ -1,0 +1,54 @@
+"""Which relay sent a saved message. In heavy traffic most have no stamp, so each ends in a mark of its relay.
+
+The mark is no part of what makes two records copies. They merge as they would without it, and the one that is left
+keeps its own. So a mark shows one relay that sent these very bytes, and never shows that no other did.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.records.record import MARKED_PREFIX, Message, decode_message, stable_hash
+
+MARKED_LEVEL = 5  # release 0.3.0 cannot read the field
+MARK_BYTES = 5  # with its type, as in native/record.h
+NO_RELAY = 2**32 - 1  # the greatest, since the least is kept when copies are put in order
+_LEAST = 2**16  # so that every mark is encoded in as many bytes
+_UNMARKED_FIRST = bytes([MARKED_PREFIX[0] - 1])
+
+
+class _MarkedMessage(Message, frozen=True):
+    mark: int = NO_RELAY
+
+
+_decode_marked = msgspec.msgpack.Decoder(_MarkedMessage).decode
+
+
+def mark_for(relay: str | None) -> int:
+    return _LEAST + stable_hash(relay) % (NO_RELAY - _LEAST) if relay else NO_RELAY
+
+
+def marks_for(relays: Iterable[str | None]) -> bytes:
+    """Encoded, end to end."""
+    return b"".join(msgspec.msgpack.encode(mark_for(relay)) for relay in relays)
+
+
+def mark_in(record: bytes) -> int:
+    return int.from_bytes(record[1 - MARK_BYTES :]) if record[0] == MARKED_PREFIX[0] else NO_RELAY
+
+
+def mark_sizes(blob: bytes, starts: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Of the records that start at these places."""
+    return np.where(np.frombuffer(blob, np.uint8)[starts] == MARKED_PREFIX[0], MARK_BYTES, 0)
+
+
+def unmarked(record: bytes) -> bytes:
+    """A record of any kind, as it was parsed. Compare records only in this form."""
+    return _UNMARKED_FIRST + record[1:-MARK_BYTES] if record[0] == MARKED_PREFIX[0] else record
+
+
+def decode_with_mark(record: bytes) -> Message:
+    """For a message that will be encoded again."""
+    return (_decode_marked if record[0] == MARKED_PREFIX[0] else decode_message)(record)

@@ -1,0 +1,71 @@
+"""In heavy traffic most copies have no stamp, and only their marks say which relay sent them."""
+
+import numpy as np
+import pytest
+
+from shoal.collectives.team import Team
+from shoal.identity.clocks import WrongClock
+from shoal.identity.nearby import Nearby
+from shoal.identity.people import counted
+from shoal.native import blobs
+from shoal.native.copies import RecordSet, distinct
+from shoal.records.marks import mark_for, mark_in, unmarked
+from shoal.records.parse import parse
+from shoal.records.seconds import first_in_each_second
+from shoal.records.table import Table
+from tests.identity.test_people import LONG, QUESTION, renames, rows
+from tests.identity.test_several_clocks import by
+from tests.support.cluster import json_lines
+from tests.support.scripted import START, sighting
+
+SLOW, FAST = WrongClock("slow", -40, -40, alters=True), WrongClock("fast", 40, 40)
+
+
+def saved(lines, is_marked=True):
+    parsed = parse(json_lines(lines).encode())
+    one_window = np.zeros(len(parsed.rows), np.int64)
+    [(_, blob)], _ = parsed.deal(one_window, one_window, is_marked=is_marked)
+    return blob
+
+
+def count(seen, clocks, aliases=()):
+    blob = saved(sighting("m", ts, "b", text) | {"relay": relay} for relay, ts, text in seen)
+    people = counted([Table.of_blob(blob)], aliases, QUESTION, 1000, Team.solo(), Nearby(100, 300, clocks=clocks))
+    return [(person, ts, text) for person, _, ts, _, text, _ in rows([people])]
+
+
+@pytest.mark.parametrize(("first", "second", "ts"), [("right", "fast", 110), ("slow", "right", 150)])
+def test_a_copy_keeps_its_time_beside_a_fast_one_when_another_relay_is_as_slow(first, second, ts):
+    assert count([(first, 110, LONG), (second, 150, LONG)], (SLOW, FAST)) == [("b", ts, LONG)]
+
+
+@pytest.mark.parametrize(("first", "messages"), [("right", 2), ("slow", 1)])
+def test_an_edit_counts_when_it_follows_by_the_error_of_a_relay_that_cuts(first, messages):
+    assert len(count([(first, 110, LONG[:19]), ("right", 150, LONG)], (SLOW,))) == messages
+
+
+def test_a_cut_copy_counts_once_beside_only_a_fast_relays_whole_one():
+    assert len(count([("slow", 110, LONG[:19]), ("fast", 190, LONG)], (SLOW, FAST))) == 1
+
+
+def test_an_edit_counts_though_it_has_the_mark_of_a_relay_that_lags_at_times():
+    assert len(count([("right", 110, LONG[:19]), ("laggy", 150, LONG)], (WrongClock("laggy", 3, 120),))) == 2
+
+
+@pytest.mark.parametrize(("relay", "person"), [("right", "b"), ("slow", "a")])
+def test_a_slow_clocks_rename_takes_no_message_of_the_names_last_holder(relay, person):
+    aliases = by("right", renames(160, "a", "b")) + by("slow", renames(160, "a", "b"), -40)
+    assert count([(relay, 140, LONG)], (SLOW,), aliases)[0][0].split()[0] == person
+
+
+def test_copies_merge_whatever_their_marks():
+    lines = [sighting("m", START + 0.5, "ann") | {"relay": relay} for relay in ("", *"abcd")]
+    [plain] = set(blobs.split(saved(lines, is_marked=False)))
+    assert set(map(unmarked, blobs.split(saved(lines)))) == {plain}
+    assert distinct(saved(lines)) == saved(lines[:1])
+    [kept] = {blobs.ordered(saved(some)) for some in (lines, lines[::-1])}
+    assert (unmarked(kept), mark_in(kept)) == (plain, min(map(mark_for, "abcd")))
+    (known := RecordSet()).add(plain)
+    assert not known.lacking(saved(lines))
+    in_one_second = saved(line | {"ts": START + n / 10} for n, line in enumerate(lines))
+    assert blobs.count([first_in_each_second(blobs.ordered(in_one_second))]) == 1
