@@ -5,7 +5,7 @@ listing is given the same ones. So neighbouring ranges never disagree on whose m
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import chain
 from typing import NamedTuple
 
@@ -42,6 +42,9 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
     """A relay whose times from `since` to `until` may be `least` to `most` seconds ahead. A slow clock's are negative.
 
     It `alters` texts if it was also seen to cut or restyle them.
+
+    Of only two relays, nobody can say which is wrong. The later one is then found to be ahead `against` the other.
+    That shows which of their sightings are copies, and blames neither.
     """
 
     relay: str
@@ -50,6 +53,7 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
     since: int = 0
     until: int = FOREVER
     alters: bool = False
+    against: str = ""
 
     @property
     def errors(self) -> Errors:
@@ -64,7 +68,8 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
     def is_near(self, other: "WrongClock") -> bool:
         """Whether both are one error of one relay."""
         gap = max(self.least - other.most, other.least - self.most)
-        return self.relay == other.relay and (self.most < 0) == (other.most < 0) and gap <= 2 * AGREE_S
+        is_same = (self.relay, self.against) == (other.relay, other.against)
+        return is_same and (self.most < 0) == (other.most < 0) and gap <= 2 * AGREE_S
 
     def touches(self, start: int, end: int) -> bool:
         """Whether the range may hold this clock's copies, or the others' copies of the same messages."""
@@ -108,8 +113,8 @@ def _size(clock: WrongClock) -> int:
 
 def spanning(some: Sequence[WrongClock]) -> WrongClock:
     """Under the first one's relay."""
-    _, least, most, since, until, alters = zip(*map(astuple, some), strict=True)
-    return WrongClock(some[0].relay, min(least), max(most), min(since), max(until), any(alters))
+    _, least, most, since, until, alters, _ = zip(*map(astuple, some), strict=True)
+    return WrongClock(some[0].relay, min(least), max(most), min(since), max(until), any(alters), some[0].against)
 
 
 def of_each_relay(clocks: Clocks) -> dict[str, list[WrongClock]]:
@@ -119,10 +124,14 @@ def of_each_relay(clocks: Clocks) -> dict[str, list[WrongClock]]:
     return by_relay
 
 
+def blaming(clocks: Clocks) -> Clocks:
+    return tuple(each for each in clocks if not each.against)
+
+
 def banded(clocks: Clocks) -> Clocks:
     """For times without stamps. Where many findings overlap, as when all relays lag at times, a few stand for all."""
     bands, reach = list[list[WrongClock]](), -FOREVER
-    for each in sorted(clocks, key=lambda each: (each.least, each)):
+    for each in sorted(blaming(clocks), key=lambda each: (each.least, each)):
         if each.least > reach + 1 or reach < 0 < each.least:
             bands.append([])
         bands[-1].append(each)
@@ -138,8 +147,9 @@ class KnownClocks:
     """The findings by relay, and as `bands` for times whose relay is not known."""
 
     def __init__(self, clocks: Clocks) -> None:
-        self._of_relay, self.bands = of_each_relay(clocks), banded(clocks)
-        self._by_mark = {mark_for(relay): relay for relay in self._of_relay}
+        self._of_relay, self.bands = of_each_relay(blaming(clocks)), banded(clocks)
+        self.between_two = [each for each in clocks if each.against]
+        self._by_mark = {mark_for(relay): relay for each in clocks for relay in (each.relay, each.against)}
 
     def relay_marked(self, mark: int) -> str:
         """Only a relay with findings needs its real name."""
@@ -148,6 +158,11 @@ class KnownClocks:
     def of(self, relays: Iterable[str], ts: float) -> list[WrongClock]:
         """Those that hold for these relays' time `ts`."""
         return [each for relay in relays for each in self._of_relay.get(relay, ()) if each.since <= ts < each.until]
+
+    def apart(self, relays: Set[str], ts: float, others: Set[str], other_ts: float) -> list[WrongClock]:
+        """Those `between_two` that account for these relays' time being later than the others'."""
+        theirs = (each for each in self.between_two if relays == {each.relay} and others == {each.against})
+        return [each for each in theirs if each.explains(ts, other_ts)]
 
     def bands_of(self, clocks: Sequence[WrongClock]) -> set[Errors]:
         """These clocks' errors, widened so that hundreds of relays have only a few."""
@@ -178,7 +193,7 @@ def carried_on(clocks: Clocks, voted_to: int) -> Clocks:
 def errors_in(clocks: Clocks, start: int, end: int) -> dict[str, list[int]]:
     """For each relay that may be wrong in the range, the least and the most of each of its errors."""
     errors = defaultdict[str, set[int]](set)
-    for each in clocks:
+    for each in blaming(clocks):
         if each.touches(start, end):
             errors[each.relay] |= {each.least, each.most}
     return {relay: sorted(own) for relay, own in errors.items()}

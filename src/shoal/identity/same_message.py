@@ -58,6 +58,7 @@ class _Wording:
     mistimed: set[Message] = field(default_factory=set)
     is_cut: bool = False
     is_outvoted: bool = False
+    is_paired: bool = False  # with another text, by the gap between the clocks of only two relays
 
     @property
     def ts(self) -> float:
@@ -92,6 +93,13 @@ class CopyRules:
                 if is_free and self._is_mistimed_copy(wordings[odd], wordings[right], is_altered, marks):
                     wordings[odd].is_outvoted = True
                     joins.join(odd, right)
+        for odd, right in [*cuts, *restyled] if self._findings.between_two else ():
+            (early, late) = sorted((wordings[odd], wordings[right]), key=lambda each: each.ts)
+            if not (late.is_paired or early.is_paired) and self._are_two_clocks_apart(late, early, marks):
+                late.is_paired = early.is_paired = True
+                late.mistimed.update(late.in_time)
+                wordings[odd].is_cut |= (odd, right) in cuts
+                joins.join(odd, right)
         for one, other in restyled:
             if _agree(wordings[one], wordings[other]):
                 joins.join(one, other)
@@ -143,6 +151,8 @@ class CopyRules:
         relays, majority = senders.stamped, right.stamped
         if 0 < len(relays) < len(majority) and relays.isdisjoint(majority):
             return True
+        if self._findings.apart(senders.relays, ts, right.relays, true_ts):
+            return True
         fast = {each.relay for each in self._findings.of(senders.relays, ts) if each.most > 0}
         return bool(senders.relays and senders.relays <= fast) or bool(not relays and self._blamed(ts, relays, true_ts))
 
@@ -166,6 +176,11 @@ class CopyRules:
             return is_explained and relays.isdisjoint(theirs)
         is_free = relays.isdisjoint(theirs) if relays else not (one.mistimed or other.mistimed)
         return is_altered and is_free and any(each.alters for each in blamed)
+
+    def _are_two_clocks_apart(self, late: _Wording, early: _Wording, marks: Marks) -> bool:
+        ours, theirs = self._senders(late.in_time, marks), self._senders(early.in_time, marks)
+        clocks = self._findings.apart(ours.relays, late.ts, theirs.relays, early.ts)
+        return any(each.alters or (ours.is_stamped and theirs.is_stamped) for each in clocks)
 
     def _are_both_mistimed(self, ts: float, relays: set[str], other_ts: float, theirs: set[str]) -> bool:
         """Whether only wrong relays gave either time, and their errors together account for the gap."""
@@ -196,7 +211,8 @@ class _Joins:
 
 
 def _agree(one: _Wording, other: _Wording) -> bool:
-    return max(one.ts - other.last_ts, other.ts - one.last_ts) <= AGREE_S and not (one.is_outvoted or other.is_outvoted)
+    is_settled = any(each.is_outvoted or each.is_paired for each in (one, other))
+    return max(one.ts - other.last_ts, other.ts - one.last_ts) <= AGREE_S and not is_settled
 
 
 def _moments(copies: list[Message]) -> list[list[Message]]:

@@ -19,6 +19,7 @@ from shoal.records.record import Message, Stamp, decode_message, stable_hashes
 from shoal.records.stamps import TEXT_BITS, Witnesses, are_old
 from shoal.records.stubs import Stubs
 
+LEAST_VOTERS = 3
 LEAST_MESSAGES = 2  # one odd message decides nothing
 LEAST_ERRORS = 3  # of a relay that is off by another amount each time
 LEAST_AHEAD_S = 300  # however short the horizon: a slow clock's copies come late, and a fault delays the next vote
@@ -44,7 +45,20 @@ def ballots(parts: Sequence[Stubs], stamps: Sequence[Stamp], spans: Spans) -> li
         for each in map(decode_message, part.records(rows[np.isin(part.ts[rows].astype(np.int64), seconds)])):
             if any(since <= each.ts < until for since, until in spans):
                 under_id[each.user, each.id, each.room].append(each)
-    return _merged(each for some in under_id.values() if len(some) > 1 for each in _under_one_id(some, witnesses))
+    cast = (each for some in under_id.values() if len(some) > 1 for each in _under_one_id(some, witnesses))
+    has_majority = len(_some_relays(disputed, spans)) == LEAST_VOTERS
+    return _merged(each for each in cast if not (has_majority and each.clock.against))
+
+
+def _some_relays(stamps: Iterable[Stamp], spans: Spans) -> list[str]:
+    """All of them, unless they are enough for a majority."""
+    relays = set[str]()
+    for each in stamps:
+        if each.relay not in relays and any(since <= each.ts < until for since, until in spans):
+            relays.add(each.relay)
+            if len(relays) == LEAST_VOTERS:
+                break
+    return sorted(relays)
 
 
 def _disputed(stamps: Sequence[Stamp]) -> list[Stamp]:
@@ -68,6 +82,7 @@ def _under_one_id(sightings: list[Message], witnesses: Witnesses) -> Iterator[Ba
     stamped = [(some[0], stamps) for some in texts.wordings(sightings) if (stamps := witnesses.stamps(some))]
     for _, stamps in stamped:
         yield from (Ballot(_clock_of(*each), 1, 0) for each in mistimed(stamps))
+        yield from (Ballot(clock, 1, 0) for clock in _between_two(stamps))
     firsts = [first for first, _ in stamped]
     alike = {pair for one, other in texts.restyled(firsts) for pair in ((one, other), (other, one))}
     alike.update(texts.cut_from(firsts))
@@ -76,17 +91,31 @@ def _under_one_id(sightings: list[Message], witnesses: Witnesses) -> Iterator[Ba
         theirs = {each.relay for each in stamped[odd][1]}.difference(each.relay for each in stamped[whole][1])
         wrong = mistimed([*stamped[odd][1], *stamped[whole][1]])
         yield from (Ballot(_clock_of(*each), 0, 1) for each in wrong if each[0] in theirs)
+        if len(theirs) == 1:
+            yield from (Ballot(clock, 0, 1) for clock in _between_two([*stamped[odd][1], *stamped[whole][1]]))
+
+
+def _between_two(stamps: Iterable[Stamp]) -> Iterator[WrongClock]:
+    if len(own := _first_times(stamps)) == 2:
+        (first, early), (relay, ts) = own.items()
+        if ts - early > AGREE_S:
+            yield replace(_clock_of(relay, round(ts - early), ts), against=first)
 
 
 def _clock_of(relay: str, error: int, ts: float) -> WrongClock:
     return WrongClock(relay, error, error, int(ts), int(ts) + 1)
 
 
+def _first_times(stamps: Iterable[Stamp]) -> dict[str, float]:
+    """Each relay's, in order. There are none if one relay saw it twice, since it is then no single message."""
+    own, ordered = dict[str, float](), sorted((each.ts, each.relay) for each in stamps)
+    return {} if any(ts - own.setdefault(relay, ts) > AGREE_S for ts, relay in ordered) else own
+
+
 def mistimed(stamps: Iterable[Stamp]) -> list[tuple[str, int, float]]:
     """Of one message's stamps: the relay, error and time of each that most of the relays disagree with."""
-    own = dict[str, float]()
-    if any(ts - own.setdefault(relay, ts) > AGREE_S for ts, relay in sorted((s.ts, s.relay) for s in stamps)):
-        return []  # one relay saw it twice, so it is no single message
+    if not (own := _first_times(stamps)):
+        return []
     median = list(own.values())[len(own) // 2]
     wrong = [(relay, round(ts - median), ts) for relay, ts in own.items() if abs(ts - median) > AGREE_S]
     return wrong if 2 * len(wrong) < len(own) else []
@@ -95,7 +124,7 @@ def mistimed(stamps: Iterable[Stamp]) -> list[tuple[str, int, float]]:
 def _merged(some: Iterable[Ballot]) -> list[Ballot]:
     """One for each run of a relay's errors, and each single error with altered texts. Any split gives the same."""
     merged = list[Ballot]()
-    for each in sorted(some, key=lambda each: (not each.same, each)):
+    for each in sorted(some, key=lambda each: (not each.same, each.clock.against, each)):
         last = merged[-1] if merged and bool(merged[-1].same) == bool(each.same) else None
         if last and last.clock.is_near(each.clock) and (each.same or last.clock.least == each.clock.least):
             merged[-1] = Ballot(spanning([last.clock, each.clock]), last.same + each.same, last.altered + each.altered)
@@ -119,7 +148,15 @@ def outvoted(
     everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: int, team: Team, known: Clocks = ()
 ) -> list[WrongClock]:
     """The findings from the team's `joined` ballots. A collective operation, which seldom needs a hop."""
-    return _findings(everyones, margin_s, known, lambda relays: team.agree(_in_time(relays, stamps, spans), _united))
+    cast = _valid(everyones, lambda: team.agree(_some_relays(stamps, spans), _united))
+    return _findings(cast, margin_s, known, lambda relays: team.agree(_in_time(relays, stamps, spans), _united))
+
+
+def _valid(everyones: bytes, relays: Callable[[], Collection[str]]) -> list[Ballot]:
+    """A gap between two relays is a finding only where there is no third, who could say which of them is wrong."""
+    cast = _unpacked(everyones)
+    has_majority = any(each.clock.against for each in cast) and len(relays()) >= LEAST_VOTERS
+    return [each for each in cast if not (has_majority and each.clock.against)]
 
 
 class ReadersVote:
@@ -127,20 +164,22 @@ class ReadersVote:
 
     def __init__(self, spans: Spans) -> None:
         self._spans, self._ballots, self._in_time = spans, packed([]), set[str]()
+        self._relays = set[str]()
 
     def add(self, parts: Callable[[], Sequence[Stubs]], stamps: Sequence[Stamp]) -> None:
         """The records are asked for only if some stamps disagree."""
+        self._relays.update(_some_relays(stamps, self._spans))
         if disputed := _disputed(stamps):
             self._ballots = joined([self._ballots, packed(ballots(parts(), disputed, self._spans))])
         if unsure := {each.relay for each in stamps} - self._in_time:
             self._in_time.update(_in_time(unsure, stamps, self._spans))
 
     def outvoted(self, margin_s: int, known: Clocks) -> list[WrongClock]:
-        return _findings(self._ballots, margin_s, known, lambda _: self._in_time)
+        return _findings(_valid(self._ballots, lambda: self._relays), margin_s, known, lambda _: self._in_time)
 
 
 def _findings(
-    everyones: bytes, margin_s: int, known: Clocks, in_time_of: Callable[[set[str]], Collection[str]]
+    cast: list[Ballot], margin_s: int, known: Clocks, in_time_of: Callable[[set[str]], Collection[str]]
 ) -> list[WrongClock]:
     """`in_time_of` gives those of some relays that are in time with another.
 
@@ -150,7 +189,7 @@ def _findings(
     An altered text at another time may be one side of an edit. So it shows that a relay alters texts only if it has
     that relay's known error, and it alone outvotes only a relay that is in time with nobody, by its commonest error.
     """
-    cast, altered = _unpacked(everyones), defaultdict[str, list[Ballot]](list)
+    altered = defaultdict[str, list[Ballot]](list)
     for each in (each for each in cast if each.altered):
         altered[each.clock.relay].append(each)
     before = of_each_relay(tuple(each for each in known if not 0 < each.least < margin_s))
