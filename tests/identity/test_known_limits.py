@@ -16,9 +16,12 @@ def test_unnamed_renames_that_really_recur_after_just_a_wrong_clocks_error_both_
     assert len({row[0] for row in rows(count([said("a", 105.0), said("b", 155.0, "n")], trips, clocks=[40]))}) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.3.0 gave a text and its edit one key")
-def test_older_stamps_show_a_slow_relays_cut_copy_of_an_edit_in_the_second_of_the_first_text():
-    seen = [("a", 110.2, LONG[:25] + "!"), ("slow", 110.7, LONG[:30]), ("a", 150.7, LONG)]
+SAME_TIME = pytest.mark.xfail(strict=True, reason="release 0.3.0 gave a text and its edit one key")
+
+
+@pytest.mark.parametrize("first_ts", [110.2, 110.9, pytest.param(110.7, marks=SAME_TIME)])
+def test_older_stamps_show_a_slow_relays_cut_copy_of_an_edit_in_the_second_of_the_first_text(first_ts):
+    seen = [("a", first_ts, LONG[:25] + "!"), ("slow", 110.7, LONG[:30]), ("a", 150.7, LONG)]
     messages = [(relay, said("u", ts, text=text)) for relay, ts, text in seen]
     stamps = [Stamp(old_key(each), relay, each.ts) for relay, each in messages]
     rules = CopyRules((WrongClock("slow", -40, -40, alters=True),), Witnesses(lambda: stamps))

@@ -12,8 +12,9 @@ Stamps name all the relays that gave a time, and a mark names only one. So a cop
 no other relay, and on its own only by an error that accounts for the gap.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain, product
 from types import MappingProxyType
 from typing import NamedTuple
@@ -39,6 +40,9 @@ class _Senders(NamedTuple):
     @property
     def stamped(self) -> set[str]:
         return self.relays if self.is_stamped else set()
+
+
+_SendersOf = Callable[[list[Message]], _Senders]
 
 
 class OneMessage(NamedTuple):
@@ -79,7 +83,8 @@ class CopyRules:
         self._findings, self._witnesses = KnownClocks(clocks), witnesses
 
     def messages(self, sightings: Sequence[Message], marks: Marks = MappingProxyType({})) -> list[OneMessage]:
-        wordings = [self._timed(some, marks) for some in texts.wordings(sightings)]
+        senders_of = partial(self._senders, sightings, marks)
+        wordings = [self._timed(some, senders_of) for some in texts.wordings(sightings)]
         if len(wordings) == 1:
             return [OneMessage(wordings[0].in_time[0], wordings[0].copies, wordings[0].mistimed)]
         firsts = [each.in_time[0] for each in wordings]
@@ -90,12 +95,12 @@ class CopyRules:
         for pairs, is_altered in (cuts, True), (either_way, True), ([(whole, cut) for cut, whole in cuts], False):
             for odd, right in pairs:
                 is_free = not (wordings[odd].is_outvoted or wordings[right].is_outvoted)
-                if is_free and self._is_mistimed_copy(wordings[odd], wordings[right], is_altered, marks):
+                if is_free and self._is_mistimed_copy(wordings[odd], wordings[right], is_altered, senders_of):
                     wordings[odd].is_outvoted = True
                     joins.join(odd, right)
         for odd, right in [*cuts, *restyled] if self._findings.between_two else ():
             (early, late) = sorted((wordings[odd], wordings[right]), key=lambda each: each.ts)
-            if not (late.is_paired or early.is_paired) and self._are_two_clocks_apart(late, early, marks):
+            if not (late.is_paired or early.is_paired) and self._are_two_clocks_apart(late, early, senders_of):
                 late.is_paired = early.is_paired = True
                 late.mistimed.update(late.in_time)
                 wordings[odd].is_cut |= (odd, right) in cuts
@@ -116,15 +121,15 @@ class CopyRules:
             by_message.setdefault(joins.root(place), []).append(wording)
         return list(map(_message_of, by_message.values()))
 
-    def _senders(self, copies: list[Message], marks: Marks) -> _Senders:
-        stamped, marked = self._witnesses.relays(copies), {marks.get(each, NO_RELAY) for each in copies}
+    def _senders(self, among: Sequence[Message], marks: Marks, copies: list[Message]) -> _Senders:
+        stamped, marked = self._witnesses.relays(copies, among), {marks.get(each, NO_RELAY) for each in copies}
         others = marked.difference([NO_RELAY], map(mark_for, stamped))
         return _Senders(stamped.union(map(self._findings.relay_marked, others)), bool(stamped))
 
-    def _timed(self, copies: list[Message], marks: Marks) -> _Wording:
+    def _timed(self, copies: list[Message], senders_of: _SendersOf) -> _Wording:
         if len(moments := _moments(copies)) == 1:
             return _Wording(moments, copies)
-        senders = [self._senders(each, marks) for each in moments]
+        senders = [senders_of(each) for each in moments]
         ts = [each[0].ts for each in moments]
         places = range(min(len(ts), MOST_SLOW + 1))
         at = max(at for at in places if self._follows_slow_clocks(at, ts, senders))
@@ -162,14 +167,14 @@ class CopyRules:
         clocks = [each for each in suspects if each.explains(ts, true_ts)]
         return clocks if relays <= {each.relay for each in clocks} else []
 
-    def _is_mistimed_copy(self, one: _Wording, other: _Wording, is_altered: bool, marks: Marks) -> bool:
+    def _is_mistimed_copy(self, one: _Wording, other: _Wording, is_altered: bool, senders_of: _SendersOf) -> bool:
         """A relay that only lags at times has its mark on right copies too, as a slow one has not.
 
         So with no stamp or slow relay's mark, a text is taken for such a copy only if that relay alters texts.
         """
         if not self._findings.bands or abs(one.ts - other.ts) <= AGREE_S:
             return False
-        (relays, is_stamped), (theirs, _) = self._senders(one.in_time, marks), self._senders(other.in_time, marks)
+        (relays, is_stamped), (theirs, _) = senders_of(one.in_time), senders_of(other.in_time)
         blamed = self._blamed(one.ts, relays, other.ts)
         if is_stamped or (relays and one.ts < other.ts and self._is_slow(one.ts, relays)):
             is_explained = bool(blamed) or self._are_both_mistimed(one.ts, relays, other.ts, theirs)
@@ -177,8 +182,8 @@ class CopyRules:
         is_free = relays.isdisjoint(theirs) if relays else not (one.mistimed or other.mistimed)
         return is_altered and is_free and any(each.alters for each in blamed)
 
-    def _are_two_clocks_apart(self, late: _Wording, early: _Wording, marks: Marks) -> bool:
-        ours, theirs = self._senders(late.in_time, marks), self._senders(early.in_time, marks)
+    def _are_two_clocks_apart(self, late: _Wording, early: _Wording, senders_of: _SendersOf) -> bool:
+        ours, theirs = senders_of(late.in_time), senders_of(early.in_time)
         clocks = self._findings.apart(ours.relays, late.ts, theirs.relays, early.ts)
         return any(each.alters or (ours.is_stamped and theirs.is_stamped) for each in clocks)
 

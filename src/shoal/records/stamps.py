@@ -1,7 +1,7 @@
 """Which relay gave which time to a message. Equal copies are saved once, so only these notes can say."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -91,5 +91,10 @@ class Witnesses:
         keys = {(key(each), int(each.ts)) for each in sightings for key in (stamp_key, _old_key)} if self._index else ()
         return [stamp for key in keys for stamp in self._index.get(key, ())]
 
-    def relays(self, sightings: Iterable[Message]) -> set[str]:
-        return {each.relay for each in self.stamps(sightings)}
+    def relays(self, sightings: Sequence[Message], among: Sequence[Message]) -> set[str]:
+        """An older key may fit several of the texts `among` which they are. The exact time then says whose it is."""
+        stamps = self.stamps(sightings)
+        if old := [each for each in stamps if each.message % (1 << MARK_BITS) != MARK]:
+            others = {each.ts for each in among}.difference(each.ts for each in sightings)
+            stamps = list(set(stamps).difference(each for each in old if each.ts in others))
+        return {each.relay for each in stamps}
