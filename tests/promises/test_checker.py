@@ -371,6 +371,46 @@ def test_running_out_of_time_excuses_no_loss_and_no_wrong_answer(spoil, trouble,
     assert only_ran_out_of_time(history, violations(history, single_faults=True), trouble) == is_only_late
 
 
+def refuse(events, *spans):
+    events["messages"]["ended"] = 128
+    for at, (start, end) in enumerate(spans, 130):
+        events[at] = call("query", at, {"from": start, "to": end}, "1 window is missing", status=409)
+
+
+def read_back_unsettled(events, *failures):
+    events["settled"] = {"kind": "settled", "at": 150, "problem": "gave up"}
+    for at, failure in enumerate(failures, 151):
+        events[at] = call("messages", at, dict(PERIOD), failure, status=None)
+
+
+def answer_after_refusals(events):
+    refuse(events, (100, 110), (105, 120))
+    events["messages"].update(began=140, ended=141)
+
+
+NO_WORD_OF_THE_DISK = "TimeoutError: gave up waiting for the status to say that n0 is out of disk space"
+
+
+@pytest.mark.parametrize(
+    ("spoil", "trouble", "is_only_late"),
+    [
+        (lambda e: refuse(e, (100, 110), (105, 120)), CUT_OFF, False),
+        (lambda e: refuse(e, (100, 110), (110, 120)), CUT_OFF, True),
+        (answer_after_refusals, CUT_OFF, True),
+        (lambda e: read_back_unsettled(e, *["ClientPayloadError()"] * 3), CUT_OFF, False),
+        (lambda e: read_back_unsettled(e, *["ClientPayloadError()"] * 3), "", False),
+        (lambda e: read_back_unsettled(e, "ClientPayloadError()", "abandoned"), CUT_OFF, True),
+        (lambda e: read_back_unsettled(e, *["TimeoutError()"] * 3), CUT_OFF, True),
+        (lambda e: answer(e, "status").update(healthy=True), NO_WORD_OF_THE_DISK, False),
+        (lambda e: answer(e, "status").update(healthy=False), NO_WORD_OF_THE_DISK, True),
+    ],
+)
+def test_a_run_that_never_settled_is_not_excused_for_what_keeps_going_wrong(spoil, trouble, is_only_late):
+    spoil(events := run_out_of_time(honest()))
+    history = History(list(events.values()))
+    assert only_ran_out_of_time(history, violations(history, single_faults=True), trouble) == is_only_late
+
+
 def lose_a_window_for_good(events):
     """After its result was published, so the run never settles."""
     events["settled"]["problem"] = "gave up"
