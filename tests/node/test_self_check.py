@@ -51,7 +51,7 @@ class Cluster:
         self.regions = {member.name: region_of(seat) for seat, member in enumerate(members)}
         self.delays_s, self.losses, self.shares, self.lists = {}, {}, {}, []
         self.chance, self.nodes = random.Random(0), {}
-        self.has_backlog, self.syncs_s = False, {}
+        self.has_backlog, self.syncs_s, self.paces = False, {}, {}
 
     def placement(self):
         return self.layout
@@ -95,6 +95,7 @@ class Cluster:
 
     def _core_of(self, name):
         async def core_share():
+            self.nodes[name]._paces_s.append(self.paces.get(name, 1.0))
             return self.shares.get(name, 1.0)
 
         return core_share
@@ -133,6 +134,7 @@ def test_distance_is_no_illness_and_nor_is_what_all_suffer(site):
         ("delays_s", 0.2, "slow link", 20),
         ("losses", 0.04, "lost packets", 70),
         ("shares", 0.25, "CPU", 80),
+        ("paces", 4.0, "processor", 160),
         ("syncs_s", 1.0, "disk", 10),
     ],
 )
@@ -151,6 +153,21 @@ def test_a_slow_node_and_no_other_is_set_aside_until_it_recovers(site, fault, si
 
     cluster.play(story)
     assert cluster.lists == [("n1",), ()]
+
+
+def test_a_processor_that_is_only_older_or_slow_for_a_moment_keeps_its_turns():
+    cluster = Cluster(9)
+
+    async def story():
+        cluster.paces = {"n1": 2.5}
+        await asyncio.sleep(300)
+        cluster.paces["n2"] = 10.0
+        await asyncio.sleep(self_check.CORE_AGAIN_S - 1)
+        del cluster.paces["n2"]
+        await asyncio.sleep(300)
+
+    cluster.play(story)
+    assert not cluster.lists
 
 
 def test_a_starved_node_is_found_before_the_period_ends():

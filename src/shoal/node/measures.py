@@ -6,6 +6,7 @@ Every rule compares it with its peers, so nothing that they share, such as dista
 import hashlib
 import statistics
 import time
+import timeit
 from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
@@ -15,7 +16,7 @@ from msgspec.structs import astuple
 
 from shoal.node.rpc.segments import Segments
 
-Slowness = Literal["link", "loss", "cpu", "disk"]
+Slowness = Literal["link", "loss", "cpu", "processor", "disk"]
 
 RECENT_TRIPS = 10
 KEPT_TRIPS = 60
@@ -32,6 +33,7 @@ LEAST_CORE = 0.6  # Linux leaves a node half beside any number of busy programs 
 PEERS_TIMES_MORE = 1.5
 SLOW_SYNC_S = 0.5  # a sound disk takes a hundredth of it, and storing one object takes two syncs
 SPIN_S = 0.08  # long enough to use up a container's quota of a quarter of each 100 ms, twice
+PACE_TRIES = 50
 _SPUN = bytes(1 << 17)
 
 
@@ -131,6 +133,21 @@ def core_share() -> float:
     while (used_s := time.process_time() - cpu_s) < SPIN_S:
         hashlib.sha256(_SPUN)  # lets go of the GIL
     return min(used_s / (time.perf_counter() - started), 1.0)
+
+
+def pace_s() -> float:
+    """How long this processor takes for a fixed sum. It is the least of many short tries, so load cannot lengthen it.
+
+    Hashing would not do, since some processors have instructions for it.
+    """
+    return min(timeit.repeat(lambda: sum(range(1000)), repeat=PACE_TRIES, number=1))
+
+
+def has_slow_processor(own_s: float, peers_paces_s: Sequence[float], strictness: float) -> bool:
+    """An older model, or a busy sibling thread, takes up to twice as long."""
+    if len(peers_paces_s) < FEWEST_PEERS:
+        return False
+    return own_s > statistics.median_high(peers_paces_s) * (1 + (TIMES_USUAL - 1) / strictness)
 
 
 def has_slow_disk(sync_s: float, peers_syncs_s: Sequence[float], strictness: float) -> bool:

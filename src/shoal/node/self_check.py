@@ -26,7 +26,9 @@ from shoal.node.measures import (
     Trip,
     core_share,
     has_slow_disk,
+    has_slow_processor,
     is_starved,
+    pace_s,
 )
 from shoal.node.rpc.links import Links
 from shoal.runtime.network import Call, Handlers, RetryLater
@@ -45,6 +47,7 @@ CORE_AGAIN_S = 10.0  # for a node that is set aside, or whose timers run late
 CORE_BEFORE_END_S = 10.0, 15.0  # of a period: in time for the plan, and not all nodes at once
 CORE_TESTS_IN_A_ROW = 5  # a relay on the same core is often busy for a few seconds
 CORE_WITNESSES = 3
+PACES_IN_A_ROW = 2
 MOST_OVERSLEEP_S = 0.01
 WELL_FOR_S = 30.0  # before it is taken back; twice as long after each relapse
 MOST_WELL_FOR_S = 960.0
@@ -54,6 +57,7 @@ REASONS: dict[Slowness, str] = {
     "link": "a slow link",
     "loss": "lost packets or stalls",
     "cpu": "want of CPU",
+    "processor": "a slow processor",
     "disk": "a slow disk",
 }
 
@@ -66,6 +70,10 @@ class AskMeasures(Call[Measures | None]):
 
 class AskCoreShare(Call[float]):
     pass
+
+
+class AskPace(Call[float]):
+    """0 until the node has measured it."""
 
 
 class AskSyncTime(Call[float]):
@@ -92,13 +100,15 @@ class SelfCheck:
         self.handlers: Handlers = {
             AskMeasures: self._tell_measures,
             AskCoreShare: lambda _: self._core_share(),
+            AskPace: self._tell_pace_s,
             AskSyncTime: self._tell_sync_s,
         }
         self._name, self._calendar, self._network, self._liveness = name, calendar, network, liveness
         self._loop = asyncio.get_running_loop()
         self._readings, self._core_test = Readings(), Once[None, float]()
         self._overslept_s = deque([0.0], maxlen=5)
-        self._is_starved = self._has_slow_disk = False
+        self._paces_s = deque([0.0] * PACES_IN_A_ROW, maxlen=PACES_IN_A_ROW)
+        self._is_starved = self._has_slow_processor = self._has_slow_disk = False
         self._slow_at = self._loop.time() if self.is_set_aside else -math.inf
         self._well_for_s, self._back_at = WELL_FOR_S, -math.inf
 
@@ -116,15 +126,26 @@ class SelfCheck:
     async def _tell_measures(self, _: AskMeasures) -> Measures | None:
         return self._readings.measures
 
+    async def _tell_pace_s(self, _: AskPace) -> float:
+        return min(self._paces_s)
+
     async def _tell_sync_s(self, _: AskSyncTime) -> float:
         return self._sync_s()
 
     @property
     def _own_slowness(self) -> Slowness | None:
-        return "cpu" if self._is_starved else "disk" if self._has_slow_disk else None
+        if self._is_starved:
+            return "cpu"
+        return "processor" if self._has_slow_processor else "disk" if self._has_slow_disk else None
 
     async def _core_share(self) -> float:
-        return await self._core_test.run(None, partial(asyncio.to_thread, core_share))
+        return await self._core_test.run(None, partial(asyncio.to_thread, self._spin))
+
+    def _spin(self) -> float:
+        """The pace is taken last, since an idle processor may have lowered its clock."""
+        share = core_share()
+        self._paces_s.append(pace_s())
+        return share
 
     def _peers(self) -> list[str]:
         """Sound peers from the same row, to which there are links anyway, and the next few in the ring."""
@@ -192,6 +213,11 @@ class SelfCheck:
                 await asyncio.sleep(min(left_s, 2 * TRIP_EVERY_S))
             if len(self._calendar.urls) > 2:
                 self._is_starved = await self._test_core()
+                self._has_slow_processor = await self._test_processor()
+
+    async def _test_processor(self) -> bool:
+        answers = await together(or_none(self._network.call(name, AskPace())) for name in self._peers())
+        return has_slow_processor(min(self._paces_s), list(filter(None, answers)), self._strictness)
 
     def _doubts_core(self) -> bool:
         """Late timers are a sign, unless the last test has explained them."""
