@@ -1,19 +1,22 @@
 # Messages of a failed range expired uncounted
 
-**Found by** us, and admitted in the manual. A range that keeps failing, or a window that stays unreadable, holds the floor for an hour past
-`--retain`. Its messages then expire, and no version has counted them.
+**Found by** us, and admitted in the manual. A range that keeps failing, or a window that stays unreadable, held the floor for an hour past
+`--retain`. Its messages then expired, and no version had counted them.
 
-**What was fixed.** A failed range is tried every 16 periods, which is four hours. So one whose cause had been mended, say by an upgrade, could
-expire with no further try. It now gets a last one when its hour ends, and the floor waits for that.
-`test_a_range_that_is_cured_after_its_last_regular_try_is_tried_once_more_before_it_expires` in `tests/refresh/test_failures.py` shows it.
+**Cause.** The hour took "not readable yet" for "gone".
 
-**What stays.** When the hour ends, a range that will never succeed looks the same as one that will succeed next week. Keeping the first
-means never deleting its messages, and `--retain` promises that they go. I reasoned about two ways to keep them, and built neither.
+**First fix.** A failed range is tried every 16 periods, so one whose cause had been mended could expire with no further try. It got a last
+try when its hour ended. We then argued that nothing more could be done, since a window that is lost for good would stop expiry for ever.
 
-- The floor could wait for ever. It is one number, so one message that crashes the analysis would stop all expiry until the disks were
-  full, and intake would then stop. `status --check` would never pass again after a window was lost for good.
-- Only that range could stay. It needs a whole `--retain` of aliases before it and of seals after it, and any chat user who could make
-  a range fail could still have everybody's messages in it kept for good.
+**Fix.** That argument missed that the nodes can tell a lost window from an unreadable one. When the hour is over, each review asks
+(`refresh/lead/remains.py`). The floor passes a window only if its holders all say that they lack it, or its whole crew has answered and it still
+cannot be sealed. A failed call keeps the floor where it is, and so does a failed range. The room for aliases no longer counts those that stay
+only because the floor waits, or renames would have been rejected after a few days.
 
-Status names the range for the whole of `--retain`. An operator who wants more time can lengthen that, or take a backup with `--messages`.
-The test of a range that always fails is still expected to fail.
+**What stays.** A lead whose disk is full lets the messages go. Keeping them would refuse every new message for good, and one chat user who could
+make a range fail could then stop the cluster. That test is expected to fail. Keeping only the one range was not built: the floor is one number
+that sealing, repair, erasure and backup all go by.
+
+**Test.** `tests/refresh/test_failures.py`: a range that is cured hours late, windows that are unreadable for hours, and windows that are lost.
+
+**Cost.** While a range keeps failing, no message leaves the disks, though none can be read past `--retain`. Status reports it all that time.

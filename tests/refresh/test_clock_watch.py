@@ -64,7 +64,7 @@ async def test_clocks_are_compared_though_no_record_came_very_late():
 
 async def test_a_range_is_made_again_when_its_right_copies_come_though_none_is_sampled():
     archive = SimpleNamespace(newest_versions=AsyncMock(return_value=dict.fromkeys(range(900, 9000, 900))))
-    review, head = Review(None, None, None, None, None, archive), Head(done=8100, far_clocks=(ZONE,))
+    review, head = Review(None, None, None, None, None, archive, None), Head(done=8100, far_clocks=(ZONE,))
     on_time = SimpleNamespace(slot=5000 // 150, records=1, late_runs=[])
     late = SimpleNamespace(slot=8000 // 150, records=1, late_runs=[range(5000 // 150, 5150 // 150)])
     for seal in on_time, late:

@@ -1,17 +1,22 @@
 """Ranges that cannot be analysed, on the simulator's cluster."""
 
 import asyncio
+import contextlib
 import errno
+from unittest import mock
 
 import pytest
 
 from shoal.refresh.archive.entries import MOST_FAILED, Head
 from shoal.refresh.lead import retention
 from shoal.refresh.lead.failures import CannotAnalyse, with_failure
+from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
+from tests.simulation.disk import Disk
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
+from tests.simulation.test_emptied_disks import empty_together, perform_with_loss
 from tests.simulation.world import EPOCH
 
 
@@ -85,7 +90,6 @@ def test_a_reissue_that_fails_leaves_the_sound_version_as_the_newest():
     perform(script)
 
 
-@pytest.mark.xfail(strict=True, reason="messages cannot both be kept until they are counted and be deleted on time")
 def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted():
     async def script(stage):
         raising(stage, "r0")
@@ -93,6 +97,77 @@ def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted():
         for slots in (5, 500, 1000):
             await stage.close(slots)
             await asyncio.sleep(30)
+        cure(stage)
+        assert stage.history.page.floor <= EPOCH // 10
+        await hours_pass(stage, 1020, 1021)
+        assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
+        assert stage.history.page.floor > EPOCH // 10 + 1000
+
+    perform(script, retain_s=10)
+
+
+async def hours_pass(stage, *slots):
+    for each in slots or (5, 500, 1000):
+        await stage.close(each)
+        await asyncio.sleep(30)
+
+
+@contextlib.contextmanager
+def unreadable():
+    """Every disk fails on its sealed messages."""
+
+    def failing(disk):
+        return {digest for digest, copy in disk.copies().items() if copy.kind == "messages"}
+
+    async def get(disk, digest, real=Disk.get):
+        if digest in failing(disk):
+            raise RetryLater("the disk failed")
+        return await real(disk, digest)
+
+    with mock.patch.multiple(Disk, get=get, unreadable=failing):
+        yield
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_a_window_that_cannot_be_read_for_hours_with_every_node_up_is_counted_in_the_end(is_sealed):
+    async def script(stage):
+        stage.blame(*stage.world.machines.values())
+        with unreadable() if is_sealed else stage.lost(None, "Fence"):
+            await period(stage, 1, 1)
+            await hours_pass(stage)
+            assert stage.history.page.floor <= EPOCH // 10
+        await hours_pass(stage, 1001)
+        assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
+
+    perform(script, retain_s=10)
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_a_window_that_is_lost_for_good_holds_up_expiry_for_only_an_hour(is_sealed):
+    async def script(stage):
+        assert await stage.save(stage.record())
+        stage.world.promises.may_fail = True
+        stage.blame(stage.a, stage.b, stage.c)
+        if is_sealed:
+            with unreadable():
+                await hours_pass(stage, 1)
+        await empty_together(stage, stage.a, stage.b, stage.c)
+        await asyncio.sleep(30)
+        await hours_pass(stage)
+        assert stage.history.page.floor > EPOCH // 10
+
+    perform_with_loss(script, retain_s=10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keeping them would leave no room for any new message")
+def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted_when_a_disk_is_full():
+    async def script(stage):
+        raising(stage, "r0")
+        await period(stage, 1, 1)
+        stage.blame(stage.outsider)
+        stage.outsider.full += 1
+        await hours_pass(stage, 5, *range(500, 508))
+        stage.outsider.full -= 1
         cure(stage)
         assert stage.history.page.floor <= EPOCH // 10
 
@@ -121,7 +196,7 @@ def test_a_range_that_fails_gets_its_hour_though_an_earlier_one_has_used_up_its_
     settings = Settings(lanes=1, window_s=10, every_s=10, horizon_s=10, retain_s=100)
     page = Page(settings=settings, first=0, closed=999, floor=0, clock=None)
     head = Head(done=10_000, reviewed=10_000, gapped=(5000, 9000), held_since=5100)
-    assert settings.floor_for(5000) < retention.floor(head, page, 10_000) <= settings.floor_for(9000)
+    assert settings.floor_for(5000) < retention.floor(head, page) <= settings.floor_for(9000)
 
 
 def test_a_failed_range_is_made_again_though_refreshes_leave_no_time_for_it():

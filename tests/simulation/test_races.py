@@ -137,7 +137,7 @@ def test_aliases_outlive_the_messages_of_a_window_that_expires_unsealed(monkeypa
         await asyncio.gather(stage.restart(stage.b), stage.restart(stage.c), asyncio.sleep(30))
         assert counted_in(stage.history.results[stage.history.head.latest]) == {"r0"}
 
-    monkeypatch.setattr(retention, "floor", lambda head, page, _: retention.needed_floor(head, page))  # or it waits
+    monkeypatch.setattr(retention, "floor", retention.needed_floor)  # or it waits
     perform(script, retain_s=10, alias_s=100)
 
 

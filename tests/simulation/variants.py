@@ -83,9 +83,7 @@ VARIANTS = {
     "fenced-member-confirms": partial(patch.object, CrewMember, "append", _confirm_what_is_held),
     "acknowledge-before-sync": partial(patch.object, CrewMember, "append", _confirm_before_sync),
     "reissue-only-the-published": partial(patch.object, review, "_owed", lambda *_: ()),
-    "expire-on-time": partial(
-        patch.object, retention, "floor", lambda head, page, _: page.settings.floor_at(head.done)
-    ),
+    "expire-on-time": partial(patch.object, retention, "floor", lambda head, page: page.settings.floor_at(head.done)),
     "publish-the-draft": partial(patch.object, Sealer, "confirm", _trust_the_draft),
     "idleness-is-an-outage": partial(patch.object, outages, "BEAT_EVERY_S", 60.0),
     "every-rest-is-an-outage": partial(patch.object, outages, "DOWN_AFTER_S", 1.0),

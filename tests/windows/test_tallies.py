@@ -103,7 +103,9 @@ async def test_only_a_periods_last_window_puts_backlog_off(owner, monkeypatch):
 
 @pytest.mark.parametrize(("sealed_mib", "taken"), [(0, 15), (4, 8), (8, 1)])
 async def test_a_window_takes_half_of_the_room_that_is_left_for_aliases(owner, sealed_mib, taken):
-    save = owner(64 << 20, [SimpleNamespace(lane=0, alias_bytes=sealed_mib << 20)])  # 8 MiB, and 282 bytes for each
+    lapsed = SimpleNamespace(lane=0, slot=-10_000, alias_bytes=8 << 20)  # kept only for a range that has failed
+    sealed = SimpleNamespace(lane=0, slot=599, alias_bytes=sealed_mib << 20)
+    save = owner(64 << 20, [lapsed, sealed])  # 8 MiB, and 282 bytes for each
 
     def renames(turn):
         return b"".join(encode(Alias(f"new{turn:02}-{n:03}", 600 * 150.0, "old")) for n in range(1000))

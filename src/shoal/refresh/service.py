@@ -12,6 +12,7 @@ from shoal.refresh.lead.far_clocks import ClockWatch
 from shoal.refresh.lead.leading import Lead
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges, RunJob
+from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.review import Review
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
@@ -35,7 +36,8 @@ class Results:
         objects, seals, second_opinion = keeper.objects, keeper.seals, keeper.second_opinion
         archive = self.archive = Archive(name, calendar, keeper.ledger, network, objects, second_opinion)
         self.reader = Reader(calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion)
-        self.review = Review(calendar, network, objects, seals, liveness, archive)
+        remains = Remains(calendar, network, keeper.disk, seals, archive)
+        self.review = Review(calendar, network, objects, seals, liveness, archive, remains)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
         errors = LeadErrors(name, calendar, network)
         ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, run_job, errors)

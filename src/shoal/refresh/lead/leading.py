@@ -201,7 +201,7 @@ class Lead:
     async def _let_go(self, head: Head) -> Head:
         """Expires the messages that no range needs any more, and the results that have outlived theirs."""
         page, settings = self._calendar.page, self._calendar.settings
-        if (floor := retention.floor(head, page, self._liveness.now())) <= page.floor:
+        if (floor := retention.floor(head, page)) <= page.floor:
             return head
         await self._calendar.forget_below(floor)
         before = min(int(settings.result_life.oldest_at(head.done)), floor * settings.window_s)

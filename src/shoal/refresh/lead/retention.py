@@ -1,10 +1,12 @@
 """How far the floor may rise. A message expires only once a published version has counted it."""
 
+from msgspec.structs import replace
+
 from shoal.refresh.archive.entries import Head
 from shoal.windows.calendar import Page
 
 LONGEST_WAIT_S = 3_600
-"""How long the floor waits with every node present, and for reissues before they may hold up a refresh."""
+"""How long the floor waits for messages that seem to be gone, and for reissues before they may hold up a refresh."""
 
 
 def needed_floor(head: Head, page: Page) -> int:
@@ -15,7 +17,7 @@ def needed_floor(head: Head, page: Page) -> int:
 
 
 def wanted_floor(head: Head, page: Page) -> int:
-    """For what could not be read or analysed. It may never be, so it holds the floor only for a while."""
+    """For what could not be read or analysed. It may never be, so each review decides whether to wait on."""
     settings = page.settings
     ends = (*head.deferred, *head.gapped, *(failure.end for failure in head.failed))
     slots = (*(window.slot for window in head.unsealed[:1]), *(head.unsealed_slots or ()))
@@ -28,13 +30,24 @@ def wanted_floor(head: Head, page: Page) -> int:
     )
 
 
-def floor(head: Head, page: Page, now: float) -> int:
-    """A node that is away may bring back what is missing, so the wait begins only once it is back, or has left."""
-    has_given_up = not page.away and head.held_since is not None and now >= head.held_since + LONGEST_WAIT_S
-    # The wait may have begun for an earlier gap, so a later one still gets its own.
-    waited_for = page.settings.floor_at(head.done - LONGEST_WAIT_S) if has_given_up else 0
+def waited_for(head: Head, page: Page) -> int:
+    """The floor once a review has let the wait run out. While a node is away, it may bring back what is missing.
+
+    The wait may have begun for an earlier gap, so a later one still gets its own.
+    """
+    if page.away or head.held_since is None or head.reviewed < head.held_since + LONGEST_WAIT_S:
+        return 0
+    return page.settings.floor_at(head.reviewed - LONGEST_WAIT_S)
+
+
+def waiting_on(head: Head) -> Head:
+    """Until the next review."""
+    return replace(head, held_since=head.reviewed - LONGEST_WAIT_S + 1)
+
+
+def floor(head: Head, page: Page) -> int:
     aged = page.settings.floor_at(page.aged_to(head.done))
-    return min(needed_floor(head, page), max(wanted_floor(head, page), waited_for), aged)
+    return min(needed_floor(head, page), max(wanted_floor(head, page), waited_for(head, page)), aged)
 
 
 def is_starved(head: Head, page: Page) -> bool:

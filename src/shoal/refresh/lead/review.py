@@ -11,6 +11,7 @@ from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, FarClock, 
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
 from shoal.refresh.lead.far_clocks import combined, shown_by
+from shoal.refresh.lead.remains import Remains
 from shoal.refresh.work.reading import look_back, true_slots
 from shoal.runtime.network import Messenger
 from shoal.runtime.tasks import or_none, together
@@ -33,10 +34,11 @@ class Review:
         seals: Seals,
         liveness: Liveness,
         archive: Archive,
+        remains: Remains,
     ) -> None:
         self._calendar, self._network, self._objects = calendar, network, objects
         self._seals, self._liveness = seals, liveness
-        self._archive = archive
+        self._archive, self._remains = archive, remains
 
     async def after_refresh(self, head: Head) -> Head:
         """The head after one step of looking at the windows up to the newest range's end.
@@ -78,7 +80,7 @@ class Review:
         queue = await self._queue(head, page, touched)
         is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
         held_since = int(self._liveness.now()) if head.held_since is None or page.away else head.held_since
-        return replace(
+        head = replace(
             head,
             reviewed=reviewed,
             rechecked=reviewed,
@@ -88,6 +90,9 @@ class Review:
             has_voted=True,
             held_since=held_since if is_holding else None,
         )
+        if (floor := retention.waited_for(head, page)) and await self._remains.must_be_kept(head, floor):
+            return retention.waiting_on(head)
+        return head
 
     async def _recheck(self, head: Head, page: Page) -> Head:
         """Queues what an earlier release left out. A range whose newest version read its late records stays out."""

@@ -184,7 +184,9 @@ class SlotTallies:
     def _has_alias_room(self, window: Window, state: _OpenWindow) -> bool:
         if state.alias_bytes < LEAST_ALIAS_BYTES or self._calendar.settings.single_use:
             return True
-        taken = sum(seal.alias_bytes for seal in self._seals.known.values() if seal.lane == window.lane)
+        page, seals = self._calendar.page, self._seals.known.values()  # a floor that waits must take no room
+        first = page.settings.first_alias_slot(page.settings.floor_at(page.closed_through) * page.settings.window_s)
+        taken = sum(seal.alias_bytes for seal in seals if seal.lane == window.lane and seal.slot >= first)
         taken += sum(other.alias_bytes for each, other in self._windows.items() if each.lane == window.lane)
         return state.alias_bytes < self._memory * ALIAS_SHARE / self._lanes_a_node() - taken
 

@@ -1,0 +1,75 @@
+"""Tells uncounted messages that are gone from those that may yet be counted, which must not expire."""
+
+from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.versions import Archive
+from shoal.runtime.network import Messenger, RetryLater
+from shoal.runtime.tasks import or_none, together
+from shoal.windows.calendar import Calendar
+from shoal.windows.save.crew import Fence, Testimony
+from shoal.windows.seal.seals import Seals
+from shoal.windows.seal.testimonies import hear_crew
+from shoal.windows.settings import Window
+from shoal.windows.store.interface import Bookmark, Disk
+from shoal.windows.store.objects import Holds
+
+
+class Remains:
+    """Messages are gone only when every node that could have them has said so. A failed call says nothing."""
+
+    def __init__(self, calendar: Calendar, network: Messenger, disk: Disk, seals: Seals, archive: Archive) -> None:
+        self._calendar, self._network, self._disk, self._seals, self._archive = calendar, network, disk, seals, archive
+
+    async def must_be_kept(self, head: Head, floor: int) -> bool:
+        """Whether that floor would take any. A full disk ends the wait, or nothing could ever be saved again."""
+        page, settings = self._calendar.page, self._calendar.settings
+        if self._disk.is_full():
+            return False
+        if any(settings.floor_for(failure.end) < floor for failure in head.failed):
+            return True
+        windows = {each for each in head.unsealed if settings.floor_at(settings.period_of(each.slot)) < floor}
+        if head.unsealed_slots and settings.floor_at(settings.period_of(head.unsealed_slots[0])) < floor:
+            windows.update(
+                settings.windows_in(list(page.opened_in(head.unsealed_slots[0], head.unsealed_slots[1] + 1)))
+            )
+        for end in (end for end in head.gapped if settings.floor_for(end) < floor):
+            version = (await self._archive.newest_versions(end, end)).get(end)
+            if pointer := version and await self._archive.pointer(version):
+                missing = set(await self._archive.missing(pointer))
+                if end not in head.stale or not await self._has_lost_others(end, missing):
+                    windows |= missing
+        for window in sorted(windows):
+            if window.slot >= page.floor and await self._may_come_back(window):
+                return True
+        return False
+
+    async def _has_lost_others(self, end: int, missing: set[Window]) -> bool:
+        """A reissue must count every window that the last version did, so then there can be none."""
+        page, settings = self._calendar.page, self._calendar.settings
+        slots = page.opened_in(max(settings.slot(end - 2 * settings.at(end).horizon_s), page.floor), settings.slot(end))
+        return not all(await together(map(self._may_come_back, set(settings.windows_in(list(slots))) - missing)))
+
+    async def _may_come_back(self, window: Window) -> bool:
+        if (seal := await self._seals.get(window)) is None:
+            return await self._may_be_sealed(window)
+        digests = [copy.digest for copy in seal.retained(self._calendar.page)]
+        names = {*seal.holders, *self._calendar.placement().crews[window.lane]}.intersection(self._calendar.urls)
+        answers = await together(or_none(self._network.call(name, Holds(digests))) for name in sorted(names))
+        return None in answers or {digest for held in answers for digest in held or ()} == set(digests)
+
+    async def _may_be_sealed(self, window: Window) -> bool:
+        crew = self._calendar.placement(window.slot).crews[window.lane]
+        unheard = set(crew).intersection(self._calendar.urls)
+
+        async def ask(name: str, after: Bookmark) -> Testimony:
+            if (testimony := await self._network.call(name, Fence(window, after=after))).more is None:
+                unheard.discard(name)
+            return testimony
+
+        async def pass_over(_batches: list[bytes]) -> None:
+            pass
+
+        try:
+            await hear_crew(crew, ask, pass_over)
+        except RetryLater:
+            return bool(unheard)
+        return True
