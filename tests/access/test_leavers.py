@@ -151,11 +151,10 @@ async def test_two_drains_never_take_the_ledgers_quorum(site):
     assert (await site.nodes("renew", site.address(3)))[0] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing tells such a client of the revocation.")
 async def test_a_client_with_an_old_file_sends_no_token_to_a_revoked_host_that_is_all_it_can_reach(site):
     async def old_host(request):
         tokens.append(request.headers.get("Authorization"))
-        return web.json_response({"serials": []})
+        return web.json_response({"serials": []}, status=status)
 
     tokens, stale = [], shutil.copytree(site.operator / "clients" / "analyst", site.root / "stale")
     await site.stop(4)
@@ -167,7 +166,9 @@ async def test_a_client_with_an_old_file_sends_no_token_to_a_revoked_host_that_i
     await web.TCPSite(runner, "127.0.0.4", site.port, ssl_context=context).start()
     try:
         async with Cluster.open(stale) as cluster:
-            await asyncio.gather(cluster.request("GET", "/v1/allowlist", prefer=3), return_exceptions=True)
+            for status in (200, 404, 503):  # it may also pose as an old release, or give no list
+                with pytest.raises(Unavailable, match="no second node" if status < 500 else "Unavailable"):
+                    await cluster.request("GET", "/v1/allowlist", prefer=3, patience_s=0)
     finally:
         await runner.cleanup()
     assert not any(tokens)

@@ -17,10 +17,10 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from shoal.access.revoked import refusing
+from shoal.access.revoked import PATH, refusing
 from shoal.client.congestion import CongestionWindow
 from shoal.client.manifest import read_manifest, token_in_use
-from shoal.client.revocations import Revocations
+from shoal.client.revocations import ALONE, Revocations
 from shoal.client.roster import KnownNodes, Routes
 from shoal.node.addresses import Addresses
 from shoal.records.receipt import Receipt
@@ -194,9 +194,10 @@ class Cluster:
                 tried.clear()
                 await asyncio.sleep(RETRY_S)
             tried.add(node.url)
-            if self._revocations:
-                await self._revocations.keep_fresh(self._session)
+            is_trusted = not self._revocations or await self._revocations.keep_fresh(self._session)
             try:
+                if not is_trusted:
+                    await self._while_alive(node, self._say_why_not(node))
                 async with window.turn(has_failed=trouble is not None) if window else contextlib.nullcontext():
                     asking = self._ask(node, method, path, params, data, min(limit_s * 2**doublings, timeout_s))
                     return await self._while_alive(node, asking)
@@ -217,6 +218,13 @@ class Cluster:
                 node.shunned_until = time.monotonic() + SHUN_S
                 trouble = str(error) or "it does not answer"
             self._note_failure(time.monotonic() - started, min(patience_s, timeout_s), f"{node.url}: {trouble}")
+
+    async def _say_why_not(self, node: _Node) -> bytes:
+        """Only raises, with the node's own trouble if it has one. It sends no token."""
+        async with asyncio.timeout(SHUN_S), self._session.get(node.url + PATH) as response:
+            if response.status >= 500:
+                raise _refusal(response, await response.read())
+        raise Refused(503, ALONE, RETRY_S)
 
     async def _addresses(self, unless: str) -> Addresses:
         answer = await self.request("GET", "/v1/nodes", params={"unless": unless}, patience_s=QUIET_S)

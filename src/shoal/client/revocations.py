@@ -18,38 +18,52 @@ NODES_ASKED = 5
 ENOUGH_ANSWERS = 3
 PATIENCE_S = 2.0
 ASK_EVERY_S = 30.0
+ALONE = (
+    "no second node says that this one has not been revoked, so it was sent no token; "
+    "if the others have left, get a new cluster.json"
+)
 
 
 class Revocations:
-    """A revoked host may itself be asked, and lie. So a certificate is refused if half of the answers list it."""
+    """A revoked host may itself be asked, and lie. So a certificate is refused if half of the answers list it.
+
+    A lone answer could be that host's own, so it takes two. A client that knows fewer than three nodes must do without,
+    or one failure would stop it.
+    """
 
     def __init__(self, urls: Sequence[str], listed: Sequence[str]) -> None:
         self.urls, self._known, self._doubted = urls, set(listed), set[str]()
-        self._learnt_at = -math.inf
+        self._learnt_at, self._lone = -math.inf, list[str]()
         self._learning: asyncio.Task[None] | None = None
 
     def __contains__(self, serial: object) -> bool:
         return serial in self._known or serial in self._doubted
 
-    async def keep_fresh(self, session: aiohttp.ClientSession) -> None:
-        """Call it before sending a token. A client in steady use renews its list without waiting for it."""
+    async def keep_fresh(self, session: aiohttp.ClientSession) -> bool:
+        """Whether a token may be sent. A client in steady use renews its list without waiting for it."""
         age_s = time.monotonic() - self._learnt_at
         if age_s > ASK_EVERY_S:
             if self._learning is None or self._learning.done():
                 self._learning = asyncio.create_task(self._learn(session))
             if age_s > 2 * ASK_EVERY_S:
+                asked_at = self._learnt_at
                 await asyncio.shield(self._learning)
+                return self._learnt_at > asked_at or self._least_answers == 1
+        return True
+
+    @property
+    def _least_answers(self) -> int:
+        return 2 if len(set(self.urls)) >= 3 else 1
 
     def close(self) -> None:
         if self._learning:
             self._learning.cancel()
 
     async def _learn(self, session: aiohttp.ClientSession) -> None:
+        """A node that was the only one to answer is asked again, since most of the others may be down."""
         answers: list[set[str]] = []
-        asked = [
-            asyncio.create_task(_ask(session, url))
-            for url in random.sample(self.urls, min(NODES_ASKED, len(self.urls)))
-        ]
+        urls = dict.fromkeys([*self._lone, *random.sample(self.urls, min(NODES_ASKED, len(self.urls)))])
+        asked = {asyncio.create_task(_ask(session, url)): url for url in urls}
         try:
             for answer in asyncio.as_completed(asked):
                 if (serials := await answer) is not None:
@@ -59,11 +73,14 @@ class Revocations:
         finally:
             for task in asked:
                 task.cancel()
+        if len(answers) == 1 < self._least_answers:
+            self._lone = [url for task, url in asked.items() if task.result() is not None]
+            return
         votes = Counter(serial for answer in answers for serial in answer)
         self._known |= {serial for serial, count in votes.items() if count > 1}
         self._doubted = {serial for serial, count in votes.items() if 2 * count >= len(answers)}
         if answers:
-            self._learnt_at = time.monotonic()
+            self._learnt_at, self._lone = time.monotonic(), []
 
 
 async def _ask(session: aiohttp.ClientSession, url: str) -> set[str] | None:
