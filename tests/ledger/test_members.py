@@ -295,7 +295,6 @@ async def test_an_old_disk_that_lists_two_members_does_not_go_on_alone_while_a_t
     await assert_kept(etcd, "a", 0, 1, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It cannot tell its successor from its own lost disk.")
 async def test_an_old_machine_leaves_the_running_member_of_its_name_alone(etcd, tmp_path):
     """Its etcd has failed, since the cluster has removed it."""
     identity, config = await etcd.identity(0), read_etcd_config(etcd.directory / "etcd0.json")
@@ -305,7 +304,7 @@ async def test_an_old_machine_leaves_the_running_member_of_its_name_alone(etcd, 
         booted = Supervisor(config, peers, None, trust_disk=False)
         booted._state = Waiting(log_position(etcd.disk(0)), failures=1)
         for _ in range(30):
-            if await booted._join(config.others[0]):
+            if await booted._join(config.others[0]) or "have not called" in booted._said:
                 break
             await asyncio.sleep(1)
         assert int(identity) in {voter.id for voter in await peers.voters(config.others[0])}

@@ -45,21 +45,30 @@ class Voter(msgspec.Struct):
 
 
 @contextlib.asynccontextmanager
-async def reporting(config: EtcdConfig, report: Callable[[], Waiting]) -> AsyncIterator[None]:
-    """Answers on the member's peer port while etcd does not. Raises OSError if something else is listening there."""
+async def reporting(config: EtcdConfig, report: Callable[[], Waiting]) -> AsyncIterator[asyncio.Event]:
+    """Answers on the member's peer port while etcd does not. Raises OSError if something else is listening there.
+
+    The event is set once another member's etcd has called there, as each keeps doing for every member that it lists.
+    """
+    called = asyncio.Event()
 
     async def answer(_request: web.Request) -> web.Response:
         return web.Response(body=msgspec.json.encode(report()))
+
+    async def note_call(_request: web.Request) -> web.Response:
+        called.set()
+        raise web.HTTPNotFound
 
     context = server_context(config.tls)
     context.verify_mode = ssl.CERT_REQUIRED
     application = web.Application()
     application.router.add_get(REPORT_PATH, answer)
+    application.router.add_route("*", "/raft{rest:.*}", note_call)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1, lingering_time=0)
     await runner.setup()
     try:
         await web.TCPSite(runner, config.listen, URL(config.me.peer_url).port, ssl_context=context).start()
-        yield
+        yield called
     finally:
         await runner.cleanup()
 

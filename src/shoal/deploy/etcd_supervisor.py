@@ -14,7 +14,7 @@ from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, corruption_check, e
 from shoal.deploy.etcd_history import keep_dropping_history
 from shoal.deploy.etcd_integrity import Integrity
 from shoal.deploy.etcd_last_copy import LastCopy
-from shoal.deploy.etcd_peers import TROUBLE, Peers, reporting
+from shoal.deploy.etcd_peers import ANSWER_S, TROUBLE, Peers, reporting
 from shoal.deploy.etcd_revocations import EtcdRevocations
 from shoal.deploy.etcd_space import Space
 from shoal.ledger.etcd.restart import Report, Step, Waiting, all_blank, without_quorum
@@ -72,7 +72,7 @@ class Supervisor:
         self._trust_disk = trust_disk
         self._state = Waiting(None)
         self._said, self._has_served = "", asyncio.Event()
-        self._stalls, self._serve_by = 0, 0.0
+        self._stalls, self._serve_by, self._called = 0, 0.0, asyncio.Event()
         self._space, self._integrity = Space(config, peers), Integrity(config, peers)
         self._revocations, self._last_copy = EtcdRevocations(config, peers), LastCopy(config, peers)
 
@@ -84,7 +84,7 @@ class Supervisor:
         failures, pause_s = 0, 0.0
         while True:
             self._state = Waiting(log_position(Path(self._config.dir)), failures)
-            async with reporting(self._config, lambda: self._state):
+            async with reporting(self._config, lambda: self._state) as self._called:
                 await asyncio.sleep(pause_s)  # long enough for the others to hear of a failure
                 while not (argv := await self._prepare()):
                     await asyncio.sleep(POLL_S)
@@ -187,6 +187,9 @@ class Supervisor:
     async def _join(self, through: EtcdMember) -> list[str] | None:
         await self._revocations.learn([through])
         try:
+            if await self._may_run_elsewhere(through):
+                self._say("waiting: the others have not called this machine, so its address may lead to another")
+                return None
             await self._peers.commit_nothing(through)
             if await self._may_keep_disk(through):
                 self._say("starting: the others have a quorum and every write, so this member catches up on its disk")
@@ -198,6 +201,14 @@ class Supervisor:
         except TROUBLE as error:
             self._say(f"could not join through {through.name}: {str(error) or 'no answer in time'}")
             return None
+
+    async def _may_run_elsewhere(self, through: EtcdMember) -> bool:
+        """A listed member is the machine that the others reach at its address. Its own name may resolve to itself."""
+        listed = await self._peers.members(through)
+        if not any(self._config.me.peer_url in each.peer_urls for each in listed):
+            return False
+        await first_done(self._called.wait(), timeout_s=ANSWER_S)
+        return not self._called.is_set()
 
     async def _may_keep_disk(self, through: EtcdMember) -> bool:
         """Only if etcd can run on it, and the others still count on this member."""
