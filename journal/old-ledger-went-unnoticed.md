@@ -10,7 +10,12 @@ versions were then forgotten.
 Nobody else writes the key, so it stays old in an old ledger. The node checks it before it writes anything, and at each
 renewal.
 
+That left a node's last minute open. So each of its writes now also rewrites a second key of its own, in the same
+transaction, and the node notes that revision at once. Every lost write is then noticed by the node that made it. One key
+would not do, since a paused node's next write would hide the loss. The node checks both before its first call, and after
+five seconds with no answer from the ledger.
+
 **Test.** `tests/cluster/test_old_ledger.py`.
 
-**Cost.** One small write and one sync for each node and minute. A ledger that lost less than a node's last minute is
-still noticed only by its revision.
+**Cost.** One more key in each write, and up to two syncs a second, off the write's path. A call after a silence takes one
+more round trip. A power cut can take the last second of the note. A delete, or a write of 128 keys, is covered by the next write.

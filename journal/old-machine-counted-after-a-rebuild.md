@@ -18,4 +18,4 @@ The roster's `arrivals` would have done the same, but a change of it revokes the
 **Test.** `test_a_machine_that_runs_on_after_a_rebuild_at_its_address_counts_as_no_copy` in `tests/simulation/test_emptied_disks.py`, and
 the test of a machine that boots in `tests/cluster/test_replacing_disks.py`.
 
-**Cost.** One write to the calendar and a few calls for each rebuild. Two running copies of one disk image are still not told apart.
+**Cost.** One write to the calendar and a few calls for each rebuild.

@@ -8,11 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import uvloop
 
 from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.local.ports import Ports
+from shoal.ledger.sqlite.ledger import SqliteLedger
+from shoal.node.config import read_node_config
+from shoal.windows.calendar import Calendar
 from tests.support.cluster import SHOAL, rig, wait_for
-from tests.support.etcd import require_etcd
+from tests.support.etcd import closing, require_etcd
 
 START, DAY = 1_767_225_600, 86_400
 
@@ -95,3 +99,30 @@ def test_a_machine_that_boots_after_its_rebuild_waits_and_leaves_its_successor_a
         finally:
             booted.kill()
             booted.wait()
+
+
+def test_a_copy_of_a_running_nodes_disk_waits_and_a_plain_restart_counts_no_rebuild(tmp_path):
+    """The copy starts on another port, so that the node's address leads to the original."""
+    with rig(3, clock=float(START)) as cluster, Ports() as ports:
+        cluster.save(chat(100, 900))
+        cluster.kill("n0")
+        cluster.local.start("n0")
+        wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
+        file = LocalFolder(Path(cluster.directory)).config_file("n0")
+        assert uvloop.run(page_in(read_node_config(file).ledger)).rebuilds == {}
+        copy = shutil.copytree(folder(cluster, "n0"), tmp_path / "copy", ignore=shutil.ignore_patterns(".*", "unf*"))
+        config = json.loads(file.read_text()) | {"dir": str(copy), "port": ports.take_free(1)[0]}
+        (moved := file.with_name("copy")).write_text(json.dumps(config))
+        with (log := tmp_path / "log").open("w") as output:
+            booted = subprocess.Popen([*SHOAL, "node", "--config", moved], stderr=output)
+        try:
+            wait_for(lambda: "its peers reach another there" in log.read_text() or " is ready" in log.read_text(), "it")
+            assert " is ready" not in log.read_text() and cluster.local.processes["n0"].poll() is None
+        finally:
+            booted.kill()
+            booted.wait()
+
+
+async def page_in(path):
+    async with closing(SqliteLedger(path)) as ledger:
+        return await Calendar(ledger).refresh()

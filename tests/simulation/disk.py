@@ -14,12 +14,14 @@ class Platter:
     """What survives a power cut. A damaged batch is None."""
 
     def __init__(self, batches=(), objects=(), life=0):
-        self.life = life
+        self.life, self.last_run_on = life, None
         self.batches = {window: list(some) for window, some in dict(batches).items()}
         self.objects = dict(objects)  # digest: (copy, blob)
 
     def snapshot(self):
-        return Platter(self.batches, self.objects, self.life)
+        copy = Platter(self.batches, self.objects, self.life)
+        copy.last_run_on = self.last_run_on
+        return copy
 
     def rot(self, random):
         if random.random() < 0.3:

@@ -54,9 +54,10 @@ class Node(Process):
         while calendar.urls.get(me.name) != me.url:
             await asyncio.sleep(0.5)
             await keep_trying(calendar.refresh, "read the ledger")
-        disk = Disk(world, self)
-        if await keep_trying(lambda: lineage.is_another_disk(me.name, ledger, disk), "read the ledger"):
+        disk, has_moved = Disk(world, self), self.machine.platter.last_run_on is not self.machine
+        if await keep_trying(lambda: lineage.may_run_elsewhere(me.name, ledger, disk, has_moved), "read the ledger"):
             await lineage.supersede(me.name, calendar)
+        self.machine.platter.last_run_on = self.machine
         keeper = self.keeper = Keeper(me, calendar, ledger, Links(world, self), disk, self.wall)
         results = self.results = Results(keeper, self._count)
         self.archive, self._reader, self.queries, self.lead = (

@@ -56,7 +56,7 @@ def test_the_calendar_of_1000_nodes_fits_in_the_ledger_however_they_come_and_go(
     aways = [tuple(sorted(random.sample(names, 400))) for _ in range(7)]
     spans = tuple(Span(2 * slot, 2 * slot, 0, aways[slot % 7]) for slot in range(176_722_560, 176_724_560))
     page = replace(NEW, opened=spans, away=tuple(names), outages=(Outage(2 * 10**9, 2 * 10**9),) * MOST_OUTAGES)
-    page = page.with_absences(names)
+    page = replace(page.with_absences(names), rebuilds=dict.fromkeys(names, 1000))
     for step in range(100):
         page = page.opening([page.opened[-1].last + 2])
         assert bool(page.opened[-1].away) == (step < 48)

@@ -138,7 +138,7 @@ class Excerpts:
         def scope(lane: int) -> Scope:
             elsewhere = result.coverage.copies_elsewhere
             peeked = (each for each in result.coverage.open_windows if each.lane == lane and each.state == "open")
-            slots = OpenSlots(tuple(settings.slot(each.start) for each in peeked), self._calendar.page.roster)
+            slots = OpenSlots.as_of(self._calendar.page, (settings.slot(each.start) for each in peeked))
             return Scope(result.start, result.end, result.read_through, result.since, slots, elsewhere)
 
         calls = (

@@ -48,7 +48,7 @@ def all_retained(page: Page) -> Scope:
     window_s, open_slots = page.settings.window_s, tuple(page.opened_in(page.closed + 1, sys.maxsize))
     closed_through, end = ((slot + 1) * window_s for slot in (page.closed, max((page.closed, *open_slots))))
     since = min(closed_through, page.floor * window_s)
-    return Scope(end, end, closed_through, since, OpenSlots(open_slots, page.roster))
+    return Scope(end, end, closed_through, since, OpenSlots.as_of(page, open_slots))
 
 
 class _Saved(NamedTuple):
@@ -128,7 +128,7 @@ class Names:
         """The retained ones, for each of the names that has an alias in a closed window from `since` on."""
         page = await self._calendar.refresh()
         earlier = list(page.opened_in(0, page.settings.slot(since)))
-        closed = replace(all_retained(page), open=OpenSlots((), page.roster))
+        closed = replace(all_retained(page), open=OpenSlots.as_of(page, ()))
         excerpts = await self._read(names, closed, unread=earlier)
         saved = await self._saved(changed := {alias.user for excerpt in excerpts for alias in excerpt.aliases})
         return await asyncio.to_thread(lambda: {name: saved.changes_of_hands(name) for name in changed})

@@ -1,6 +1,6 @@
-"""Decides which of two machines is a node, when a host has been rebuilt at its address: the one that peers reach there.
+"""Decides which of two machines is a node, when a host has been rebuilt or copied: the one at its address.
 
-A machine's own view proves nothing, since its name may resolve to itself.
+Its peers say which that is. A machine's own view proves nothing, since its name may resolve to itself.
 """
 
 import asyncio

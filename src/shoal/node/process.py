@@ -21,7 +21,7 @@ from shoal.casework.service import Casework
 from shoal.casework.webhooks import Webhooks
 from shoal.erasure.service import Eraser
 from shoal.ledger.interface import Ledger
-from shoal.ledger.mark import OwnMark
+from shoal.ledger.mark import MarkedLedger
 from shoal.ledger.opening import open_ledger
 from shoal.node import metrics, namesake, seed, survey, upgrade
 from shoal.node.config import NodeConfig
@@ -42,7 +42,7 @@ from shoal.node.http.auditing import audit_answer, audited
 from shoal.node.http.connections import Connections
 from shoal.node.http.rooms import ROOMS, RequestRooms
 from shoal.node.http.web import HttpProtocol, errors_as_json, runner_of
-from shoal.node.locks import sole_use
+from shoal.node.locks import LastHolder, sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
 from shoal.node.relays import RelayWatch
 from shoal.node.rpc.detours import go_betweens
@@ -78,7 +78,7 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
         stack.callback(store.close)
         ledger_tls, barred = config.ledger_tls or config.tls, KeptSet(folder / "revoked-certificates")
         context = refusing(client_context(ledger_tls), barred) if ledger_tls else None
-        ledger = open_ledger(config.ledger, context, folder / "ledger-revision")
+        ledger = MarkedLedger(open_ledger(config.ledger, context, folder / "ledger-revision"), me.name, folder)
         stack.push_async_callback(ledger.close)
         readiness, connections = Readiness(), Connections(server_context(config.tls) if config.tls else None)
         runner = runner_of(_application(config, readiness, connections))
@@ -119,7 +119,7 @@ def _application(config: NodeConfig, readiness: Readiness, connections: Connecti
 async def _live(
     config: NodeConfig,
     me: Member,
-    ledger: Ledger,
+    ledger: MarkedLedger,
     gate: Gate,
     store: Store,
     audit: Audit,
@@ -127,8 +127,7 @@ async def _live(
     readiness: Readiness,
 ) -> None:
     calendar, tls = Calendar(ledger), client_context(config.tls) if config.tls else None
-    mark = OwnMark(ledger, me.name, Path(config.dir, "ledger-mark"))
-    await keep_trying(mark.check, "read the ledger")
+    await keep_trying(ledger.check, "read the ledger")
     if config.seed:
         readiness.waiting_for = f"{config.founders[0].name} to restore the ledger"
         await seed.plant(Path(config.seed), ledger, store)
@@ -141,11 +140,13 @@ async def _live(
         await keep_trying(calendar.refresh, "read the ledger")
     await keep_trying(lambda: _open_gate(gate, config, me, ledger, calendar), "read the tokens")
     dialler, dispatcher = Dialler(me.name, config.peer_token, tls, gate), Dispatcher()
-    is_new = await keep_trying(partial(lineage.is_another_disk, me.name, ledger, store), "read the ledger")
-    if is_new and calendar.page.level >= namesake.REBUILDS_LEVEL:
+    last_holder = LastHolder(Path(config.dir, "lock"))
+    may_run_elsewhere = partial(lineage.may_run_elsewhere, me.name, ledger, store, last_holder.was_elsewhere())
+    if await keep_trying(may_run_elsewhere, "read the ledger") and calendar.page.level >= namesake.REBUILDS_LEVEL:
         asking = Links(lambda name: calendar.urls.get(name), dispatcher, dialler)
         await namesake.until_reached(me.name, calendar, asking, partial(_wait_for, readiness))
         await lineage.supersede(me.name, calendar)
+    await asyncio.to_thread(last_holder.succeed)
 
     links = Links(
         lambda name: calendar.urls.get(name),
@@ -183,7 +184,7 @@ async def _live(
     log.info("%s is ready at %s.", me.name, me.url)
     own_duties = (
         links.watch(),
-        mark.keep_renewing(),
+        ledger.keep_renewing(),
         disk_watch.run(),
         relays.keep_saving(),
         metrics.time_refreshes(parts),
@@ -194,6 +195,7 @@ async def _live(
     duties = *own_duties, *casework.duties(), *parts.access.duties(), *keeper.duties(), *refresher.duties()
     await first_done(keeper.until_retired(), together(duties))
     if keeper.is_superseded:  # an error, so that it is started again, and its peers say which machine is the node
+        last_holder.give_way()
         raise OSError(f"another machine has started as {me.name} at {me.url}")
 
 

@@ -90,7 +90,7 @@ class Queries:
             )
         if slots.start < kept_from:
             raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
-        open_slots = OpenSlots(page.open_to_late_records(), page.roster)
+        open_slots = OpenSlots.as_of(page, page.open_to_late_records())
         head = await self._archive.fresh_head()
         elsewhere = look_elsewhere(start, end, closed_through, head.far_clocks, page, open_slots.slots)
         since, clocks = look_back_retained(start, end, page), carried_on(head.clocks, head.done)

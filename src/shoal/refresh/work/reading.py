@@ -299,7 +299,7 @@ class Reader:
 
     def _peek(self, window: Window, scope: Scope) -> Peek:
         until = look_ahead(scope.end, scope.read_through, self._calendar.settings)
-        return Peek(window, scope.open.roster, scope.since, until)
+        return Peek(window, scope.open.roster, scope.since, until, epoch=scope.open.epoch)
 
     async def _within(self, patience_s: float, attempt: Callable[[], Awaitable[T]]) -> T | None:
         """A ledger that is out fails the whole reading: it says nothing about a window's crew."""

@@ -5,6 +5,7 @@ wrote to, so it says nothing about what that life confirmed. A node with no entr
 
 The machine with the last life's disk may still be running, with links that its peers opened before the address moved.
 So the new one first counts its rebuild in the calendar, and the old one sees that before any later epoch or slot.
+A copy of a disk is not behind the ledger, so the same goes for any start that cannot show that the last life has ended.
 """
 
 from collections.abc import Iterable
@@ -34,18 +35,22 @@ async def forget_lives(ledger: Ledger, name: str) -> None:
     await ledger.delete(LIVES + name, LIVES + name + "\0")
 
 
-async def is_another_disk(name: str, ledger: Ledger, disk: Disk) -> bool:
-    entry = await ledger.get(LIVES + name)
-    return entry is not None and await disk.life() < msgspec.json.decode(entry.value, type=Life).number
+async def may_run_elsewhere(name: str, ledger: Ledger, disk: Disk, has_moved: bool) -> bool:
+    """Whether the last life may still go on. A disk `has_moved` unless its last process held the same lock as this."""
+    if (entry := await ledger.get(LIVES + name)) is None:
+        return False
+    return has_moved or await disk.life() < msgspec.json.decode(entry.value, type=Life).number
 
 
 async def supersede(name: str, calendar: Calendar) -> None:
-    """Stops every earlier process of this name."""
+    """Stops every earlier process of this name. The new epoch keeps one from answering a query meanwhile."""
     count = calendar.page.rebuilds.get(name, 0) + 1
 
     def counted(page: Page) -> Page:
         listed = {other: each for other, each in page.rebuilds.items() if other in calendar.urls}
-        return replace(page, rebuilds=listed | {name: max(listed.get(name, 0), count)})
+        if listed.get(name, 0) >= count:
+            return page
+        return replace(page, rebuilds=listed | {name: count}, epoch=page.epoch + 1)
 
     await keep_trying(partial(calendar.update, counted), "note this rebuild")
 

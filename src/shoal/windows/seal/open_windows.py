@@ -5,6 +5,7 @@ late records. So the crew is asked as a sealer would ask it, by the same quorum,
 """
 
 import asyncio
+from collections.abc import Iterable
 from functools import partial
 
 import msgspec
@@ -12,7 +13,7 @@ import msgspec
 from shoal.native import blobs
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.rows import ALIAS_TAG, joined, rows_of, tags_of
 from shoal.windows.save.crew import CrewMember, Testimony
 from shoal.windows.seal.contents import Contents, records_in
@@ -28,10 +29,18 @@ PEEKED_SHARE = 1 / 12  # of a node's memory. It is more than a query may hold, s
 
 
 class OpenSlots(msgspec.Struct, frozen=True):
-    """The slots that were open when a query was asked. A node that `roster` has replaced must not answer for them."""
+    """The slots that were open when a query was asked.
+
+    A node that `roster` has replaced must not answer for them, nor one whose successor had started by `epoch`.
+    """
 
     slots: tuple[int, ...] = ()
     roster: int = 0
+    epoch: int = 0
+
+    @classmethod
+    def as_of(cls, page: Page, slots: Iterable[int]) -> "OpenSlots":
+        return cls(tuple(slots), page.roster, page.epoch)
 
 
 class Peek(Call[Testimony | None]):
@@ -43,6 +52,7 @@ class Peek(Call[Testimony | None]):
     since: int
     end: int
     after: Bookmark = START
+    epoch: int = 0
 
 
 def _wanted(blob: bytes, call: Peek) -> bytes:
@@ -72,9 +82,10 @@ class OpenWindows:
         return testimony
 
     async def _require_open(self, call: Peek) -> None:
-        await self._calendar.require(
-            lambda page: page.roster >= call.roster and not page.unopened([call.window.slot]), "the slot is not open"
-        )
+        def is_as_new(page: Page) -> bool:
+            return page.roster >= call.roster and page.epoch >= call.epoch and not page.unopened([call.window.slot])
+
+        await self._calendar.require(is_as_new, "the slot is not open")
 
     async def read(self, call: Peek) -> Contents | None:
         """Every such record that had been acknowledged. None if the window has closed, and has a seal to read."""
