@@ -5,8 +5,10 @@ import contextlib
 
 import pytest
 
+from shoal.runtime.tasks import or_none
 from shoal.windows.save.crew import Recall
 from shoal.windows.save.owner import Save
+from shoal.windows.seal.open_windows import OpenSlots, Peek
 from shoal.windows.settings import Settings, Window
 from tests.simulation.disk import Platter
 from tests.simulation.node import Machine
@@ -14,7 +16,7 @@ from tests.simulation.stage import WINDOW, WINDOW_S, Stage, perform
 from tests.simulation.world import EPOCH, World
 
 
-def perform_with_loss(script):
+def perform_with_loss(script, **fields):
     """A cluster that has lost records never becomes whole, so it is not asked to."""
 
     async def play(world):
@@ -24,7 +26,7 @@ def perform_with_loss(script):
         await script(stage)
 
     spans = {"window_s": WINDOW_S, "every_s": WINDOW_S, "horizon_s": WINDOW_S}
-    World(0, Settings(lanes=1, grace_s=0, clock=float(EPOCH), **spans), 4).run(play)
+    World(0, Settings(lanes=1, grace_s=0, clock=float(EPOCH), **spans | fields), 4).run(play)
 
 
 async def empty_together(stage, *machines):
@@ -203,7 +205,6 @@ def test_a_machine_that_runs_on_after_a_rebuild_at_its_address_counts_as_no_copy
     perform(script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither disk is behind the ledger when the copy starts")
 def test_a_machine_stops_when_a_copy_of_its_disk_starts_at_its_address():
     async def script(stage):
         old, new = stage.a, Machine(stage.a.name, stage.a.member.url)
@@ -212,6 +213,22 @@ def test_a_machine_stops_when_a_copy_of_its_disk_starts_at_its_address():
         stage.world.start(new)
         await asyncio.sleep(30)
         assert old.node is None
+
+    perform_with_loss(script)
+
+
+def test_a_machine_that_has_not_heard_of_its_successor_gives_a_query_no_open_window():
+    async def script(stage):
+        old, new = stage.a, Machine(stage.a.name, stage.a.member.url)
+        stage.blame(old, spoiled=True)
+        with stage.without_ledger(old):
+            stage.world.machines[old.member.url] = new
+            stage.world.start(new)
+            await asyncio.sleep(5)
+            asked = OpenSlots.as_of(stage.history.page, [WINDOW.slot])
+            peek = Peek(WINDOW, asked.roster, 0, EPOCH + WINDOW_S, epoch=asked.epoch)
+            assert (await stage.on(new, lambda node: or_none(node.answer(peek)))).vouches
+            assert await stage.on(old, lambda node: or_none(node.answer(peek))) is None
 
     perform_with_loss(script)
 
@@ -262,5 +279,20 @@ def test_a_node_that_returns_from_a_pause_copies_what_it_missed():
         held = await stage.on(stage.c, lambda node: node.answer(Recall(WINDOW, 0)))
         assert any(record in batch for batch in held.batches)
         await stage.close()
+
+    perform(script)
+
+
+def test_a_status_notices_an_object_that_has_just_rotted():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        await stage.close()
+        await asyncio.sleep(20)
+        assert await stage.on(stage.a, lambda node: node.keeper.lack()) == (0, None)
+        await asyncio.sleep(2)
+        stage.blame(stage.a, spoiled=True)
+        copy, blob = stage.a.platter.objects[stage.history.seals[WINDOW].digest]
+        stage.a.platter.objects[copy.digest] = copy, blob[:-1]
+        assert (await stage.on(stage.a, lambda node: node.keeper.lack())).copies == 1
 
     perform(script)

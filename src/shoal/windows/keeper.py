@@ -29,6 +29,7 @@ from shoal.windows.store.interface import Disk
 from shoal.windows.store.inventory import Inventory
 from shoal.windows.store.objects import Objects
 from shoal.windows.store.repair import Repair
+from shoal.windows.store.rereading import Rereading
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
@@ -85,6 +86,7 @@ class Keeper:
         )
         self.repair = Repair(me.name, calendar, ledger, network, disk, self.objects, self.seals, self._is_busy)
         self._inventory = Inventory(me.name, calendar, disk, self.seals, self.repair.catalogs)
+        self._rereading = Rereading(disk, self.objects)
         self._leaving = Leaving(me.name, calendar, ledger, disk, self.seals, self.repair.catalogs)
         roles = (
             self.member,
@@ -172,6 +174,8 @@ class Keeper:
 
     async def lack(self) -> Lack:
         """By this node's page and catalogs, which the caller has brought up to date."""
+        if not self._is_busy():
+            await self._rereading.read_on()
         windows = self.member.windows_behind()  # first, so that a window which seals meanwhile is in one count
         copies = await self._inventory.lacking()
         if self.name in self.calendar.page.away:
