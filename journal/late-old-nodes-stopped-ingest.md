@@ -10,3 +10,6 @@ Nothing can make the old nodes stop, short of raising the format level, which wo
 open themselves, for records that are sent to them, can still get such crews.
 
 **Test.** `tests/windows/test_late_old_nodes.py`. With real nodes of 0.2.0, two runs of two saved in every second of 80.
+
+**What stays.** Such a slot's crews cannot be changed afterwards: the old nodes may already have acknowledged records there, and would go on
+doing so. Nothing is lost, since senders get 503 and try again. It is a known issue, with a test in the same file that is expected to fail.
