@@ -51,6 +51,6 @@ more exchange. A query reads the head from the ledger. After an upgrade, the lea
 
 ## What is left
 
-In heavy traffic most copies have no stamp. If one relay is slow and another is fast by as much, such a pair takes the later time. If a slow relay also cuts texts,
-an edit that adds words just its error later is taken for its copy. `tests/identity/test_known_limits.py` shows both. Only saving each relay would settle them,
-which [was done for aliases alone](aliases-named-no-relay.md#why-messages-still-name-no-relay).
+In heavy traffic most copies have no stamp. If one relay was slow and another fast by as much, such a pair took the later time. If a slow relay also cut texts,
+an edit that added words just its error later was taken for its copy. [Marks](copies-named-no-relay.md) later settled both, and
+[two relays](two-relays-cut-copies.md) now have a rule for many messages together.

@@ -14,3 +14,10 @@ and the cut copy is not blamed on the slow one. I tried giving such a stamp to t
 where 11 had been, and some messages that had been right were not, so I took it out. Those networks put many edits at just the relay's error. The fault ends when the old stamps expire.
 
 **Cost.** The text has 16 bits of the key, where it had 24.
+
+## An edit in the second of its first text
+
+A stamp of 0.3.0 has one key for a text and its edit, and stamps were matched by the whole second. So a slow relay's copy of an edit seemed to come from the first text's
+relays too. The stamp has the exact time, and one that is exactly another text's is now that text's alone. `tests/identity/test_known_limits.py` has the test.
+
+If both have the very same time, the stamps are the same whichever relay sent which text. That case is still expected to fail.

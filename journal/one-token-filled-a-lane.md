@@ -14,7 +14,7 @@ A copy of such a record is saved again and never refused, since the record may b
 
 **What stays.** Relays that share a token share its part. Copies in different seconds still take a row each, because which of them counts
 is known only once the clocks have been judged. So twenty relays that all stamp a message in different seconds need twenty times the room.
-That test is expected to fail.
+That room [was later halved](copies-filled-the-quota.md#copies-in-other-seconds).
 
 **Test.** `tests/simulation/test_reserve.py`, and those of tokens and owners in `tests/windows/test_tallies.py`.
 

@@ -32,3 +32,8 @@ def test_older_stamps_show_a_slow_relays_cut_copy_of_an_edit_in_the_second_of_th
 def test_two_renames_at_one_instant_give_the_same_person_in_every_range():
     near, far = (rows(count([said("c")], path("abc", 60, 0), since=since)) for since in (50, 90))
     assert near == far
+
+
+@pytest.mark.xfail(strict=True, reason="with no stamp or mark, a fast relay's copy looks like the right one")
+def test_an_unmarked_copy_keeps_its_time_beside_a_fast_one_when_another_relay_is_as_slow():
+    assert [row[2] for row in rows(count([said("a", 110.0), said("a", 150.0)], [], clocks=[-40, 40]))] == [110]

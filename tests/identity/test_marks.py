@@ -15,8 +15,8 @@ from shoal.records.seconds import first_in_each_second
 from shoal.records.table import Table
 from tests.identity.test_people import LONG, QUESTION, renames, rows
 from tests.identity.test_several_clocks import by
-from tests.support.cluster import json_lines
-from tests.support.scripted import START, sighting
+from tests.support.cluster import json_lines, rig
+from tests.support.scripted import END, START, sighting
 
 SLOW, FAST = WrongClock("slow", -40, -40, alters=True), WrongClock("fast", 40, 40)
 
@@ -69,3 +69,28 @@ def test_copies_merge_whatever_their_marks():
     assert not known.lacking(saved(lines))
     in_one_second = saved(line | {"ts": START + n / 10} for n, line in enumerate(lines))
     assert blobs.count([first_in_each_second(blobs.ordered(in_one_second))]) == 1
+
+
+def test_a_cluster_counts_heavy_traffic_beside_a_slow_relay_that_cuts_and_a_fast_one():
+    lines, truth = [], set()
+    for n in range(3000):
+        said = sighting(f"m{n}", START + 45 + n / 64, f"user{n}", f"w{n} says something rather long")
+        edit = said | {"ts": said["ts"] + 40, "text": said["text"] + " and more"}
+        for each in [said, edit] if n % 3 == 0 else [said]:
+            truth.add((each["id"], each["ts"], each["text"]))
+            lines += [each | {"relay": relay} for relay in "abc"]
+        if n % 3 == 1:
+            lines.append(said | {"relay": "slow", "ts": said["ts"] - 40, "text": said["text"][: 16 + n % 2 * 99]})
+        elif n % 3 == 2:
+            lines.append(said | {"relay": "fast", "ts": said["ts"] + 40})
+    with rig(1, clock=START) as cluster:
+        cluster.save(lines)
+        cluster.close_through(END)
+        assert cluster.latest()["messages"] == len(truth)
+        assert {(each["id"], each["ts"], each["text"]) for each in cluster.messages(START, END)} == truth
+        assert not any("mark" in each for each in cluster.messages(START, END))
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like an edit that has the mark of a relay that lags at times")
+def test_a_right_relays_cut_copy_counts_once_beside_only_a_fast_relays_whole_one():
+    assert len(count([("right", 110, LONG[:19]), ("fast", 150, LONG)], (FAST,))) == 1

@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.native.blobs import split, unlisted
+from shoal.records.marks import unmarked
 from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode, stable_hashes
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.lead.retention import LONGEST_WAIT_S
@@ -58,7 +59,7 @@ class Promises:
     # Saving
 
     def batch_synced(self, machine, window, batch):
-        for record in split(unlisted(batch)):
+        for record in map(unmarked, split(unlisted(batch))):
             self.history.synced[window, record].add(machine.name)
 
     def call_answered(self, call, unsaved):
@@ -66,7 +67,8 @@ class Promises:
             for window, records in call.parcels.items():
                 if window not in unsaved:
                     of_relays = HEARD_PREFIX, STAMP_PREFIX
-                    self._acknowledged(window, [each for each in split(records) if not each.startswith(of_relays)])
+                    saved = map(unmarked, split(records))
+                    self._acknowledged(window, [each for each in saved if not each.startswith(of_relays)])
 
     def _acknowledged(self, window, records):
         """A copy of a record that an earlier window has sealed is acknowledged as that window's."""

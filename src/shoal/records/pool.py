@@ -124,7 +124,7 @@ def _deal(lanes: int, window_s: int, with_share: tuple[float, Chunk]) -> _Dealt:
     parsed = parse(chunk.body, refuses_padding=chunk.is_sampled)
     hands = [list[bytes]() for _ in range(lanes)]
     of_rows = (parsed.name_hash % np.uint64(lanes)).view(np.int64)
-    dealt, sighted = parsed.deal(of_rows, parsed.spans(window_s), is_marked=False)
+    dealt, sighted = parsed.deal(of_rows, parsed.spans(window_s), is_marked=True)
     for (lane, _), blob in dealt:
         hands[lane].append(blob)
     for row, note in notes_on(parsed):
