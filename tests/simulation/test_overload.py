@@ -11,6 +11,7 @@ from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.refresh.overload import LONGEST_AFTERMATH_S
 from shoal.runtime.errors import LedgerFull
 from shoal.windows.outages import HEARTBEAT_KEY
+from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import SEALS
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
@@ -344,5 +345,62 @@ def test_a_cluster_that_sheds_work_throws_away_no_reissue_that_it_has_begun(monk
             monkeypatch.setattr(Ranges, "reissue", reissue)
             await send_for(world, clients, 60)
             assert len(done) >= 4 and len(cut_short) <= 1
+
+    perform(script)
+
+
+def test_a_node_that_sheds_work_lists_itself_as_a_third_holder_only_afterwards(monkeypatch):
+    rewrites = []
+
+    async def script(world, clients):
+        slow_writes(monkeypatch, lambda key, expected: key.startswith(SEALS) and expected and rewrites.append(key), 0)
+        async with shedding(world, clients, 8):
+            rewrites.clear()
+            machine = await full_for_a_minute(world, clients)
+            machine.full = 0
+            await send_for(world, clients, 20)
+            assert (await machine.node.keeper.lack()).copies < 5
+            assert not rewrites
+        await asyncio.sleep(60)
+        assert len(set(rewrites)) > 60
+
+    perform(script)
+
+
+def test_repair_drops_the_batches_of_small_windows_together(monkeypatch):
+    async def script(world, clients):
+        disk = world.ready()[0].keeper.disk
+
+        async def discard(window, discard=disk.discard):
+            await asyncio.sleep(2)
+            await discard(window)
+
+        with monkeypatch.context() as slow:
+            slow.setattr(disk, "discard", discard)
+            await send_for(world, clients, 120)
+            assert len(disk.windows()) < 30
+
+    perform(script)
+
+
+def test_a_second_query_does_no_work_for_each_earlier_window_with_aliases(monkeypatch):
+    slots = set()
+
+    async def settled(self, window, settled=Sealer.settled):
+        slots.add(window.slot)
+        return await settled(self, window)
+
+    async def script(world, clients):
+        node = world.ready()[0]
+        for _ in range(30):
+            assert await clients.send(node, [clients.line(clients.now(), alias=True)])
+            await asyncio.sleep(2)
+        await asyncio.sleep(30)
+        start = int(clients.now()) - 10
+        first = await world.ask(node, lambda: node.queries.answer(start, start + 2, None, False))
+        monkeypatch.setattr(Sealer, "settled", settled)
+        second = await world.ask(node, lambda: node.queries.answer(start, start + 2, None, False))
+        assert first.coverage.alias_gaps == second.coverage.alias_gaps == []
+        assert min(slots) >= SETTINGS.slot(start - SETTINGS.horizon_s)
 
     perform(script)

@@ -84,7 +84,9 @@ class Keeper:
         self.second_opinion = SecondOpinion(
             calendar, network, self.liveness, self.sealer, self.objects, self.open_windows
         )
-        self.repair = Repair(me.name, calendar, ledger, network, disk, self.objects, self.seals, self._is_busy)
+        self.repair = Repair(
+            me.name, calendar, ledger, network, disk, self.objects, self.seals, self._is_busy, lambda: self.is_shedding
+        )
         self._inventory = Inventory(me.name, calendar, disk, self.seals, self.repair.catalogs)
         self._rereading = Rereading(disk, self.objects)
         self._leaving = Leaving(me.name, calendar, ledger, disk, self.seals, self.repair.catalogs)

@@ -5,7 +5,7 @@ import contextlib
 import math
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence, Set
 from dataclasses import dataclass, field
-from itertools import groupby
+from itertools import filterfalse, groupby
 from typing import Generic, TypeVar
 
 import msgspec
@@ -165,6 +165,7 @@ class Reader:
         self._calendar, self._objects, self._seals = calendar, objects, seals
         self._sealer, self._open_windows, self._second_opinion = sealer, open_windows, second_opinion
         self._aliases: dict[tuple[int, str], list[Alias]] = {}  # by slot and digest
+        self._alias_floor = 0
 
     async def until_readable(self, scope: Scope, from_drafts: bool) -> None:
         """Once its last slot is open, a range's lanes are fixed, and the rest of it can be read before that closes."""
@@ -260,9 +261,14 @@ class Reader:
                 await self._doubt_loss(Window(lane, slot), with_messages=is_sought(slot))
                 reading.alias_gaps.append(AliasGap(lane, slot * settings.window_s))
 
-        def matters(slot: int) -> bool:
+        def take_if_at_hand(slot: int) -> bool:
+            """Most earlier windows give at most aliases that have been read before, and need no task of their own."""
             seal = known.get(Window(lane, slot))
-            return seal is None or seal.aliases is not None or is_sought(slot) or any(map(seal.holds_late, stretches))
+            if seal is None or is_sought(slot) or any(map(seal.holds_late, stretches)):
+                return False
+            aliases = [] if seal.aliases is None else self._aliases.get((slot, seal.aliases))
+            reading.aliases += aliases or ()
+            return aliases is not None
 
         def may_hold_late(slot: int) -> bool:
             return (seal := known.get(Window(lane, slot))) is None or is_needed_later(seal)
@@ -270,7 +276,7 @@ class Reader:
         await together(
             [
                 *map(read_listed, (*with_lane(listed), *filter(may_hold_late, later))),
-                *map(read_earlier, filter(matters, earlier)),
+                *map(read_earlier, filterfalse(take_if_at_hand, earlier)),
                 *map(read_open, with_lane(scope.open.slots)),
             ]
         )
@@ -320,8 +326,9 @@ class Reader:
             return []
         if (key := (seal.slot, seal.aliases)) not in self._aliases:
             blob = await self._objects.fetch(seal.aliases, seal.holders, seal.lane)
-            floor = self._calendar.page.alias_floor
-            self._aliases = {other: some for other, some in self._aliases.items() if other[0] >= floor}
+            if (floor := self._calendar.page.alias_floor) != self._alias_floor:
+                self._aliases = {other: some for other, some in self._aliases.items() if other[0] >= floor}
+                self._alias_floor = floor
             self._aliases[key] = unpack(blob).aliases
         return self._aliases[key]
 

@@ -15,6 +15,7 @@ from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import PASSING, first_done, or_none, together
 from shoal.windows.calendar import Calendar, Page
+from shoal.windows.placement import quorum
 from shoal.windows.seal.seals import Seals, Stored, change_holders
 from shoal.windows.settings import Window
 from shoal.windows.store.catalog import Catalog, SealCatalog
@@ -27,6 +28,7 @@ AUDIT_EVERY_S, BUSY_AUDIT_EVERY_S = 30.0, 300.0
 REFRESH_S = 6.0
 MOST_LEFT_TO_REFRESH = 0.05  # of a period
 HOLDS_AT_ONCE, SMALL_AT_ONCE = 8, 32
+SMALL_WINDOW_BYTES = 64 << 10  # appends wait while windows are dropped
 SCRUB_BYTES_A_PASS = 4 << 20
 LEAST_SCRUB_BYTES = 64 << 10
 
@@ -60,7 +62,9 @@ class Repair:
         objects: Objects,
         seals: Seals,
         is_busy: Callable[[], bool],
+        is_shedding: Callable[[], bool],
     ) -> None:
+        self._is_shedding = is_shedding
         self.catalogs: list[Catalog] = [SealCatalog(calendar, seals)]
         self.copies_short = 0
         self.has_read_all = asyncio.Event()
@@ -194,13 +198,19 @@ class Repair:
         return keys
 
     async def _list_as_holder(self, fetched: Set[str], wanted: _Wanted) -> bool:
-        """False if this node still lacks any of the copies."""
+        """False if this node still lacks any of the copies.
+
+        Readers ask the whole crew anyway. So a node that sheds work does not rewrite an entry only to add itself to two
+        mates: it would do so for most windows, and its next fetches would wait for that.
+        """
         catalog, item, copies = wanted
         if not all(self._objects.has(copy.digest) for copy in copies):
             if not self._is_out_of_room:
                 await self._change_holders(catalog, item)  # others may have taken copies since this entry was read
             return False
         crew = self._calendar.placement().crews[item.lane]
+        if self._is_shedding() and set(item.holders) <= set(crew) and len(item.holders) >= quorum(crew):
+            return True
         awaited = () if set(crew) <= set(item.holders) else self._calendar.roster.draining  # see leaving.py
         others = (name for name in item.holders if name not in crew and name not in awaited)
         gone = [name for name in others if await self._has_nothing(name, copies)]
@@ -265,6 +275,10 @@ class Repair:
             else:
                 unsealed += window.slot <= page.closed
         with contextlib.suppress(RetryLater):  # a disk with no room to drop the smallest has none for the others
-            for window in sorted(done, key=self._disk.size):
-                await self._disk.discard(window)
+            rest = deque(sorted(done, key=self._disk.size))
+            while rest and self._disk.is_full():
+                await self._disk.discard(rest.popleft())
+            small = [window for window in rest if self._disk.size(window) <= SMALL_WINDOW_BYTES]
+            await _few_at_a_time(self._disk.discard, small, SMALL_AT_ONCE)  # they share a sync
+            await _few_at_a_time(self._disk.discard, list(rest)[len(small) :], 1)
         return unsealed
