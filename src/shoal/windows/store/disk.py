@@ -25,6 +25,10 @@ SWEEP_SHARE = 0.02  # of a core, for looking at the objects' times
 T = TypeVar("T")
 
 
+def _name_of(copy: Copy) -> str:
+    return f"{copy.kind}-{copy.lane}-{copy.serial}-{copy.digest}"
+
+
 class Store:
     """Implements `Disk`."""
 
@@ -94,10 +98,11 @@ class Store:
         copies = list(self._copies.values())
 
         def rewritten() -> tuple[set[str], float]:
-            found, cpu_s = set[str](), time.thread_time()
+            found, cpu_s, folder = set[str](), time.thread_time(), str(self._objects)
             for copy in (each for each in copies if each.digest in self._written_at):
                 with contextlib.suppress(OSError):  # the listing shows what has gone
-                    if self._path(copy).stat().st_mtime_ns != self._written_at.get(copy.digest):
+                    stat = os.stat(f"{folder}/{_name_of(copy)}")  # making a Path would cost several times as much
+                    if stat.st_mtime_ns != self._written_at.get(copy.digest):
                         found.add(copy.digest)
             return found, time.thread_time() - cpu_s
 
@@ -161,7 +166,7 @@ class Store:
         await asyncio.shield(spawn(in_turn()))
 
     def _path(self, copy: Copy) -> Path:
-        name = "-".join(map(str, copy))
+        name = _name_of(copy)
         if not _OBJECT_NAME.fullmatch(name):
             raise RetryLater(f"{name!r} is not an object's name")
         return self._objects / name
