@@ -104,3 +104,15 @@ def test_a_programs_peak_memory_is_not_its_parents():
     child = "from shoal.runtime.processes.usage import own_peak_bytes; print(own_peak_bytes())"
     parent = f"import os, sys; held = b'x' * (300 << 20); os.execv(sys.executable, [sys.executable, '-c', {child!r}])"
     assert int(subprocess.check_output([sys.executable, "-c", parent])) < 150 << 20
+
+
+@pytest.mark.skipif(not psutil.LINUX, reason="only Linux takes turns")
+@pytest.mark.parametrize("cores", [{0}, {0, 1}])
+def test_threads_take_long_turns_only_on_one_core_and_only_while_asked(pool, monkeypatch, cores):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: cores)
+    usual_s = sys.getswitchinterval()
+    pool.take_turns(True)
+    turn_s = sys.getswitchinterval()
+    pool.take_turns(False)
+    assert turn_s == pytest.approx(usual_s if cores - {0} else 0.05)
+    assert sys.getswitchinterval() == pytest.approx(usual_s)

@@ -27,6 +27,7 @@ T = TypeVar("T")
 
 KERNEL_COUNTS = cgroups.memory_events() or Path("/proc/vmstat")
 SAMPLE_EVERY_S = 0.5
+TURN_S = 0.05  # longer than the wait for a contested core, and far shorter than any peer's patience
 MOST_SPARES, MOST_SPARE_BYTES = 3, 96 << 20  # over half of that is still shared with the forker
 
 
@@ -178,7 +179,7 @@ class Pool:
 
     def __init__(self, forker: Forker, cores: Callable[[], int]) -> None:
         self._forker, self._cores = forker, cores
-        self._takes_turns = False
+        self._takes_turns, self._switch_interval_s = False, sys.getswitchinterval()
         self._idle: list[_Child] = []
         self._busy: set[_Child] = set()
         self._sampling, self._peak_bytes = Once[None, None](), 0
@@ -205,9 +206,12 @@ class Pool:
         """While it is on, no thread of the node or its children takes a core from another just because it has woken.
 
         Each then has more to do in its turn, and less of a contested core is lost in switching. Only Linux has this.
+        On a single core, threads also leave each other the GIL for longer: whoever is made to give it up loses the core
+        too. On several, the loop would instead wait that long after each system call.
         """
         if sys.platform == "linux" and is_on != self._takes_turns:
             self._takes_turns, policy = is_on, os.SCHED_BATCH if is_on else os.SCHED_OTHER
+            sys.setswitchinterval(TURN_S if is_on and len(os.sched_getaffinity(0)) == 1 else self._switch_interval_s)
             for pid in (os.getpid(), *self._pids()):
                 with contextlib.suppress(psutil.Error, OSError):
                     for thread in psutil.Process(pid).threads():
