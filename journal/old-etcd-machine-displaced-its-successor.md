@@ -12,7 +12,7 @@ nothing new from them.
 
 I first thought of reading etcd's counters of traffic from that member. They show that a machine is running, but not which one has the address.
 
-**Test.** `test_an_old_machine_leaves_the_running_member_of_its_name_alone` in `tests/ledger/test_members.py`.
+**Test.** Those of an old machine and of a second machine in `tests/ledger/test_members.py`.
 
 **Cost.** A member whose peer port the others cannot reach waits, and says why. So does a successor while the others still have open connections
 to the old machine.

@@ -7,3 +7,6 @@ We had admitted this in the manual, and it stays. The two members that answer ca
 
 The ledger promises to survive one old disk, so starting would break a promise in the second case, and waiting costs only time in
 the first. `--trust-disk` lets an operator who knows say so. `tests/test_known_issues.py` has the test, which is expected to fail.
+
+I looked at it again once each node [noted its own writes](old-ledger-went-unnoticed.md), since the nodes might then witness that two disks are
+whole. They cannot: the node that made the missing write may be on the silent host, and its message or version may already have been shown.

@@ -1,6 +1,7 @@
 """`shoal etcd`: members that return with good, old, empty or damaged disks."""
 
 import asyncio
+import json
 import math
 import os
 import shutil
@@ -308,3 +309,18 @@ async def test_an_old_machine_leaves_the_running_member_of_its_name_alone(etcd, 
                 break
             await asyncio.sleep(1)
         assert int(identity) in {voter.id for voter in await peers.voters(config.others[0])}
+
+
+async def test_a_second_machine_waits_while_the_members_address_leads_to_the_first(etcd, tmp_path):
+    """It listens on the same ports of another address."""
+    identity, file = await etcd.identity(0), etcd.directory / "etcd0.json"
+    config = json.loads(file.read_text()) | {"dir": str(tmp_path / "second"), "listen": "127.0.0.9"}
+    (moved := file.with_name("second.json")).write_text(json.dumps(config))
+    with (log := tmp_path / "log").open("w") as output:
+        second = subprocess.Popen([*etcd.members[0].argv[:-1], moved], stdout=output, stderr=output)
+    try:
+        await until(lambda: "have not called" in log.read_text() or "starting" in log.read_text())
+        assert "starting" not in log.read_text() and await etcd.identity(0) == identity
+    finally:
+        second.terminate()
+        second.wait()
