@@ -4,13 +4,19 @@
 
 **Cause.** Her late alias was rejected and forgotten, so the messages under it went to the name's earlier holder.
 
-**Fix.** The alias is saved as a stand-in's, and the messages that come with it are refused. Those in a later request
-are still saved, as the stand-in's. Widening the erasure itself was rejected: any relay could then destroy anybody's
-messages, by an alias to an erased name.
+**Fix.** The alias is saved as a stand-in's, and the messages that come with it are refused. Widening the erasure itself
+was rejected: any relay could then destroy anybody's messages, by an alias to an erased name.
 
-Refusing later requests too was rejected as well. A sender has several requests under way, so her line under the new name cannot be told from
-the next holder's line that has overtaken the freeing, and a refused line is gone for good. Instead, erasing her again by her own name now
-finds the stand-in.
+**Later requests.** At first these were saved as the stand-in's, since no other node knew of the alias. Now the name's hash
+goes into the ledger before the alias is saved. A message from before the erasure under a listed name is looked up in
+the saved aliases, and refused if it is hers. Keeping times in the ledger instead was rejected, since it would miss a
+next holder whose alias another relay had already sent.
 
-**Test.** `test_a_late_rename_gives_their_backlog_to_nobody_else` in `tests/erasure/test_finding.py`, and an expected
-failure after it for the later request.
+**Cost.** A request that has records from before an erasure reads the ledger once. One that has a listed name also asks
+every lane for aliases. A next holder's line that overtakes their own alias is refused, with the reason, as it is under her
+other names. If the aliases cannot be read in ten seconds the line is saved, since a waiting relay holds up everybody's.
+
+**What is left.** A line that overtakes the rename cannot be told from a stranger's, and is acknowledged. Erasing her
+again by her own name finds the stand-in, and takes it.
+
+**Test.** The tests with `late_rename` in their names in `tests/erasure/test_finding.py`. One is expected to fail.

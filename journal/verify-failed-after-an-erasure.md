@@ -12,3 +12,24 @@ input is gone, so its fit and exact counts can never be checked again, and a gro
 it still fails the command.
 
 **Test.** `tests/erasure/test_verifying.py`.
+
+## The counts were only bounded
+
+The project's own limits admitted that `verify` let the counts be lower by up to the erased records, which include
+every copy. A version that was wrong by less passed. The fit was skipped even if none of their messages had counted.
+
+**Fix.** Before anything is rewritten, the erasure counts their messages in each retained version, as evidence does, with
+and without them. The version gains the differences, and `verify` holds both counts to them exactly. A version that has
+lost no message is checked in full. One that could not be counted keeps the bound: it is another release's, or was
+published while the erasure began, or could not be read within 30 seconds.
+
+**Rejected.** Lowering `messages` itself would break what 0.3.0 documents, and only for ranges whose messages are still
+there. Reissuing the range would let anybody dissolve a group of five by having one account erased.
+
+**No fix is possible for the fit.** Take two clusters whose chat differs only in what the erased person said. Their
+versions have different fits, and both are right. Afterwards the first, with the second's fit written into it, cannot
+be told from the second.
+
+**Cost.** An erasure reads the person's lanes about twice more.
+
+**Test.** The last two tests of `tests/erasure/test_verifying.py`, and an expected failure in `tests/test_known_issues.py`.

@@ -5,8 +5,12 @@ from collections import Counter
 
 import pytest
 
+from shoal import __version__
+from shoal.central.check import Central, report_on
+from shoal.detector.findings import Findings
 from shoal.ledger.etcd.restart import Step, Waiting, without_quorum
 from shoal.ledger.etcd.wal import Position
+from shoal.refresh.result import Coverage, Erasures, Result
 from shoal.windows.calendar import Page
 from shoal.windows.outages import _noting_outage
 from shoal.windows.settings import Settings
@@ -19,14 +23,12 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("Counting again would change the other groups, and the version's own input is gone.")
-def test_a_version_no_longer_counts_the_messages_of_a_person_who_was_erased():
-    with rig(1, clock=START) as cluster:
-        cluster.save([sighting("1", START + 1, "ann"), sighting("2", START + 2, "bob")])
-        cluster.close_through(END)
-        cluster.latest()
-        cluster.request("POST", "/v1/erasures", json={"name": "ann"})
-        assert cluster.latest()["messages"] == 1
+@known("Two different inputs can leave the same messages behind, so no fit can be shown wrong.")
+def test_verify_notices_a_wrong_fit_in_a_version_that_has_lost_messages_to_an_erasure():
+    totals = {"version": 1, "start": 0, "end": 900, "read_through": 900, "messages": 100, "users": 20, "fit": 0.9}
+    result = Result(**totals, release=__version__, groups=[], rejected=[], coverage=Coverage([], []))
+    result.erased = Erasures(3, [], 3, 1)
+    assert not report_on(result, Central(97, 19, Findings([], 0.5, []))).ok
 
 
 @known("The silent member may hold the only copy of a write.")

@@ -137,7 +137,8 @@ def test_under_load_and_with_a_node_down_nothing_of_theirs_is_left_and_nobody_el
 
         now = cluster.call("GET", "/v1/results/1").json()
         assert sorted(now["groups"], key=lambda group: group != other_ring) == [other_ring, ring | {"members": rest}]
-        assert now["erased"] == {"records": len(theirs) + 1, "groups": [ring["id"]]}
+        counts = {"messages": first["messages"] - len(others), "users": 1}
+        assert now["erased"] == {"records": len(theirs) + 1, "groups": [ring["id"]], **counts}
         assert sum(window["records"] for window in now["coverage"]["windows"]) == len(others)
         for version in (1, 2, 3, results[0]["version"]):
             report = shoal_json("verify", "--version", version, *where)

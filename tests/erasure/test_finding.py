@@ -158,15 +158,24 @@ def test_each_listed_time_means_its_own_holder_also_of_a_nick():
 
 @pytest.fixture(scope="module")
 def after_late_renames():
-    """Who said what, once a lagging relay has sent two renames of an erased person, and then more under the last."""
+    """Who said what, once a lagging relay has sent two renames of an erased person, and then more under the last.
+
+    One line has overtaken the renames, and another relay has already said that the last name passed on.
+    """
     with rig(3, clock=START, lanes=3) as cluster:
         cluster.save([{"ts": START, "user": "guest", "same_as": "bob"}, sighting("first", START + 1, "zebulon")])
         cluster.close_through(START + 600)
         shoal("erase", "zebulon", "--cluster", cluster.directory)
         said = [sighting(id, START + ts, user) for id, ts, user in (("bob's", 50, "guest"), ("a", 150, "guest"))]
         said += [sighting("b", START + 250, "quill"), sighting("stranger's", START + 260, "guest")]
+        cluster.save([sighting("early", START + 290, "quill"), {"ts": START + 500, "user": "quill", "same_as": "cy"}])
         cluster.save([*rename(START + 100, "zebulon", "guest"), *rename(START + 200, "guest", "quill"), *said])
-        cluster.save([sighting("later", START + 300, "quill")])
+        for node, records in (
+            ("n0", [sighting("later", START + 300, "quill"), sighting("before", START + 190, "quill")]),
+            ("n1", rename(START + 350, "quill", "desk")[:1]),
+            ("n2", [sighting("later still", START + 400, "desk"), sighting("cy's", START + 510, "quill")]),
+        ):
+            assert cluster.when_sealed("POST", "/v1/records", records, node).status == 200
         cluster.close_through(END)
         users = {each["id"]: each["user"] for each in cluster.messages(START, END)}
         traces = files_with(cluster.directory, "zebulon")
@@ -176,20 +185,32 @@ def after_late_renames():
 
 def test_a_late_rename_gives_their_backlog_to_nobody_else(after_late_renames):
     users, traces, _ = after_late_renames
-    assert (users | {"later": "(erased 1)"}, traces) == (
-        {"bob's": "bob", "stranger's": "guest", "later": "(erased 1)"},
-        [],
-    )
-    assert users.get("later") in (None, "(erased 1)")
+    others = {"bob's": "bob", "stranger's": "guest", "before": "quill", "cy's": "cy"}
+    assert ({id: user for id, user in users.items() if user != "(erased 1)"}, traces) == (others, [])
 
 
-@pytest.mark.xfail(strict=True, reason="only the request that has a late rename is refused the records under it")
 def test_a_later_request_under_a_late_rename_is_refused(after_late_renames):
-    assert "later" not in after_late_renames[0]
+    assert after_late_renames[0].keys().isdisjoint(["a", "b", "later", "later still"])
+
+
+@pytest.mark.xfail(strict=True, reason="it was acknowledged as a stranger's, and no relay's alias may destroy that")
+def test_a_message_that_overtook_a_late_rename_goes_by_itself(after_late_renames):
+    assert "early" not in after_late_renames[0]
 
 
 def test_erasing_them_again_takes_what_has_come_under_a_late_rename(after_late_renames):
-    assert after_late_renames[2] == {"bob's", "stranger's"}
+    assert after_late_renames[2] == {"bob's", "stranger's", "before", "cy's"}
+
+
+def test_a_late_rename_from_a_shared_first_name_refuses_only_their_messages():
+    with rig(1, clock=START, lanes=3) as cluster:
+        cluster.save([sighting("bob's", START + 1, "guest"), *rename(START + 10, "guest", "bob")])
+        cluster.save([sighting("hers", START + 100, "guest")])
+        cluster.close_through(START + 600)
+        shoal("erase", "guest", "--at", START + 100, "--cluster", cluster.directory)
+        cluster.save([{"ts": START + 200, "user": "quill", "same_as": "guest"}])
+        said = [sighting(str(ts), START + ts, "quill") for ts in (150, 250, 700)]
+        assert [each["line"] for each in cluster.save(said)["rejected"]] == [2]
 
 
 def test_her_other_names_erase_none_of_their_other_holders_and_shut_out_no_earlier_one():

@@ -6,6 +6,8 @@ from shoal import __version__
 from shoal.central.check import Central, report_on
 from shoal.detector.findings import Findings, Group, Rejected
 from shoal.refresh.result import Coverage, Erasures, Result
+from tests.support.cluster import rig, shoal, shoal_json, wait_for
+from tests.support.scripted import END, START, sighting
 
 
 def group(id, members, keywords):
@@ -35,3 +37,40 @@ def test_only_parts_of_their_groups_and_near_misses_may_differ(ours, theirs, is_
     central = Central(96, 19, Findings(theirs[0], 0.5, theirs[1]))
     result.erased = Erasures(4, ["whole"])
     assert report_on(result, central).ok == is_ok
+
+
+@pytest.mark.parametrize(
+    ("taken", "counts", "fit", "is_ok"),
+    [
+        ((3, 1), (97, 19), 0.4, True),
+        ((3, 1), (96, 19), 0.4, False),
+        ((3, 1), (97, 20), 0.4, False),
+        ((0, 0), (100, 20), 0.5, True),
+        ((0, 0), (100, 20), 0.4, False),
+    ],
+)
+def test_the_counts_must_differ_by_just_what_was_erased(taken, counts, fit, is_ok):
+    totals = {"version": 1, "start": 0, "end": 900, "read_through": 900, "messages": 100, "users": 20, "fit": 0.5}
+    result = Result(**totals, release=__version__, groups=[], rejected=[], coverage=Coverage([], []))
+    result.erased = Erasures(9, [], *taken)
+    assert report_on(result, Central(*counts, Findings([], fit, []))).ok == is_ok
+
+
+def test_a_version_says_how_many_of_its_messages_and_users_were_erased():
+    """Ann has copies, two names, one of which bob had, a copy across the periods' edge and a late message."""
+    records = [sighting("1", START + 1, "ann", relay=relay) for relay in ("r0", "r1")]
+    records += [sighting("bob's", START + 2, "guest"), {"ts": START + 99, "user": "guest", "same_as": "ann"}]
+    records += [sighting("2", START + 200, "guest"), sighting("cy's", START + 3, "cy")]
+    records += [sighting("3", END + at, "ann", relay=f"r{at + 1}") for at in (-1, 1)]
+    with rig(3, clock=START) as cluster:
+        cluster.save([*records, sighting("bob's next", END + 5, "bob")])
+        cluster.close_through(END + 900)
+        cluster.latest(lambda result: result["to"] == END + 900)
+        cluster.save([sighting("4", START + 300, "ann")])
+        cluster.close_through(END + 1800)
+        wait_for(lambda: cluster.call("GET", "/v1/results/4").status == 200, "the reissue")
+        for name in ("ann", "cy"):
+            shoal("erase", name, "--cluster", cluster.directory)
+        checks = [shoal_json("verify", "--version", each, "--cluster", cluster.directory) for each in range(1, 5)]
+    taken = sorted((each["from"], each["erased_messages"], each["erased_users"]) for each in checks)
+    assert taken == [(START, 4, 2), (START, 5, 2), (END, 0, 0), (END + 900, 0, 0)]

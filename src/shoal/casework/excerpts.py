@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Set
+from collections.abc import Callable, Collection, Iterable, Set
 from functools import partial
 
 import msgspec
@@ -97,7 +97,15 @@ class Excerpts:
             *map(founding_name, people),
             *(name for person in people for name in result.other_names.get(person, ())),
         }
-        excerpts = await self._ask(asked, result, rooms, with_messages=True)
+        sighted, count = await self.to_count(asked, result, rooms)
+        table = await asyncio.to_thread(count, sighted)
+        return await asyncio.to_thread(lambda: table.take(is_of(table, set(people))))
+
+    async def to_count(
+        self, names: Set[str], result: Result, rooms: tuple[str, ...] | None
+    ) -> tuple[Table, Callable[[Table], Table]]:
+        """The sightings under these names, and what turns any of them into people's messages, as the result did."""
+        excerpts = await self._ask(asked := set(names), result, rooms, with_messages=True)
         records = [record for excerpt in excerpts for record in excerpt.messages]
         aliases, stamps = list[Alias](), [stamp for excerpt in excerpts for stamp in excerpt.stamps]
         while excerpts:
@@ -110,14 +118,13 @@ class Excerpts:
             records += excerpt.messages  # whether such a name spoke, in any room, decides who was who
             stamps += excerpt.stamps
 
-        def count() -> Table:
+        def count(sighted: Table) -> Table:
             settings, question = self._calendar.settings, Question(result.start, result.end, rooms)
             until = look_ahead(result.end, result.read_through, settings)
             nearby = Nearby(result.since, until, (), result.coverage.clocks, result.coverage.copies_elsewhere, stamps)
-            table = counted([Table.of(records)], aliases, question, settings.alias_life, Team.solo(), nearby).table
-            return table.take(is_of(table, set(people)))
+            return counted([sighted], aliases, question, settings.alias_life, Team.solo(), nearby).table
 
-        return await asyncio.to_thread(count)
+        return await asyncio.to_thread(Table.of, records), count
 
     async def require_retained(self, result: Result) -> None:
         page = await self._calendar.refresh()

@@ -15,7 +15,7 @@ from shoal.detector.agreement import FIT_TOLERANCE, LEAST_F1, Agreement, compare
 from shoal.detector.findings import Findings, Group, Rejected
 from shoal.detector.long_range import detect_in_range
 from shoal.records.workers import Workers
-from shoal.refresh.result import Result
+from shoal.refresh.result import Erasures, Result
 from shoal.runtime.terminal import progress
 from shoal.windows.settings import Settings
 
@@ -31,8 +31,9 @@ class Verification(msgspec.Struct, kw_only=True):
     """`ok` means that the groups and the fit are within the tolerance, and the counts are equal.
 
     Only the counts are compared if the result is of another `release`, whose detector this one does not have.
-    If records have been `erased` since, the central counts may be lower by that many. The fit is then not compared, and
-    nor are the groups that lost a member, their parts, or a group that the other side has as a near miss.
+    If records have been `erased` since, the central counts must be lower by `erased_messages` and `erased_users`, or
+    by at most those records if the version does not say. Unless it has lost no message, the fit is then not compared,
+    and nor are the groups that lost a member, their parts, or a group that the other side has as a near miss.
     """
 
     ok: bool
@@ -47,6 +48,8 @@ class Verification(msgspec.Struct, kw_only=True):
     central: RunTotals
     agreement: Agreement
     erased: int = 0
+    erased_messages: int | None = 0
+    erased_users: int | None = 0
 
 
 class Central(NamedTuple):
@@ -74,11 +77,15 @@ def _run(scope: RecountScope, lanes: list[list[Path]], team: Team) -> Central | 
 def report_on(result: Result, central: Central) -> Verification:
     groups, fit = central.findings.groups, central.findings.fit
     agreement = compare(result.groups, result.fit, groups, fit)
-    erased = result.erased.records if result.erased else 0
-    same_counts = all(0 <= gap <= erased for gap in (result.messages - central.messages, result.users - central.users))
+    erased = result.erased or Erasures(messages=0, users=0)
+    gaps = result.messages - central.messages, result.users - central.users
+    if erased.messages is None:
+        same_counts = all(0 <= gap <= erased.records for gap in gaps)
+    else:
+        same_counts = gaps == (erased.messages, erased.users)
     agrees = agreement.agrees
-    if result.erased:
-        agrees = _others_agree(result, result.erased.groups, central.findings, agreement)
+    if erased.messages != 0:
+        agrees = _others_agree(result, erased.groups, central.findings, agreement)
     return Verification(
         ok=same_counts and (agrees or result.release != __version__),
         release=result.release,
@@ -91,7 +98,9 @@ def report_on(result: Result, central: Central) -> Verification:
         result=RunTotals(result.messages, result.users, len(result.groups), result.fit),
         central=RunTotals(central.messages, central.users, len(groups), fit),
         agreement=agreement,
-        erased=erased,
+        erased=erased.records,
+        erased_messages=erased.messages,
+        erased_users=erased.users,
     )
 
 

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shoal.casework.service import Casework
+from shoal.erasure.counting import Counter
 from shoal.erasure.holders import Identity
 from shoal.erasure.mentions import Mentions, read_mentions
 from shoal.erasure.people import People
@@ -80,6 +81,10 @@ class Finder:
     def __init__(self, calendar: Calendar, casework: Casework, archive: Archive) -> None:
         self._calendar, self._casework, self._archive = calendar, casework, archive
 
+    def new_survey(self) -> Survey:
+        """Of the windows alone."""
+        return Survey(self._calendar, self._casework.excerpts, self._archive.head, (), {})
+
     async def find(self, asked: Request, number: int, now: float) -> Subject:
         """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
         mentions = await read_mentions(self._archive, self._casework.cases)
@@ -95,15 +100,18 @@ class Finder:
             people = await search.all_of(who := who._replace(until=aliases_since))
         allowlist = await self._casework.decisions.allowlist()
         erasure = await asyncio.to_thread(people.erasure_of, who, asked.name, number, now, allowlist.accounts)
-        newest = sorted(await asyncio.to_thread(people.holders.said_by, who), key=lambda each: each.ts)[-MOST_SIGHTED:]
+        names, said = people.holders.names_of(who), await asyncio.to_thread(people.holders.said_by, who)
+        newest = sorted(said, key=lambda each: each.ts)[-MOST_SIGHTED:]
         times = np.array([each.saved_at for each in newest], np.float64)
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
         erasure = replace(erasure, sightings=sightings, asked=asked.hashed)
         erasure = erasure if self._calendar.page.level >= LEFT_LEVEL else replace(erasure, left={}, gaps={})
+        counter = Counter(self._archive, self._casework.excerpts, erasure, names, said)
+        erasure = replace(erasure, counted=await counter.by_version(search.survey.since))
         unlisted = erasure.unlisted.intersection(map(stable_hash, allowlist.users)).difference(
             erasure.names, erasure.still_listed
         )
-        return Subject(erasure, people.holders.names_of(who), spared, len(unlisted), len(erasure.still_listed))
+        return Subject(erasure, names, spared, len(unlisted), len(erasure.still_listed))
 
     async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:
         """A name with no record may be a nick. If an erasure has taken its records, this is a repeat of that."""
@@ -171,9 +179,7 @@ class Finder:
         """Looks again. A range that ends after the erasure may have what they have said since."""
         erasure = found.erasure
         await self._calendar.refresh()
-        await (survey := Survey(self._calendar, self._casework.excerpts, self._archive.head, (), {})).including(
-            found.names
-        )
+        await (survey := self.new_survey()).including(found.names)
         if any(erasure.sighted(stable_hash(each.name), each.saved_at, stable_hash(each.id)) for each in survey.said):
             return "some of their messages"
         if any(map(erasure.made, survey.aliases)):

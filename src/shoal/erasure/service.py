@@ -13,6 +13,7 @@ from shoal.casework.service import Casework
 from shoal.erasure.contents import predates
 from shoal.erasure.finding import Finder, InDoubt, Request, Subject
 from shoal.erasure.following import ErasureFollower
+from shoal.erasure.late_names import LateNames
 from shoal.erasure.rewriting import Rewriter
 from shoal.erasure.steps import POLL_S, Steps
 from shoal.ledger.calls import MOST_BYTES
@@ -62,6 +63,7 @@ class Eraser:
         self._keeper, self._calendar, self._store, self._audit = keeper, calendar, store, audit
         self._refresher, self._casework = refresher, casework
         self._finder = Finder(calendar, casework, refresher.archive)
+        keeper.intake.under_late_names = LateNames(calendar, ledger, self._finder.new_survey).among
         self._beginning = Once[Request, Subject | CannotErase]()
         self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger)
         self.follower = ErasureFollower(

@@ -8,6 +8,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from shoal.erasure.late_names import late_names_key
 from shoal.erasure.rewriting import RewriteRest, RewriteWindows, WindowNow
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.versions import Archive, Replaced
@@ -143,4 +144,5 @@ class Steps:
         page, kept = self._calendar.page, self._calendar.erased.each
         if (oldest := kept[0].number if kept else number_at(page.erasure_step) + 1) > self._oldest_kept:
             await self._ledger.delete(erasure_key(0), erasure_key(oldest))
+            await self._ledger.delete(late_names_key(0), late_names_key(oldest))
             self._oldest_kept = oldest

@@ -46,7 +46,7 @@ class Survey:
             self._touching[alias.user].add(alias)
             self._touching[alias.same_as].add(alias)
 
-    async def including(self, names: set[str]) -> NameHolders:
+    async def including(self, names: set[str], with_messages: bool = True) -> NameHolders:
         """And the aliases of every name that theirs lead to."""
         further = names - self._asked
         while further:
@@ -59,7 +59,7 @@ class Survey:
             further = {name for each in found if is_read or each.user in self._asked for name in _ends(each)}
             further -= self._asked
         self.aliases = {alias for name in self._asked for alias in self._touching.get(name, ())}
-        await self._read_messages((names | contested(self.aliases)) - self._heard)
+        await self._read_messages(contested(self.aliases).union(names if with_messages else ()) - self._heard)
         return await asyncio.to_thread(self._holders)
 
     def _holders(self) -> NameHolders:

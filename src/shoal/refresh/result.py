@@ -122,11 +122,14 @@ class Track(msgspec.Struct):
 class Erasures(msgspec.Struct):
     """What erasures have since taken out of a version: `records` from its windows, and members from these `groups`.
 
-    Its counts, fit and scores are still those of the analysis as it ran, with those records.
+    Its counts, fit and scores are still those of the analysis as it ran, with those records. So many of its `messages`
+    and `users` were theirs. These two are null if that could not be counted.
     """
 
     records: int = 0
     groups: list[str] = []
+    messages: int | None = None
+    users: int | None = None
 
 
 class Result(msgspec.Struct, kw_only=True):

@@ -48,6 +48,7 @@ _UNSPACED = "CJK", "IDEOGRAPHIC", "HIRAGANA", "KATAKANA", "THAI", "LAO", "KHMER"
 
 Stretch = tuple[float, float]
 Sighting = tuple[int, int, int]  # its name's hash, its whole second, and its id's hash
+Counts = tuple[int, int]  # messages and users
 Run = tuple[float, float, bool]  # the first and last end of some results, and whether a name in them is theirs
 
 
@@ -63,7 +64,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     `still_listed` may mean somebody else on the allowlist. Every message from `since` on was still retained, and
     `asked` is a hash of the request. A copy goes with its message, though a rename lies between their times: those in
     `also` are theirs, and those in `but` are not. An own name was anybody's in its `gaps`, before they took it
-    or took it back. Release 0.3.0 neither writes nor reads these nine.
+    or took it back. `counted` has what versions had counted of them. Release 0.3.0 neither writes nor reads these ten.
     """
 
     format: int = 1
@@ -88,6 +89,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     gaps: dict[int, list[Stretch]] = {}
     also: frozenset[Sighting] = frozenset()
     but: frozenset[Sighting] = frozenset()
+    counted: dict[int, Counts] = {}
 
     @property
     def key(self) -> str:
@@ -155,6 +157,12 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
         user = stable_hash(alias.user)
         is_needed = self.made(alias) and user not in self.own and (self.held(user, alias.ts) or self.is_news(alias))
         return Alias(alias.user, alias.ts, self.stand_in) if is_needed else None
+
+    def is_person(self, name: str, since: float, until: float) -> bool:
+        """Whether they are the one who began under the name between those freeings of it, by the aliases that stay."""
+        first, last = self.tenures[0]
+        is_founder = stable_hash(name) == self.founder and self.founder not in self.own
+        return name == self.stand_in or (is_founder and max(since, -FAR) == first and min(until, FAR) <= last)
 
     def is_member(self, member: str, end: float) -> bool:
         """Whether this is what a result that ends then calls them."""
@@ -227,7 +235,7 @@ class Erased:
         """
         if not (self.each and len(rows)):
             return []
-        aliases = _aliases_in(blob, rows)
+        aliases = aliases_in(blob, rows)
         news = {place for place, alias in aliases.items() if any(each.is_news(alias) for each in self.each)}
         wider = Erased(each.with_late(aliases.values()) for each in self.each) if news else self
         own = (place for place in news if any(stable_hash(aliases[place].user) in each.own for each in self.each))
@@ -270,7 +278,7 @@ class Erased:
         """The other records, in their order, and then any stand-ins."""
         if not (self.each and (places := self._erased(blob, rows := rows_of(blob)))):
             return blob
-        aliases = _aliases_in(blob, rows[places]).values()
+        aliases = aliases_in(blob, rows[places]).values()
         stand_ins = (next(filter(None, (each.stand_in_for(alias) for each in self.each)), None) for alias in aliases)
         kept = joined(blob, np.delete(rows, places)) if len(places) < len(rows) else b""
         return b"".join([kept, *map(encode, dict.fromkeys(filter(None, stand_ins)))])
@@ -308,7 +316,7 @@ class Erased:
         return "".join([*pieces, source[done:]]) if pieces else text
 
 
-def _aliases_in(blob: bytes, rows: NDArray[np.void]) -> dict[int, Alias]:
+def aliases_in(blob: bytes, rows: NDArray[np.void]) -> dict[int, Alias]:
     """By their places."""
     places = np.flatnonzero(tags_of(blob, rows) == ALIAS_TAG)
     spans = zip(places.tolist(), rows[["start", "size"]][places].tolist(), strict=True)

@@ -62,10 +62,14 @@ def _text(report: Verification, result: Result, central: Findings) -> str:
 
 
 def _conclusion(report: Verification) -> list[str]:
-    if report.erased:
+    if report.erased and report.erased_messages != 0:
+        counts = "may differ by that many"
+        if report.erased_messages is not None:
+            users = counted(report.erased_users or 0, "user")
+            counts = f"must differ by just {counted(report.erased_messages, 'message')} and {users}"
         return [
             f"Erasures have taken {counted(report.erased, 'record')} out of its windows since it was made.",
-            "So the counts may differ by that many. The fit is not compared, nor are the groups that lost a member.",
+            f"So the counts {counts}. The fit is not compared, nor are the groups that lost a member.",
             "Another group may be on one side only if it is a part of those, or a near miss on the other side.",
             f"{'Within' if report.ok else 'OUTSIDE'} that tolerance: {report.agreement.summary}.",
         ]

@@ -11,7 +11,7 @@ from shoal.refresh.archive.entries import Published
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.tracking import Known
 from shoal.refresh.result import CoveredWindow, Erasures, Result, Track
-from shoal.windows.erasures import Erased
+from shoal.windows.erasures import Counts, Erased
 
 R = TypeVar("R", bound=Result)
 
@@ -63,11 +63,15 @@ def result_without(
         return window
 
     groups = [replace(group, members=list(filter(stays, group.members))) for group in result.groups]
-    windows, before = list(map(as_now, result.coverage.windows)), result.erased or Erasures()
+    windows, before = list(map(as_now, result.coverage.windows)), result.erased or Erasures(messages=0, users=0)
     records = sum(each.records for each in result.coverage.windows) - sum(each.records for each in windows)
     smaller = {new.id for new, old in zip(groups, result.groups, strict=True) if new != old}
     emptied = {group.id for group in groups if not group.members}
-    taken = Erasures(before.records + records, sorted({*before.groups, *smaller}))
+    taken = replace(before, records=before.records + records, groups=sorted({*before.groups, *smaller}))
+    if records:  # only once, however often this is done
+        taken = _with_counts(taken, [each.counted.get(result.version or 0) for each in erased.each])
+    elif smaller and not before.records:
+        taken = replace(taken, messages=None, users=None)  # their windows have expired
     return replace(
         result,
         groups=[group for group in groups if group.members],
@@ -83,6 +87,13 @@ def result_without(
         capped=replace(result.capped, loudest=[each for each in result.capped.loudest if stays(each.user)]),
         erased=taken if records or smaller else result.erased,
     )
+
+
+def _with_counts(taken: Erasures, more: list[Counts | None]) -> Erasures:
+    if taken.messages is None or taken.users is None or None in more:
+        return replace(taken, messages=None, users=None)
+    messages, users = map(sum, zip((taken.messages, taken.users), *filter(None, more), strict=True))
+    return replace(taken, messages=messages, users=users)
 
 
 def published_without(value: bytes, erased: Erased, resealed: ResealedWindows) -> bytes:

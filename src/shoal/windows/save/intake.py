@@ -43,6 +43,7 @@ class Intake:
         self._calendar, self._router, self._clock = calendar, router, clock
         self._heard, self._sampler = HeardRelays(), Sampler(calendar.settings.window_s)
         self._full_slot = -1
+        self.under_late_names: Callable[[Parsed], Awaitable[list[int]]] | None = None  # more of erased people's rows
         self._is_shedding, self._took_s = is_shedding, deque([0.0], maxlen=RECENT_SAVES)
 
     @property
@@ -55,7 +56,8 @@ class Intake:
         await self._clock.until_founded()
         untimely = self._untimely(parsed)
         refused = [RejectedLine(parsed.rows["line"].item(row), reason) for row, reason in untimely.items()]
-        erased = [row for row in self._calendar.erased.among(parsed.blob, parsed.rows) if row not in untimely]
+        late_named = await self.under_late_names(parsed) if self.under_late_names else []
+        erased = sorted({*self._calendar.erased.among(parsed.blob, parsed.rows), *late_named}.difference(untimely))
         refused += [RejectedLine(parsed.rows["line"].item(row), ERASED) for row in erased]
         if refused:
             parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), [*untimely, *erased]))

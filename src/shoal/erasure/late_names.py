@@ -1,0 +1,94 @@
+"""Refuses an erased person's messages under a name that a lagging relay has told of only since the erasure.
+
+The ledger lists the names that late aliases may have given them. The list decides only which messages are looked into.
+Whose those are is decided by the saved aliases, as it is for a result, so a name's other holders keep theirs.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable, Iterable, Set
+
+import msgspec
+import numpy as np
+
+from shoal.erasure.holders import NameHolders
+from shoal.erasure.survey import Survey
+from shoal.ledger.interface import Ledger
+from shoal.records.parse import Parsed
+from shoal.records.record import Alias, decode_message, encode, stable_hash
+from shoal.runtime.network import RetryLater
+from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import LEFT_LEVEL, Erased, aliases_in
+from shoal.windows.rows import rows_of
+
+LATE_NAMES = "late-names/"
+MOST_NAMES = 20_000  # for one erasure, in 420 kB; the messages under any more are saved as the stand-in's
+PATIENCE_S = 10.0
+
+_decode_names = msgspec.json.Decoder(set[int]).decode
+
+
+def late_names_key(number: int) -> str:
+    return f"{LATE_NAMES}{number:08}"
+
+
+class LateNames:
+    def __init__(self, calendar: Calendar, ledger: Ledger, new_survey: Callable[[], Survey]) -> None:
+        self._calendar, self._ledger, self._new_survey = calendar, ledger, new_survey
+
+    async def among(self, parsed: Parsed) -> list[int]:
+        """The places of the rows to refuse. Only records from before some erasure cost a call to the ledger.
+
+        While it cannot be read whose a message is, it is saved, since a relay that waited would hold up everybody's.
+        """
+        if not (self._calendar.erased and len(parsed.rows) and self._calendar.page.level >= LEFT_LEVEL):
+            return []
+        if not (erased := self._calendar.erased.after(float(parsed.ts.min()))):
+            return []
+        aliases = list(aliases_in(parsed.blob, parsed.rows).values())
+        names = np.array(list(await self._listed(erased, aliases)), np.uint64)
+        is_old = parsed.ts < max(each.until for each in erased.each)
+        places = np.flatnonzero(np.isin(parsed.name_hash, names) & is_old & parsed.is_message)
+        if said := dict(zip(places.tolist(), map(decode_message, parsed.only(places).records), strict=True)):
+            with contextlib.suppress(RetryLater, TimeoutError):
+                async with asyncio.timeout(PATIENCE_S):
+                    holders = await self._holders({each.user for each in said.values()}, aliases, erased)
+                return [
+                    place
+                    for place, each in said.items()
+                    if any(one.is_person(*holders.at(each.user, each.ts)) for one in erased.after(each.ts).each)
+                ]
+        return []
+
+    async def _listed(self, erased: Erased, aliases: list[Alias]) -> set[int]:
+        """With those that the aliases add, which are listed before the aliases are saved."""
+        key = late_names_key(erased.each[-1].number)
+        while True:
+            entries = await self._ledger.scan(LATE_NAMES, LATE_NAMES + "~")
+            lists = {each: _decode_names(entry.value) for each, entry in entries.items()}
+            names, own = set[int]().union(*lists.values()), lists.get(key, set())
+            new = _given(aliases, names, erased)
+            if not new or len(own) + len(new) > MOST_NAMES:
+                return names
+            revision = entries[key].revision if key in entries else 0
+            if await self._ledger.swap(key, revision, msgspec.json.encode(own | new)):
+                return names | new
+
+    async def _holders(self, names: set[str], aliases: list[Alias], erased: Erased) -> NameHolders:
+        """By the aliases that are saved, and these as they will be."""
+        await self._calendar.refresh()
+        survey, blob = self._new_survey(), erased.from_blob(b"".join(map(encode, aliases)))
+        survey.learn(aliases_in(blob, rows_of(blob)).values() if blob else ())
+        return await survey.including(names, with_messages=False)
+
+
+def _given(aliases: Iterable[Alias], listed: Set[int], erased: Erased) -> set[int]:
+    """The further names that they may give an erased person."""
+    new, until = set[int](), max((each.until for each in erased.each), default=-math.inf)
+    for alias in sorted(aliases, key=lambda each: each.ts):
+        same_as = stable_hash(alias.same_as)
+        is_linked = same_as in listed or same_as in new or any(each.is_news(alias) for each in erased.each)
+        if is_linked and alias.ts < until:
+            new.add(stable_hash(alias.user))
+    return new - listed
