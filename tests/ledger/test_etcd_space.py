@@ -11,7 +11,7 @@ from shoal.deploy.etcd_config import etcd_program
 from shoal.deploy.local.etcd import client_tls
 from shoal.node.tls import client_context
 from shoal.runtime.errors import CommandError, LedgerFull, LedgerUnavailable
-from tests.support.cluster import rig, wait_for
+from tests.support.cluster import rig, shoal, wait_for
 from tests.support.etcd import etcd_cluster, patiently, require_etcd
 from tests.support.scripted import END, START, sighting
 
@@ -46,7 +46,7 @@ async def test_a_full_etcd_takes_writes_again_and_loses_nothing(tmp_path, keys):
             assert {key: (await patiently(ledger.get, key)).value for key in written} == written
 
 
-def test_status_names_a_full_ledger_until_it_has_room():
+def test_status_names_a_full_ledger_until_it_has_room(tmp_path):
     require_etcd()
     with rig(3, etcd=True, clock=float(START)) as cluster:
         member = next(iter(cluster.local.etcd.values()))
@@ -59,9 +59,12 @@ def test_status_names_a_full_ledger_until_it_has_room():
         urllib.request.urlopen(f"{member.url}/v3/maintenance/alarm", alarm, context=context).close()
         status = wait_for(lambda: (status := cluster.status())["troubles"] and status, "a trouble")
         assert (status["healthy"], status["summary"]) == (False, "The ledger is full and refuses writes.")
+        refused = cluster.call("GET", "/v1/backup")
+        assert (refused.status, b"audit log" in refused.body) == (503, True)
 
         for supervisor in supervisors:
             supervisor.send_signal(signal.SIGCONT)
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", cluster.directory)
         cluster.save([sighting("a", START + 1)])
         cluster.close_through(END)
         assert cluster.latest()["messages"] == 1
