@@ -39,6 +39,9 @@ def test_a_copy_goes_with_its_message_and_a_wrong_clocks_rename_takes_nobodys(er
             assert len([each for each in people if each.startswith("ann")]) == 1
         for name in ("zebulon", "quill"):
             assert shoal_json("erase", name, "--cluster", cluster.directory)["messages"] == 100
+        if is_voted:
+            check = shoal_json("verify", "--version", 1, "--cluster", cluster.directory)
+            assert (check["erased_messages"], check["erased_users"]) == (200, 2)
         cluster.save(records)
         cluster.close_through(END)
         after = listed()
