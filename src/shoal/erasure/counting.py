@@ -17,7 +17,7 @@ from shoal.windows.erasures import Counts, Erased, Erasure
 PATIENCE_S = 30.0
 
 
-class Counter:
+class VersionCounter:
     """`names` are all the person's, and `said` their sightings."""
 
     def __init__(

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shoal.casework.service import Casework
-from shoal.erasure.counting import Counter
+from shoal.erasure.counting import VersionCounter
 from shoal.erasure.holders import Identity
 from shoal.erasure.mentions import Mentions, read_mentions
 from shoal.erasure.people import People
@@ -106,7 +106,7 @@ class Finder:
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
         erasure = replace(erasure, sightings=sightings, asked=asked.hashed)
         erasure = erasure if self._calendar.page.level >= LEFT_LEVEL else replace(erasure, left={}, gaps={})
-        counter = Counter(self._archive, self._casework.excerpts, erasure, names, said)
+        counter = VersionCounter(self._archive, self._casework.excerpts, erasure, names, said)
         erasure = replace(erasure, counted=await counter.by_version(search.survey.since))
         unlisted = erasure.unlisted.intersection(map(stable_hash, allowlist.users)).difference(
             erasure.names, erasure.still_listed
