@@ -242,8 +242,9 @@ def test_verify_asks_those_who_hold_a_window_now():
         assert asyncio.run(holders(msgspec.convert(result, Result))) == {"n0"}
 
 
-def test_a_host_that_runs_only_etcd_keeps_its_ports():
-    hosts = [Host(f"127.0.0.{n}", 8000) for n in (1, 2, 3)]
-    placed = _place_etcd([*hosts[:2], Host("127.0.0.9", 9000)], hosts)
+@pytest.mark.parametrize("address", ["127.0.0.{}", "r{}.xn--bcher-kva.example"])
+def test_a_host_that_runs_only_etcd_keeps_its_ports(address):
+    hosts = [Host(address.format(n), 8000) for n in (1, 2, 3)]
+    placed = _place_etcd([*hosts[:2], Host(address.format(9), 9000)], hosts)
     again = _place_etcd([_host_of_member(URL(each.member.client_url), hosts) for each in placed], hosts)
     assert again == placed

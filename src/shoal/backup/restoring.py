@@ -24,7 +24,7 @@ from shoal.deploy.hosts import Host
 from shoal.deploy.local.cluster import make
 from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.local.ports import Ports
-from shoal.deploy.revoking import host_of, issued_in
+from shoal.deploy.revoking import address_of, host_of, issued_in
 from shoal.node import seed
 from shoal.node.config import NodeConfig
 from shoal.runtime.configs import read_config
@@ -77,8 +77,9 @@ def restore_on_hosts(
 
 def _host_of_member(url: URL, hosts: Sequence[Host]) -> Host:
     """A member that has a machine to itself took the first port above the one that it was given."""
-    is_alone = all(host.address != url.host for host in hosts)
-    return Host(url.host or "", url.port - 1 if is_alone and url.port else None)
+    address = address_of(str(url))
+    is_alone = all(host.address != address for host in hosts)
+    return Host(address, url.port - 1 if is_alone and url.port else None)
 
 
 def _authority(backup: Backup, draft: Path) -> Authority:

@@ -19,8 +19,8 @@ def _machine_cores() -> float:
 
 def own_cores(name: str, urls: Mapping[str, str]) -> int:
     """This node's share of its machine: 1, 2 or 4, so that any lesser number divides it."""
-    host = URL(urls.get(name, "")).host
-    nodes_here = sum(URL(url).host == host for url in urls.values() if host and host in url)
+    host = URL(urls.get(name, "")).raw_host
+    nodes_here = sum(URL(url).raw_host == host for url in urls.values() if host and host in url)
     return _power_of_two(_machine_cores() / max(nodes_here, 1))
 
 
