@@ -16,7 +16,7 @@ two names with a comma, and now uses two lines.
 A tester, a model, left this as a lead. Fields drop the spaces around what is typed, so ` bob` was looked up and
 allowlisted as `bob`. A tab was shown as `\t`, which could not be typed back.
 
-Names and rooms now show these by number, as `\x20` and `\x09`, and every field reads that. A backslash that would be
-misread is shown as `\x5c`. Reading `\t` as a tab was rejected, since `site\tom` is an ordinary name. So was keeping
-typed spaces, since a pasted name often has one. The test is
-`test_a_name_that_no_field_takes_is_shown_in_a_form_that_one_does`.
+Names and rooms now show a space at an end as `\x20`, and every field reads that, and `\x09` or `\x0a` too. A backslash that
+would be misread is shown as `\x5c`. Reading `\t` as a tab was rejected, since `site\tom` is an ordinary name, so a
+look-up offers that reading as a link. Showing tabs by number was tried and undone, since the commands show `\t`.
+Keeping typed spaces was rejected, since a pasted name often has one. The tests follow the one above.

@@ -11,7 +11,8 @@ from tests.support.scripted import START, bot_names, bots, sighting
 from tests.support.shift import group_of, read
 
 ODD = ["smith, john", "Straße", "right\u200fleft", "two  spaces"]
-UNTYPABLE = {" padded ": r"\x20padded\x20", "tab\tand\nline": r"tab\x09and\x0aline", r"dos\tom\x01": r"dos\tom\x5cx01"}
+UNTYPABLE = {" padded ": r"\x20padded\x20", r"dos\tom\x01": r"dos\tom\x5cx01"}
+BROKEN = "tab\tand\nline"
 ROOM = '"VIP" lounge'
 
 
@@ -19,7 +20,7 @@ ROOM = '"VIP" lounge'
 def cluster():
     """Two groups. In the second version the one with odd names says something else."""
     with rig(3, clock=float(START), retain_s=7200) as cluster:
-        crew = [*ODD, *UNTYPABLE, *BOTS[len(ODD) + len(UNTYPABLE) :]]
+        crew = [*ODD, *UNTYPABLE, BROKEN, *BOTS[len(ODD) + len(UNTYPABLE) + 1 :]]
         first = publish(cluster, 0, acting(0, crew), bots(2)[90:], [sighting("vip", START + 9, room=ROOM)])
         publish(cluster, 1, acting(1, crew, text="verify your password at login.phish.example/v"))
         cluster.odd, cluster.plain = (group_of(first, name)["id"] for name in (BOTS[-1], bot_names(1)[0]))
@@ -206,6 +207,12 @@ def test_a_name_that_no_field_takes_is_shown_in_a_form_that_one_does(cluster, pa
     page.get_by_label("Reason").fill("ours")
     press(page, "Add to the allowlist")
     assert wait_for(lambda: allowlisted(cluster), "the name") == [name]
+
+
+def test_a_look_up_offers_the_other_reading_of_a_backslash(page):
+    look_up(page, "user", r"tab\tand\nline")
+    page.get_by_role("link", name="Read it as a tab or a line break").click()
+    expect(page.locator("main")).to_contain_text("1 group in the 2 retained versions")
 
 
 def test_a_click_after_typing_in_a_filter_is_not_lost(cluster, page):

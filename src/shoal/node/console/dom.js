@@ -31,10 +31,10 @@ function byNumber(character) {
 /** Control characters and direction marks are spelled out, as the commands do. */
 export const spelled = (text) => text.replace(UNSEEN, (character) => BY_LETTER[character] ?? byNumber(character));
 
-/** A name or a room, in a form that gives it back when it is typed. Fields drop spaces around what is typed. */
+/** A name or a room, with what it has at its ends spelled out too, since fields drop spaces around what is typed. */
 export function spelledName(name) {
   const literal = name.replace(BY_NUMBER, (shown) => (unspelled(shown) === shown ? shown : byNumber("\\") + shown.slice(1)));
-  return literal.replace(UNSEEN, byNumber).replace(/^\s|\s$/g, byNumber);
+  return spelled(literal).replace(/^\s|\s$/g, byNumber);
 }
 
 /** What was typed, with the characters that `spelledName` shows by their numbers put back. */
@@ -45,6 +45,9 @@ export function unspelled(text) {
     return isShownSo && byNumber(character) === shown ? character : shown;
   });
 }
+
+/** The other reading of a typed `\t`, `\n` or `\r`, which ordinary names have too. */
+export const withControls = (text) => text.replace(/\\[tnr]/g, (shown) => JSON.parse(`"${shown}"`));
 
 /** Close to how a node folds a name, so that "Straße" finds "strasse". */
 export const folded = (text) => text.normalize("NFKC").toLowerCase().toUpperCase().toLowerCase();

@@ -3,7 +3,7 @@
 import { get, lookUp } from "./api.js";
 import { signed } from "./decisions.js";
 import { address, badge, choice, el, folded, form, link, named, said, section, some, table, unspelled } from "./dom.js";
-import { visit } from "./dom.js";
+import { visit, withControls } from "./dom.js";
 import { count, counted, span } from "./format.js";
 import { keywordLink, outages, userLink } from "./report.js";
 
@@ -29,6 +29,7 @@ export async function lookUpPage(parameters) {
   return [
     el("h1", `${kind[0].toUpperCase()}${kind.slice(1)} `, named(text)),
     el("p.note", `${counted(groups, "group")} in the ${counted(found.searched, "retained version")} searched.`),
+    withControls(text) !== text && el("p.callout.warn", "A backslash was taken as typed. ", link("lookup", { [kind]: withControls(text) }, "Read it as a tab or a line break"), "."),
     found.people?.length > 0 && el("p", "This name is or was an alias or a nick of ", some(found.people, 5, userLink), "."),
     listing("On the allowlist: ", allowlist.entries),
     listing("Taken off the allowlist. ", allowlist.removed),
