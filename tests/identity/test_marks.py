@@ -1,8 +1,11 @@
 """In heavy traffic most copies have no stamp, and only their marks say which relay sent them."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
+from shoal.casework.excerpts import Excerpt, Excerpts
 from shoal.collectives.team import Team
 from shoal.identity.clocks import WrongClock
 from shoal.identity.nearby import Nearby
@@ -11,8 +14,10 @@ from shoal.native import blobs
 from shoal.native.copies import RecordSet, distinct
 from shoal.records.marks import mark_for, mark_in, unmarked
 from shoal.records.parse import parse
+from shoal.records.reported import packed_relays, plain
 from shoal.records.seconds import first_in_each_second
 from shoal.records.table import Table
+from shoal.windows.settings import Settings
 from tests.identity.test_people import LONG, QUESTION, renames, rows
 from tests.identity.test_several_clocks import by
 from tests.support.cluster import json_lines, rig
@@ -58,14 +63,30 @@ def test_a_slow_clocks_rename_takes_no_message_of_the_names_last_holder(relay, p
     assert count([(relay, 140, LONG)], (SLOW,), aliases)[0][0].split()[0] == person
 
 
+async def test_evidence_inside_a_room_knows_of_that_holder_from_another_room():
+    lines = [sighting("m", 130, "b", room="#other", relay="right"), sighting("n", 140, "b", room="#a", relay="slow")]
+    aliases = by("right", renames(160, "a", "b")) + by("slow", renames(160, "a", "b"), -40)
+
+    async def ask(names, _, rooms, with_messages):
+        records = [saved([each]) for each in lines if "b" in names and (not rooms or each["room"] in rooms)]
+        own = [each for each in aliases if each.user in names]
+        return [Excerpt(records, plain(own), [], list(map(packed_relays, own)))] if names else []
+
+    excerpts = SimpleNamespace(_ask=ask, _calendar=SimpleNamespace(settings=Settings(lanes=1)))
+    coverage = SimpleNamespace(clocks=(SLOW,), copies_elsewhere=())
+    result = SimpleNamespace(start=100, end=200, since=100, read_through=300, coverage=coverage)
+    sighted, count_them = await Excerpts.to_count(excerpts, {"b"}, result, ("#a",))
+    assert count_them(sighted).names == ["b"]
+
+
 def test_copies_merge_whatever_their_marks():
     lines = [sighting("m", START + 0.5, "ann") | {"relay": relay} for relay in ("", *"abcd")]
-    [plain] = set(blobs.split(saved(lines, is_marked=False)))
-    assert set(map(unmarked, blobs.split(saved(lines)))) == {plain}
+    [bare] = set(blobs.split(saved(lines, is_marked=False)))
+    assert set(map(unmarked, blobs.split(saved(lines)))) == {bare}
     assert distinct(saved(lines)) == saved(lines[:1])
     [kept] = {blobs.ordered(saved(some)) for some in (lines, lines[::-1])}
-    assert (unmarked(kept), mark_in(kept)) == (plain, min(map(mark_for, "abcd")))
-    (known := RecordSet()).add(plain)
+    assert (unmarked(kept), mark_in(kept)) == (bare, min(map(mark_for, "abcd")))
+    (known := RecordSet()).add(bare)
     assert not known.lacking(saved(lines))
     in_one_second = saved(line | {"ts": START + n / 10} for n, line in enumerate(lines))
     assert blobs.count([first_in_each_second(blobs.ordered(in_one_second))]) == 1
