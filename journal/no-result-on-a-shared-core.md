@@ -85,10 +85,55 @@ so I cannot say what each gains alone.
 | All, on a quieter machine | 20% | 31 | 2 to 3 | Passed in 288 s. |
 | The same | 20% | 32 | 1 to 2 | Passed in 308 s. |
 | The same | 20% | 33 | 2 to 4 | Settled. Failed: cut off at ten minutes, with 11 of 16 audits done. I had started another cluster on the cores beside it. |
+| The same | 20% | 34 | | Failed: ran out of time. Its phase was not recorded. |
 | All, in the full suite | 0 | 1 | | Failed: cut off in its audit. |
 
 With seeds 21 and 22, every range had been reissued two minutes after the traffic ended. What ran out of time was the read-back. Its queries go one after another, while the
 scenario's own polls ask for more queries and listings than that core can answer. Each took about 6 s.
+
+## The third attempt
+
+**It failed too.** No run held with a fifth of the core taken, and I cannot show that the changes below moved the outcome.
+
+On a slow core, the first thing to run out is the wait to become healthy. A run that gets past it then runs out while it settles.
+
+| Share of the core, in % | Nodes | Their children | etcd and its supervisors | Clients | Taken |
+|---|---|---|---|---|---|
+| Under traffic | 46 to 54 | 1 to 13 | 14 to 16 | 7 | 21 |
+| After it, with only the polls | 40 to 48 | 9 to 15 | 17 to 20 | 5 | 21 |
+
+The nodes' loops are nearly always waiting for the core, so one read of the ledger takes 1 to 3 s. An analysis then takes 10 to 14 s, and the steps between two take
+about as long, so status keeps saying that the refresh is over 30 s overdue. Afterwards the reissues come at about three in 30 s, and most queries are refused while they wait.
+The profile is flat, but for these.
+
+| What it did | What it does now |
+|---|---|
+| Status listed the same 23 missing copies for a minute. A pass of repair rewrites each entry to add its node, and drops each window's batches in turn, before the next pass fetches anything. | A node that sheds work adds itself to two mates only afterwards. Small windows' batches are dropped together. |
+| Every query, listing and refresh made a task for each earlier window with aliases. | Aliases that have been read before are taken at once. |
+| Looking at the objects' times grew to a fifth of the nodes' time, mostly in making paths. | It makes none. I did not profile it again. |
+| Threads were made to give up the GIL every 0.5 ms, and lost the core with it. That was 2,200 to 2,600 switches a second, and the threads took 14% of the core. | A node that sheds work on a single core switches every 50 ms. With 100 ms, I counted 1,100 switches and 8%. |
+
+The last has a cost. While a thread works through a large listing on such a node, its loop can wait 50 ms for each turn. The first two and the last have tests, in
+`tests/simulation/test_overload.py` and `tests/runtime/test_pool.py`.
+
+I guessed that late records still missed their windows, but only 3% did. Aiming by the slowest recent save, a gap of 1.5 s between batches, and a longer slice from the
+scheduler showed no gain in runs that I stopped early. None was kept. What I would try next is to cut the turns of the loop that one read of the ledger takes.
+
+The machine's load was 30 to 75 on 32 cores, and rose through the hour. I ran three trials at once, on neighbouring cores.
+
+| Build | Share taken | Seed | Outcome |
+|---|---|---|---|
+| Before | 20% | 41, 43 | Failed: never healthy. The second was profiled. |
+| Before | 20% | 42 | Healthy 34 s after the disk was freed. Failed: not settled in time. |
+| Repair and aliases | 20% | 44, 46 | Failed: never healthy. Another trial shared the second's core at its end. |
+| The same | 20% | 45, 47 | Stopped. The first was healthy after 149 s, and the second was not after 270 s. |
+| With the guesses that were not kept | 20% | 48, 49, 51 | Stopped early. |
+| With switches every 100 ms | 20% | 50 | Healthy after 89 s. Stopped while it settled. |
+| With switches every 50 ms | 20% | 52, 53 | The first shared its core with another trial, and was stopped. Failed: never healthy. |
+| All | 20% | 54, 55 | Failed: never healthy |
+| All | 20% | 56 | Healthy after 142 s. Failed: not settled in time. |
+| Before | 0 | 1 | Passed in 576 s, with its check |
+| All, at the same time | 0 | 1 | Passed in 571 s, with its check |
 
 ## What the suite does about it
 
