@@ -10,3 +10,6 @@ that reads only with the month first, since its neighbours would be misread in s
 **Test.** `test_dates_with_dots_or_a_short_year_follow_the_day_order_or_are_rejected` in tests/records/test_exports.py.
 
 **Cost and limits.** A file with dates such as `15-01-26` now needs `--day-order`.
+
+**What cannot be fixed.** `26/01/15` is still read with its year last. A file of 15 January 2026 with the year first, and a British one of
+26 January 2015, are the same bytes. Rejecting it as for dashes would also refuse `15/01/26`, which is how many spreadsheets save a date. An expected failure shows it.

@@ -17,6 +17,7 @@ from shoal.client.feeds import follow
 from shoal.client.feeds.cursors import LogFile
 from shoal.client.feeds.follow import LogFollower
 from shoal.client.feeds.spool import Spool
+from shoal.records.parse import parse
 from shoal.runtime.errors import CommandError
 from tests.support.cluster import SHOAL, rig, wait_for
 
@@ -610,3 +611,29 @@ def test_a_log_that_is_cut_down_to_unread_lines_counts_once_though_it_is_kept_as
     log.rename()
     log.path.write_text(without_ids(range(200, 220)))
     assert len(set(reader.ids())) == 220
+
+
+@pytest.mark.parametrize("cuts", [[-20], [-20, -10], [-1]])
+def test_a_line_counts_once_though_its_writer_pauses_in_it_after_a_rotation(log, reader, monkeypatch, cuts):
+    monkeypatch.setattr(follow, "SETTLED_S", -1)
+    log.path.write_text(without_ids(range(3)))
+    reader.ids()
+    rotated, text = log.rename(), without_ids(range(3, 6))
+    for start, end in itertools.pairwise([0, *cuts, None]):
+        append(rotated, text[start:end])
+        reader.restart()
+        while reader.follower.step():
+            pass
+    bodies = b"\n".join([*reader.lines, *(chunk.body for _, chunk in reader.spool.oldest_first())])
+    assert len(set(parse(bodies).records)) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rotation with late repeats leaves the same files")
+@pytest.mark.parametrize("times", [1, 2])
+def test_a_log_that_is_cut_to_lines_of_few_times_counts_once_though_it_is_kept_as_a_rotated_one(log, reader, times):
+    rows = [{"ts": START + n % times, "user": "ann", "text": f"line {n}"} for n in range(200)]
+    log.path.write_text(lines_of(*rows))
+    reader.ids()
+    log.rename()
+    log.path.write_text(lines_of(*rows[1:]))
+    assert len(set(reader.ids())) == 200

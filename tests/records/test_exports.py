@@ -773,3 +773,20 @@ def test_a_column_that_is_joined_to_a_whole_time_is_never_dropped(read, suffix, 
 def test_a_picture_with_its_senders_name_is_no_room(read):
     rows = [{"ts": TS, "user": "7", "name": "Ann", "forwarded": [row(7)]}, row(1)]
     assert [each.text for each in read(json.dumps(rows), rejected=["text"])] == ["line 1"]
+
+
+@pytest.mark.parametrize(("offset", "hours"), [("-300", None), ("+120", None), ("-0300", 3), ("GMT+530", -5.5)])
+def test_an_offset_that_may_be_in_minutes_is_rejected(read, offset, hours):
+    table = f"a,b,user,text\n{ISO},,u,x\n2026-01-15 10:00:00,{offset},u,x\n"
+    messages = read(table, names={"ts": "a+b"}, rejected=["minutes"] * (hours is None))
+    assert [each.ts for each in messages[1:]] == ([] if hours is None else [TS + 3600 * hours])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is also how a British sheet writes 26 January 2015")
+def test_a_date_with_slashes_may_start_with_a_short_year(read):
+    assert read("ts,user,text\n26/01/15 10:00,u,x\n")[0].ts == TS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two stray quotes among whole rows give the same bytes")
+def test_a_text_that_consists_of_whole_rows_is_one_text(read):
+    assert len(read(f'ts,user,text\n{TS},ann,"look:\n{TS},bob,one\n{TS},bob,two"\n')) == 1

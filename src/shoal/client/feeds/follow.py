@@ -244,9 +244,11 @@ class LogFollower:
         if self._cursors and cursor is not self._cursors[-1]:
             self._turn_to(file, cursor, self._cursors[-1])
         if not cursor.head.length:
-            body = self._mended(body)
-        elif not body.endswith(b"\n"):
-            self._fragment = body
+            body = _mended(self._fragment, body)
+        else:
+            body = _mended(block[: cursor.tail.length].rpartition(b"\n")[2], body)
+            if not body.endswith(b"\n"):
+                self._fragment = body
         if cursor.head.length < MARK_BYTES and body:
             cursor.mark_head(block.lstrip(b"\0")[:MARK_BYTES])
         lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
@@ -292,13 +294,6 @@ class LogFollower:
             texts = body.split(b"\n")
             self._spool.keep_rejected(str(file.path), [(each, texts[lines.index(each.line)]) for each in rejected])
 
-    def _mended(self, body: bytes) -> bytes:
-        """Rotation can cut a line in two, if the writer flushes by size."""
-        with contextlib.suppress(msgspec.DecodeError, UnicodeError, RecursionError):
-            msgspec.json.decode(self._fragment + body.partition(b"\n")[0], type=msgspec.Raw)
-            return self._fragment + body
-        return body
-
     def _is_held(self, cursor: Cursor, files: Iterable[LogFile]) -> bool:
         for file in files:
             with contextlib.suppress(OSError, *UNFINISHED):
@@ -312,6 +307,15 @@ class LogFollower:
                 f"warning: {self._path} was emptied or replaced, and no file beside it holds its old lines; "
                 f"any after line {cursor.line - 1:,} are lost"
             )
+
+
+def _mended(fragment: bytes, body: bytes) -> bytes:
+    """A writer that flushes by size can cut a line in two, at a rotation or at a pause in a rotated file."""
+    with contextlib.suppress(msgspec.DecodeError, UnicodeError, RecursionError):
+        if fragment and (rest := body.partition(b"\n")[0]).strip():
+            msgspec.json.decode(fragment + rest, type=msgspec.Raw)
+            return fragment + body
+    return body
 
 
 def _inode(path: Path) -> int:

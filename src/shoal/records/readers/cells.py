@@ -21,6 +21,7 @@ _CLOCK = re.compile(
     r"T?(?<![0-9])(?P<hour>[0-9]{1,2})(?P<rest>:[0-9]{2}(?::[0-9]{2}(?:[.,][0-9]+)?)?)\s*(?:(?P<half>[AP])\.?\s?M\b\.?)?"
     r"\s*(?:Z|UTC|GMT)?\s*(?:(?P<sign>[+-])(?P<hours>[0-9]{1,2}):?(?P<minutes>[0-9]{2})?\b)?"
 )
+_THREE_DIGIT_OFFSET = re.compile(r"(?<!UTC)(?<!GMT)[+-][0-9]{3}$")
 _FILLER = re.compile(r"\b(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*|AT|OF|UTC)\b|(?<=[0-9])(?:ST|ND|RD|TH)\b")
 _SHORT_DASHED = re.compile(r"(?<![0-9])[0-9]{2}-[0-9]{2}-[0-9]{2}(?![0-9])")
 _YEARS = ("%Y", "%y")
@@ -57,6 +58,8 @@ def time_cell(cell: str, day_order: DayOrder | None = None) -> str | dict[DayOrd
         return f"{grouped[1].replace(grouped[2], '')}.{grouped[3] or 0}"
     if len(cell) > 80 or not (clock := _CLOCK.search(text := cell.upper())):
         return cell
+    if _THREE_DIGIT_OFFSET.search(clock[0]):
+        raise ValueError(f'"ts" {cell:.40} has an offset that may be in minutes; write it like -05:00')
     try:
         dates = _iso_dates(f"{text[: clock.start()]} {text[clock.end() :]}", day_order is not None)
     except ValueError as error:
