@@ -9,12 +9,13 @@ import os
 
 import pytest
 
-CAPPED = "One member is a service bot, whose sample holds only two of its acts."
+CAPPED = "One member says 400 different things, and their sample holds only two of their six acts."
 ONE_OF_300 = "The screen keeps too little of one of the 300 groups of six."
+SWAMPED = "The seven are not found, with or without the cap on their loud member."
 NO_SEED = "One of the two slow campaigns gives no seed."
 KNOWN_MISSES = {
     "test_a_few_who_share_only_their_moments_stand_out_from_spells_of_talk[seed2]": "A talker joins them by chance.",
-    "test_a_phrase_is_not_swamped_by_those_who_repeat_its_words_alone[seed1]": CAPPED,
+    "test_a_phrase_is_not_swamped_by_those_who_repeat_its_words_alone[seed1]": SWAMPED,
     "test_two_groups_are_parted_when_the_usual_leader_once_falls_just_behind[seed2]": CAPPED,
     "test_two_groups_with_the_same_words_stay_apart[seed2-neighbouring turns]": CAPPED,
     "test_faint_moments_are_found_though_noise_ranks_above_them[seed1]": "Seven moments give no candidate.",

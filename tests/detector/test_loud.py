@@ -143,3 +143,23 @@ def test_messages_beyond_the_caps_are_not_indexed_and_the_table_is_not_copied():
     assert index.table is table
     assert sorted(index.row.tolist()) == np.flatnonzero(table.within_caps).tolist()
     assert (index.totals.messages, sorted(index.activity.tolist()), len(index.tokens)) == (305, [5, 300], 1205)
+
+
+@pytest.mark.parametrize("is_pasted", [False, True])
+def test_a_member_who_drowns_their_acts_in_canned_lines_stays_in_the_group(is_pasted, seed):
+    chat = Chat(1000, seed=seed)
+    people, words, canned = chat.chatters(12), chat.rare(8), [chat.filler() for _ in range(10)]
+    for turn in chat.turns(8):
+        for person in people:
+            chat.say(person, turn + chat.random.uniform(0, 10), words if is_pasted else chat.pick(words, 5))
+    for line in canned * 400:
+        chat.say(people[0], chat.any_time(), line)
+    assert sorted(people) in [group.members for group in central(chat.table()).groups]
+
+
+def test_a_text_that_is_said_very_often_keeps_a_share_of_the_sample_beside_many_that_are_said_once():
+    once = [encode(Message("loud", f"once{at}", START + at * 0.9, "#r", f"line {at}")) for at in range(1000)]
+    table = Table.of(once + said("loud", 1000, "again"))
+    sample = [table.message(row).text for row in np.flatnonzero(table.within_caps)]
+    assert len(sample) == MESSAGES_A_QUARTER
+    assert MESSAGES_A_QUARTER // 3 < sample.count("again") < MESSAGES_A_QUARTER * 2 // 3

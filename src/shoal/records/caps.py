@@ -1,6 +1,6 @@
 """How much one sender may weigh. Every message is saved and counted; past these caps, a sample is analysed.
 
-A sample is the messages that come first by the hash of their id, so it is the same in any order and on any seat.
+A sample goes by the hashes of the messages' ids and texts, so it is the same in any order and on any seat.
 """
 
 from collections.abc import Callable, Sequence
@@ -40,7 +40,8 @@ def beyond_share(
 ) -> Array:
     """Of the rows that were `read`, those whose person has spent their messages or keywords for their quarter hour.
 
-    `order` is the id's hash, and then any columns that break its ties. A row's `record` breaks any that are left.
+    `order` is the id's hash, and then columns that break its ties, the last of them the text's hash. A row's `record`
+    breaks any that are left.
     """
     loud = (np.bincount(user) > MESSAGES_A_QUARTER) | (np.bincount(user, lengths) > KEYWORDS_A_QUARTER)
     rows = np.flatnonzero(loud[user] & read)
@@ -53,8 +54,27 @@ def beyond_share(
         rank = np.cumsum(np.any([starts, *(firsts(column[rows]) for column in order)], axis=0))
         tied = np.flatnonzero(np.bincount(rank)[rank] > 1)
         rows[tied] = rows[tied[np.lexsort((_contents(rows[tied], record), rank[tied]))]]
-    messages, words = _spent(np.ones(len(rows), np.int64), starts), _spent(lengths[rows], starts)
+    rows = rows[_sparing_rare_texts(order[-1][rows], starts)]
+    messages, words = _places(starts), _spent(lengths[rows], starts)
     return np.asarray(rows[(messages >= MESSAGES_A_QUARTER) | (words >= KEYWORDS_A_QUARTER)])
+
+
+def _sparing_rare_texts(text: Array, starts: Array) -> Array:
+    """A new order for the rows after each start, in which lines that are repeated cannot crowd out all the others.
+
+    It merges the given order with one in which the texts take turns. The given one goes twice as fast, so that what is
+    said often still weighs more. Where no text is repeated, nothing changes.
+    """
+    share, repeats, in_turns = np.cumsum(starts), np.empty(len(text), np.int64), np.empty(len(text), np.int64)
+    by_text = np.lexsort((text, share))
+    repeats[by_text] = _places(starts | firsts(text[by_text]))
+    in_turns[np.lexsort((repeats, share))] = places = _places(starts)
+    return np.lexsort((np.minimum(places, 2 * in_turns), share))
+
+
+def _places(starts: Array) -> Array:
+    """How many rows come before each one, since the last start."""
+    return _spent(np.ones(len(starts), np.int64), starts)
 
 
 def _contents(rows: Array, record: Callable[[int], bytes]) -> Array:
