@@ -115,3 +115,9 @@ def test_a_cluster_counts_heavy_traffic_beside_a_slow_relay_that_cuts_and_a_fast
 @pytest.mark.xfail(strict=True, reason="it looks like an edit that has the mark of a relay that lags at times")
 def test_a_right_relays_cut_copy_counts_once_beside_only_a_fast_relays_whole_one():
     assert len(count([("right", 110, LONG[:19]), ("fast", 150, LONG)], (FAST,))) == 1
+
+
+def test_a_loud_names_sample_does_not_depend_on_its_marks():
+    lines = [sighting("m", START + n // 400, "ann", f"word{n:04}", relay=f"r{n % 7}") for n in range(4000)]
+    tables = [Table.of_blob(saved(lines, is_marked)) for is_marked in (False, True)]
+    assert len({(each.text.tobytes(), each.within_rate().within_caps.tobytes()) for each in tables}) == 1

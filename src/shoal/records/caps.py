@@ -10,6 +10,7 @@ import xxhash
 
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts, runs
+from shoal.records.marks import unmarked
 
 BYTES_A_SECOND = 4096
 """Of one person's messages, that are read into keywords: a line in each of 20 rooms. Until then, of one name's."""
@@ -29,9 +30,11 @@ def beyond_rate(user: Array, ts: Array, id_: Array, size: Array, record: Callabl
     second = np.cumsum(firsts(user[rows]) | firsts(ts[rows] // 1))
     crowded = np.bincount(second, size[rows])[second] > BYTES_A_SECOND
     rows, second = rows[crowded], second[crowded]
-    rows = rows[np.lexsort((_contents(rows, record), size[rows], id_[rows], second))]
-    is_new = firsts(second) | firsts(id_[rows]) | firsts(size[rows])
-    cost = size[rows] * np.where(is_new, COPIES_FOR_ONE, 1)
+    size = np.fromiter((len(unmarked(record(row))) for row in rows.tolist()), np.int64, len(rows))
+    order = np.lexsort((_contents(rows, record), size, id_[rows], second))
+    rows, size = rows[order], size[order]
+    is_new = firsts(second) | firsts(id_[rows]) | firsts(size)
+    cost = size * np.where(is_new, COPIES_FOR_ONE, 1)
     return np.asarray(rows[_spent(cost, firsts(second)) >= BYTES_A_SECOND * COPIES_FOR_ONE])
 
 
@@ -78,7 +81,7 @@ def _places(starts: Array) -> Array:
 
 
 def _contents(rows: Array, record: Callable[[int], bytes]) -> Array:
-    return np.fromiter((xxhash.xxh3_64_intdigest(record(row)) for row in rows.tolist()), np.uint64, len(rows))
+    return np.fromiter(map(xxhash.xxh3_64_intdigest, map(unmarked, map(record, rows.tolist()))), np.uint64, len(rows))
 
 
 def _spent(cost: Array, starts: Array) -> Array:
