@@ -18,8 +18,15 @@ from tests.support.scripted import END, START, sighting
 QUOTA = 4 << 20
 
 
-@pytest.mark.parametrize("keys", [1, 1000], ids=["history", "live data"])
-async def test_a_full_etcd_takes_writes_again_and_loses_nothing(tmp_path, keys):
+def raise_alarm(url, context, member_id):
+    alarm = json.dumps({"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member_id}).encode()
+    urllib.request.urlopen(f"{url}/v3/maintenance/alarm", alarm, context=context).close()
+
+
+@pytest.mark.parametrize(
+    ("keys", "down"), [(1, []), (1000, []), (1000, [2])], ids=["history", "live data", "live data, and a member down"]
+)
+async def test_a_full_etcd_takes_writes_again_and_loses_nothing(tmp_path, keys, down):
     with etcd_cluster(tmp_path) as etcd:
         await etcd.serving(0, 1, 2)
         etcd.kill(0, 1, 2)
@@ -27,6 +34,7 @@ async def test_a_full_etcd_takes_writes_again_and_loses_nothing(tmp_path, keys):
             path.write_text(json.dumps(json.loads(path.read_text()) | {"quota_bytes": QUOTA}))
         etcd.start(0, 1, 2)
         await etcd.serving(0, 1, 2)
+        etcd.kill(*down)
         written, was_full = {}, False
 
         async def write(key, value):
@@ -46,6 +54,21 @@ async def test_a_full_etcd_takes_writes_again_and_loses_nothing(tmp_path, keys):
             assert {key: (await patiently(ledger.get, key)).value for key in written} == written
 
 
+async def test_the_alarm_of_a_member_that_is_down_is_cleared(tmp_path):
+    with etcd_cluster(tmp_path) as etcd:
+        await etcd.serving(0, 1, 2)
+        lost = await etcd.identity(2)
+        etcd.kill(2)
+        async with etcd.ledger(0, 1) as ledger:
+            await patiently(ledger.swap, "before", 0, b"")  # the two then have a leader
+            raise_alarm(etcd.urls[0], etcd.ssl_context, lost)
+            await patiently(ledger.swap, "after", 0, b"saved")
+        etcd.start(2)
+        await etcd.serving(2)
+        async with etcd.ledger(2) as ledger:
+            assert (await patiently(ledger.get, "after")).value == b"saved"
+
+
 def test_status_names_a_full_ledger_until_it_has_room(tmp_path):
     require_etcd()
     with rig(3, etcd=True, clock=float(START)) as cluster:
@@ -55,8 +78,7 @@ def test_status_names_a_full_ledger_until_it_has_room(tmp_path):
         wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
         for supervisor in supervisors:
             supervisor.send_signal(signal.SIGSTOP)
-        alarm = json.dumps({"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "7"}).encode()
-        urllib.request.urlopen(f"{member.url}/v3/maintenance/alarm", alarm, context=context).close()
+        raise_alarm(member.url, context, "7")
         status = wait_for(lambda: (status := cluster.status())["troubles"] and status, "a trouble")
         assert (status["healthy"], status["summary"]) == (False, "The ledger is full and refuses writes.")
         refused = cluster.call("GET", "/v1/backup")

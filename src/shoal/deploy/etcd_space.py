@@ -1,5 +1,6 @@
 """Keeps room in one etcd member. A full one refuses every write in the cluster until its alarm is cleared."""
 
+import asyncio
 import logging
 import time
 
@@ -26,7 +27,6 @@ class _Alarms(msgspec.Struct):
 
 
 class _ResponseHeader(msgspec.Struct):
-    member_id: str
     revision: str
 
 
@@ -41,7 +41,7 @@ class Space:
 
     def __init__(self, config: EtcdConfig, peers: Peers) -> None:
         self.quota = config.quota_bytes
-        self._me, self._peers = config.me, peers
+        self._me, self._others, self._peers = config.me, config.others, peers
         self._next_check = 0.0
 
     async def tend(self) -> bool:
@@ -73,8 +73,14 @@ class Space:
             self.quota = 2 * max(size, self.quota)
             log.warning("etcd still holds %d bytes, so it starts again with a quota of %d", size, self.quota)
             return False
-        others = {listed.id for listed in await self._peers.members(me)} - {usage.header.member_id}
+        serving = await self._others_that_serve()
         for alarm in (await call(me, "maintenance/alarm", {"action": "GET"}, _Alarms)).alarms:
-            if alarm.alarm == "NOSPACE" and alarm.member not in others:  # ours, or one from before a member rejoined
+            if alarm.alarm == "NOSPACE" and alarm.member not in serving:
                 await call(me, "maintenance/alarm", {"action": "DEACTIVATE", **msgspec.to_builtins(alarm)}, _Alarms)
         return True
+
+    async def _others_that_serve(self) -> set[str]:
+        """The ids of those that can clear their own alarms. Any other raises its alarm again if it comes back full."""
+        answers = await asyncio.gather(*map(self._peers.has_quorum, self._others))
+        urls = {member.peer_url for member, serves in zip(self._others, answers, strict=True) if serves}
+        return {listed.id for listed in await self._peers.members(self._me) if urls.intersection(listed.peer_urls)}

@@ -112,12 +112,11 @@ class Supervisor:
                 self._stalls = STALLS_OF_A_BAD_DISK
                 process.kill()
             elif served and not await self._space.tend():
-                process.terminate()
+                argv = self._argv("existing")
+                process, served = await self._restart(process, argv, "with a larger quota"), False
             elif served and await self._revocations.needs_restart():
-                self._say("starting again on the same disk, to drop any connection with a revoked certificate")
-                process.terminate()
-                await self._until_ended(process)
-                process, served = self._start(argv), False
+                reason = "to drop any connection with a revoked certificate"
+                process, served = await self._restart(process, argv, reason), False
             elif position := await self._last_copy.position(self._revocations.answered_at, served):
                 self._say("starting again alone: this member has every write, and the others' disks are lost")
                 process.kill()
@@ -126,6 +125,13 @@ class Supervisor:
                 process, served = self._start([*argv, *alone]), False
             await asyncio.sleep(POLL_S)
         return process, served
+
+    async def _restart(self, process: subprocess.Popen[bytes], argv: list[str], reason: str) -> subprocess.Popen[bytes]:
+        """A disk that has just served has forgotten nothing, so it needs no word from a member that may be down."""
+        self._say(f"starting again on the same disk, {reason}")
+        process.terminate()
+        await self._until_ended(process)
+        return self._start(argv)
 
     async def _until_ended(self, process: subprocess.Popen[bytes]) -> None:
         while process not in self._children.reap():
