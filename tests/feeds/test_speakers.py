@@ -262,6 +262,50 @@ def test_a_restarted_listener_does_not_split_a_clone_that_took_the_former_nick_o
     assert clones.users() == 2
 
 
+@pytest.mark.parametrize("bob_was_there", [False, True])
+def test_a_clone_that_is_renamed_before_it_speaks_to_a_restarted_listener_is_who_it_was(room, bob_was_there):
+    room.join("ann", *["bob"] * bob_was_there)
+    room.say("ann")
+    with room.first_listener_down():
+        room.join(*["bob"] * (not bob_was_there))
+    room.rename("ann", "ann_away")
+    room.rename("ann_away", "anna")
+    room.say("anna")
+    assert room.users() == 1
+
+
+def test_a_nick_that_is_passed_on_before_a_restarted_listener_hears_either_clone_makes_no_two_one(room):
+    room.join("ann", "bob")
+    room.say("ann")
+    with room.first_listener_down():
+        pass
+    room.rename("ann", "anna")
+    room.rename("bob", "ann")
+    room.say("ann")
+    assert room.users() == 2
+    room.say("anna")
+    assert room.users() == room.users(last=2) == 2
+
+
+def test_a_clone_that_comes_back_and_is_renamed_before_it_speaks_is_who_it_was(clones):
+    clones.leave("bob", "PART #a")
+    clones.join("bob")
+    clones.rename("bob", "rob")
+    clones.say("rob")
+    assert clones.users() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the listener sees the same if the other one has left")
+def test_a_clone_that_took_the_last_nick_of_another_unseen_is_not_that_person(room):
+    room.join("ann", "bob")
+    room.say("ann")
+    with room.first_listener_down():
+        room.leave("ann")
+        room.rename("bob", "ann")
+    room.say("ann")
+    assert room.users() == 2
+
+
 def heard_by_listeners(*runs):
     """Each run is a spool's folder, and the lines of each connection that a listener makes before it is ended."""
     renewal = (time.time() // speakers.RENEW_S - 1) * speakers.RENEW_S  # always falls at the same line of a long run

@@ -33,7 +33,7 @@ def is_listener(address: str) -> bool:
 
 @dataclass(eq=False)
 class Speaker:
-    """One connection. It has a `person` from its first message on."""
+    """One connection. It has a `person` from its first message on, or from a rename that leaves a known mask."""
 
     nick: str
     address: str
@@ -97,6 +97,7 @@ class Speakers:
             return
         self.quit(new, ts, "part")
         speaker = self._by_nick[new] = self._by_nick.pop(old)
+        speaker.person = speaker.person or self._last_wearer(speaker, ts)  # only the old nick shows who it is
         speaker.nick = new
         if speaker.person:
             self._wear(speaker.person, speaker.mask, ts)
@@ -154,11 +155,11 @@ class Speakers:
         return max(self._left_at.get((address, how), -math.inf) for how in ways)
 
     def _person_of(self, speaker: Speaker, has_company: bool, ts: float, message_id: str) -> Keyholder:
-        """One who comes back under their last mask is who they were. One who is alone is whoever has the address."""
+        """One who is alone, and not known by their mask, is whoever has the address."""
+        if person := self._last_wearer(speaker, ts):
+            return person
         address, mask = speaker.address, speaker.mask
         known, present = self._holders.get(mask), self._at_address[address]
-        if known and known.mask == mask and all(each.person is not known for each in present):
-            return self._found(known, address if known.key == address and not has_company else mask, address, ts)
         if not has_company:
             if address not in self._shared:
                 return self._found(self._holders.get_or_add(address), address, address, ts)
@@ -168,6 +169,14 @@ class Speakers:
             return self._found(known, mask, address, ts)
         key = f"{mask}/{message_id}" if known else mask
         return self._holders.get_or_add(key)
+
+    def _last_wearer(self, speaker: Speaker, ts: float) -> Keyholder | None:
+        """One who comes back under their last mask is who they were."""
+        address, mask = speaker.address, speaker.mask
+        known, present = self._holders.get(mask), self._at_address[address]
+        if not known or known.mask != mask or any(each.person is known for each in present):
+            return None
+        return self._found(known, address if known.key == address and len(present) == 1 else mask, address, ts)
 
     def _found(self, person: Keyholder, name: str, address: str, ts: float) -> Keyholder:
         """After a gap they are whoever `name` now stands for, and nothing says who was last alone, or since when."""
