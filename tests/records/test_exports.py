@@ -790,3 +790,97 @@ def test_a_date_with_slashes_may_start_with_a_short_year(read):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two stray quotes among whole rows give the same bytes")
 def test_a_text_that_consists_of_whole_rows_is_one_text(read):
     assert len(read(f'ts,user,text\n{TS},ann,"look:\n{TS},bob,one\n{TS},bob,two"\n')) == 1
+
+
+@pytest.mark.parametrize(("date", "is_named"), [("26/01/15", True), ("15/01/26", False), ("26/01/2015", False)])
+def test_a_date_that_would_be_more_recent_with_its_year_first_is_named(read, notes, date, is_named):
+    assert len(read(table := f"ts,user,text\n{date} 10:00,u,x\n")) == len(read(table, day_order="dmy")) == 1
+    assert ["may start with its year" in each for each in notes] == [True] * is_named
+
+
+@pytest.mark.parametrize("time", [" 21.45", "T21,45", " 21.45+02:00", " 21:45.5", " 21-05", "+01:00", " 21:45+05.30"])
+def test_a_time_whose_marks_leave_a_doubt_is_rejected(read, time):
+    line = json_lines([OWN | {"ts": f"2026-01-15{time}"}])
+    assert ["two readings" in each.reason for each in parse(line.encode()).rejected] == [True]
+    assert len(read(json_lines([OWN]) + line, rejected=["two readings"])) == 1
+    assert len(read(f"ts;user;text\n{ISO};u;x\n2026-01-15{time};u;x\n", rejected=["two readings"])) == 1
+
+
+def test_a_dotted_time_of_day_beside_its_date_is_rejected(read):
+    assert len(read("date;time;user;text\n2026-01-15;21:45;u;x\n2026-01-15;21.45;u;x\n", rejected=["colons"])) == 1
+
+
+@pytest.mark.parametrize("time", ["T10", "T1000", "T100000.0", "-10:00", "+10:00:00", " 05:00-05", "T10:00:00,0+0000"])
+def test_a_time_with_one_reading_is_taken(time):
+    assert [decode(each).ts for each in parse(json_lines([OWN | {"ts": f"2026-01-15{time}"}]).encode()).records] == [TS]
+
+
+KEYED = {"0": row(1), "2": row(2)}
+
+
+@pytest.mark.parametrize("indent", [None, 1])
+@pytest.mark.parametrize(
+    "document",
+    [
+        {"rooms": [{"name": "a", "messages": [row(0)]}, {"name": "b", "messages": KEYED}]},
+        {"rooms": [{"name": "b", "messages": KEYED}, {"name": "a", "messages": [row(0)]}]},
+        {"a": [row(0)], "b": KEYED},
+        {"rooms": {"a": {"messages": [row(0)]}, "b": {"messages": KEYED}}},
+        [row(0, replies=KEYED)],
+    ],
+)
+def test_messages_that_an_object_holds_by_key_are_named(read, notes, document, indent):
+    assert [each.text for each in read(json.dumps(document, indent=indent))] == ["line 0"]
+    assert ["left out 2 items that an object holds by key" in each for each in notes] == [True]
+
+
+def test_messages_by_key_are_named_in_a_room_too_large_to_decode_whole(read, notes):
+    keyed = {str(number): row(number, text="x" * 100_000) for number in range(30)}
+    assert len(read(json.dumps({"rooms": [{"messages": keyed}, {"messages": [row(0)]}]}, indent=1))) == 1
+    assert "left out 30 items that an object holds by key" in notes[-1]
+
+
+@pytest.mark.parametrize("key", ["moderator_comments", "internalComments", "suggested_replies"])
+def test_comments_that_may_be_no_part_of_the_chat_are_only_named(read, notes, key):
+    for inside in ([row(1, id="2")], {"data": [row(1, id="2")]}):
+        for written in (json.dumps, json_lines):
+            notes.clear()
+            assert [each.id for each in read(written([OWN | {key: inside}]))] == ["1"]
+            assert ["left out 1 item" in each for each in notes] == [True]
+
+
+@pytest.mark.parametrize("indent", [None, 1])
+@pytest.mark.parametrize("text", ["x", "x" * 100_000], ids=["small", "large"])
+@pytest.mark.parametrize("wrapped", [lambda rows: rows, lambda rows: {"messages": rows}], ids=["array", "object"])
+def test_an_answer_whose_header_has_a_message_is_read_as_its_data(read, notes, wrapped, text, indent):
+    data = wrapped([row(number, text=text) for number in range(30)])
+    answer = {"message": "ok", "timestamp": TS, "user": "exporter", "data": data}
+    assert [each.text for each in read(json.dumps(answer, indent=indent))] == [text] * 30
+    assert ['left out 1 item whose "message"' in each for each in notes] == [True]
+
+
+@pytest.mark.parametrize(
+    ("inside", "count"),
+    [({"data": [{"url": "x"}]}, 1), ({"data": {"quoted": [row(1)]}}, 1), ({"messages": [row(1)]}, 2)],
+)
+def test_a_row_whose_text_is_called_message_is_no_header(read, inside, count):
+    texts = [each.text for each in read(json_lines([{"ts": TS, "user": "ann", "message": "hi", **inside}]))]
+    assert texts == ["hi", "line 1"][:count]
+
+
+def test_a_pipe_keeps_a_row_on_a_quarter_hour_only_until_others_show_their_dates_to_be_whole():
+    lines = [f"2026-01-15 10:{minute:02},10:{minute:02},u,x\n" for minute in range(4)]
+    assert counts(piped("date,time,user,text\n" + lines[0], *lines[1:])) == [(1, 2), (1, 3), (1, 3), (1, 4)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later row may show either order")
+def test_a_pipe_does_not_keep_a_row_whose_date_has_two_readings():
+    read = piped("ts,user,text\n01/02/2026 10:00,u,x\n", "13/02/2026 10:00,u,x\n", "14/02/2026 10:00,u,x\n")
+    assert sum(count for count, arrived in counts(read) if arrived < 3) == 2
+
+
+def test_a_bare_channel_that_is_marked_as_a_room_is_the_room(read):
+    assert read(json_lines([row(0, chat_id="x1", channel="#a")]))[0].room == "#a"
+    assert [each.room for each in read("chat_id,ts,user,text,channel\nx1,5,u,x,#a\n8,5,u,x,web\n")] == ["#a", "8"]
+    assert read(json.dumps({"id": 7, "name": "Weekly", "channel": "#a", "messages": [row(0)]}))[0].room == "#a"
+    assert read(json_lines([row(0, chat_id="8", message_id="1", channel="#a")]))[0].room == "8"

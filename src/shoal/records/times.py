@@ -11,6 +11,16 @@ _SECOND = timedelta(seconds=1)
 _NUMBER = re.compile(r"[+-]?[0-9]+(\.[0-9]*)?([eE][+-]?[0-9]+)?")
 _LONG_FRACTION = re.compile(r"[.,]([0-9]{7,})")  # datetime keeps only six digits
 _SLASHED = re.compile(r"[0-9]{1,2}[/.-][0-9]{1,2}[/.-][0-9]{2,4}\b")
+# Python takes all of these, and would give a time that was seldom meant.
+IN_DOUBT = re.compile(
+    r"""[0-9]{4}-?[0-9]{2}-?[0-9]{2}(?:
+        .[0-9]{2}(?::?[0-9]{2})?[.,][0-9]  # 21.45, whose minutes would be a fraction of a second
+        | .[0-9]{2}-[0-9]{2}$  # 21-05, whose minutes would be an offset
+        | \+[0-9]{2}:[0-9]{2}$  # a date's zone, which would be its time of day
+        | .[0-9:.,]++\ ?[+-][0-9]{2}[.,][0-9]  # an offset of +05.30
+    )""",
+    re.VERBOSE,
+)
 _FORMS = "epoch seconds, epoch milliseconds or ISO 8601, such as 2026-01-31T09:00:00Z"
 
 
@@ -34,8 +44,10 @@ def _from_number(number: float) -> float:
 
 
 def _from_iso(text: str) -> float:
+    if IN_DOUBT.match(bare := text.upper().removesuffix("UTC").removesuffix("GMT").rstrip()):
+        raise ValueError(f'"ts" {text!r:.40} has two readings; write it with colons, such as 2026-01-31T09:05:00+01:00')
     try:
-        moment = datetime.fromisoformat(text.upper().removesuffix("UTC").removesuffix("GMT").rstrip())
+        moment = datetime.fromisoformat(bare)
     except ValueError:
         problem = "does not say which is the day and which the month" if _SLASHED.match(text) else "is not a time"
         raise ValueError(f'"ts" {text!r:.40} {problem}; give {_FORMS}') from None

@@ -3,9 +3,10 @@
 import functools
 import re
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime
 
 from shoal.records.readers.layout import DayOrder
+from shoal.records.times import IN_DOUBT
 
 _ROUNDED = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+|[0-9]{16,}\.0")
 _WHOLE = re.compile(r"[0-9]+\.0+")
@@ -24,6 +25,7 @@ _CLOCK = re.compile(
 _THREE_DIGIT_OFFSET = re.compile(r"(?<!UTC)(?<!GMT)[+-][0-9]{3}$")
 _FILLER = re.compile(r"\b(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*|AT|OF|UTC)\b|(?<=[0-9])(?:ST|ND|RD|TH)\b")
 _SHORT_DASHED = re.compile(r"(?<![0-9])[0-9]{2}-[0-9]{2}-[0-9]{2}(?![0-9])")
+_SHORT_SLASHED = re.compile(r"\s*([0-9]{2})/(0?[1-9]|1[0-2])/([0-9]{2})(?![0-9])")
 _YEARS = ("%Y", "%y")
 _PLAIN_FORMS = (
     "%Y %m %d",
@@ -51,7 +53,7 @@ def time_cell(cell: str, day_order: DayOrder | None = None) -> str | dict[DayOrd
         if len(number[1]) == 5 and int(number[1]) in _SERIAL_DAYS:
             raise ValueError(f'"ts" {cell:.40} may be seconds or a spreadsheet\'s count of days; write it as ISO 8601')
         return cell.replace(",", ".")
-    if _ISO.fullmatch(cell):
+    if _ISO.fullmatch(cell) or IN_DOUBT.match(cell):
         return cell
     _refuse_rounded("ts", cell)
     if grouped := _GROUPED.fullmatch(cell):  # an epoch has three groups or more, so the decimal mark is not in doubt
@@ -70,6 +72,13 @@ def time_cell(cell: str, day_order: DayOrder | None = None) -> str | dict[DayOrd
     zone = f"{clock['sign']}{clock['hours']:0>2}:{clock['minutes'] or '00'}" if clock["sign"] else ""
     time = f" {hour:02}{clock['rest']}{zone}"
     return dates + time if isinstance(dates, str) else {order: date + time for order, date in dates.items()} or cell
+
+
+def may_start_with_year(cell: str) -> bool:
+    """Whether a date such as 26/01/15 would be a more recent one that way round. It cannot be known, only named."""
+    if not (date := _SHORT_SLASHED.match(cell)):
+        return False
+    return "00" < date[3] < date[1] and f"{date[1]}{date[2]:0>2}{date[3]}" <= f"{datetime.now(UTC):%y%m%d}"
 
 
 def _refuse_rounded(column: str, cell: str) -> None:

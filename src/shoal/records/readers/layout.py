@@ -26,6 +26,7 @@ _USUAL_NAMES = {
 }
 FIELDS = tuple(_USUAL_NAMES)
 SPARE_ROOM = "spare_room"  # the next best place, for a row that leaves the best one empty
+MARKED_ROOM = "a room that starts with #"  # a place that may hold something else, unless its value has that mark
 _TIMES_OF_DAY = ("time", "timeutc", "timegmt", "utctime", "timeofday")  # beside a date
 
 
@@ -71,8 +72,11 @@ class Layout:
                 places[SPARE_ROOM] = spare[-1]
                 # A live chat calls a message a chat. A bare `channel` may be a medium, such as "web".
                 by_name = (spelt.get("channelname", ""),)
-                if plain(places["room"][0]) == "chatid" and "id" not in places and by_name in spare:
-                    places["room"], places[SPARE_ROOM] = by_name, places["room"]
+                if plain(places["room"][0]) == "chatid" and "id" not in places:
+                    if by_name in spare:
+                        places["room"], places[SPARE_ROOM] = by_name, places["room"]
+                    elif (bare := (spelt.get("channel", ""),)) in spare:
+                        places[MARKED_ROOM] = bare
         return places
 
     def lacking(self, places: Places) -> list[str]:

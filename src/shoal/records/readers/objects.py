@@ -13,6 +13,7 @@ from shoal.records.receipt import RejectedLine
 Outcome = Fields | str  # or why there are none
 
 MOST_SHAPES = 1000
+OUTSIDE_ARRAYS = "that an object holds by key, since only arrays of messages are read"
 _USUAL_DEPTH = 2  # as in author.id; deeper fields are found only by --map
 _DEEPEST_REPLY = 100
 _DEEPEST_NAMED = 6  # objects around replies that are not read, and yet are named
@@ -25,10 +26,15 @@ _NOTICES = {
     "subtype": ("channel_join", "channel_leave", "group_join", "group_leave", "pinned_item"),
 }
 # Reactions, earlier versions and forwards have a message's fields too, so only its name shows an array to hold replies.
+_WHERE = "thread|reply|child|sub|nested|all|top|toplevel|latest|recent|forum|topic"
 _REPLIES = re.compile(
-    r"(?!quot|forward|fwd|related|parent).*(replies|comments|children)(list)?"
-    r"|(thread|reply|child|sub|nested|all|top|toplevel|latest|recent|forum|topic)?(answers|responses|posts)(list)?"
+    rf"({_WHERE}|threaded|direct|inline|message|comment|post|video|article|user)?(replies|comments|children)(list)?"
+    rf"|({_WHERE})?(answers|responses|posts)(list)?"
     r"|(thread|reply|child|sub)(s|messages)?"
+)
+# Others of these, such as a moderator's comments or suggested replies, may be no part of the chat, and are only named.
+_LIKE_REPLIES = re.compile(
+    rf"(?!quot|forward|fwd|related|parent).*(replies|comments|children)(list)?|{_REPLIES.pattern}"
 )
 _WRAPPERS = ("data", "items", "list", "nodes", "edges", "records", "results", "messages")  # as in replies.data
 _INHERITED = ("room", "relay")  # by a reply that names none
@@ -51,6 +57,11 @@ class ObjectReader:
     def is_nearly_chat(self, value: object) -> bool:
         """Whether it lacks no more than one of a message's fields."""
         return isinstance(value, dict) and (self.is_chat(value) or len(self._shape(value)[0].keys() & _NEEDED) >= 2)
+
+    def may_be_header(self, value: dict[str, Any]) -> bool:
+        """An API answers with a time, its caller and a `message` such as "ok", and so has all that a message has."""
+        places, is_message = self._shape(value)
+        return is_message and plain("+".join(places.get("text", ()))) == "message"
 
     def advice_on(self, value: dict[str, Any]) -> str:
         return self.layout.advice(self._shape(value)[0], self._names(value), "field")
@@ -110,13 +121,17 @@ class ObjectReader:
 
     def _replies(self, value: dict[str, Any], thread: Fields, depth: int) -> Iterator[Outcome]:
         """Those that are called replies and have their fields where it has. Others are only named."""
-        for key, is_named, level, items in _arrays_in(value):
+        for key, member in value.items():
+            is_keyed = type(member) is dict and dict in map(type, member.values()) and may_hold_replies(key)
+            if is_keyed and (keyed := sum(map(self.is_chat, member.values()))):
+                self.leave_out(OUTSIDE_ARRAYS, keyed)
+        for key, name, level, items in _arrays_in(value):
             if level > _USUAL_DEPTH or not (inner := [item for item in items if self.is_chat(item)]):
-                if is_named and (unread := sum(map(_may_hold_text, items))):
+                if name and (unread := sum(map(_may_hold_text, items))):
                     self.leave_out(f'of "{key:.40}" inside other messages, in another form than theirs', unread)
                 continue
             places = self._shape(value)[0]
-            are_replies = is_named and any(_alike(places, self._shape(item)[0]) for item in inner)
+            are_replies = _REPLIES.fullmatch(name) and any(_alike(places, self._shape(item)[0]) for item in inner)
             if not depth or not ((key, level) == ("messages", 1) or are_replies):
                 self.leave_out(f'of "{key:.40}" inside other messages', len(inner))
                 continue
@@ -145,7 +160,7 @@ class ObjectReader:
 
 def may_hold_replies(key: str) -> bool:
     """Of a message's own member."""
-    return key == "messages" or bool(_REPLIES.fullmatch(plain(key)))
+    return key == "messages" or bool(_LIKE_REPLIES.fullmatch(plain(key)))
 
 
 def _is_notice(value: dict[str, Any]) -> bool:
@@ -178,17 +193,15 @@ def _leaves(value: dict[str, Any]) -> list[str]:
     return names
 
 
-def _arrays_in(
-    value: dict[str, Any], level: int = 1, is_replies: bool = False
-) -> Iterator[tuple[str, bool, int, list[Any]]]:
-    """Each with its name, whether it is named as replies are, and how deep it lies."""
+def _arrays_in(value: dict[str, Any], level: int = 1, around: str = "") -> Iterator[tuple[str, str, int, list[Any]]]:
+    """Each with its key, the name like those of replies that it goes by if any, and how deep it lies."""
     for key, inner in value.items():
         if type(inner) in (list, dict) and inner:
-            is_named = bool(_REPLIES.fullmatch(plain(key))) or (is_replies and key.lower() in _WRAPPERS)
+            name = plain(key) if _LIKE_REPLIES.fullmatch(plain(key)) else around if key.lower() in _WRAPPERS else ""
             if type(inner) is list:
-                yield key, is_named, level, inner
+                yield key, name, level, inner
             elif level < _DEEPEST_NAMED:
-                yield from _arrays_in(inner, level + 1, is_named)
+                yield from _arrays_in(inner, level + 1, name)
 
 
 def _may_hold_text(item: object) -> bool:

@@ -19,7 +19,7 @@ def some_files(sources: Collection[str]) -> str:
 class Remarks:
     def __init__(self, on_note: OnNote) -> None:
         self.on_note = on_note
-        self.notices, self.at_midnight = Counter[str](), Counter[str]()
+        self.notices, self.at_midnight, self.year_last = Counter[str](), Counter[str](), Counter[str]()
         self.left_out = defaultdict[str, Counter[str]](Counter)  # for each kind of item, how many in each file
         self.without_text: list[str] = []
         self._readings: set[str] = set()
@@ -52,6 +52,12 @@ class Remarks:
                 f"({counted(self.at_midnight.total(), 'row')}); --map ts=DATE+TIME joins two columns"
             )
             self.at_midnight.clear()
+        if self.year_last:
+            self.on_note(
+                f"warning: {some_files(self.year_last)}: read a date that may start with its year as ending with it "
+                f"({counted(self.year_last.total(), 'row')}); write the year in full, or give --day-order"
+            )
+            self.year_last.clear()
         if self.without_text:
             files = some_files(self.without_text)
             self.on_note(

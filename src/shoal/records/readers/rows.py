@@ -2,16 +2,17 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from decimal import Decimal
+from itertools import chain
 from typing import Any
 
 import msgspec
 import xxhash
 
 from shoal.records.parse import HALF_A_PAIR, LINE_TOO_LONG, LONGEST_LINE_BYTES, NOT_UTF8
-from shoal.records.readers.cells import name_cell, time_cell
+from shoal.records.readers.cells import may_start_with_year, name_cell, time_cell
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.joining import JoinedTime, joined_time
-from shoal.records.readers.layout import SPARE_ROOM, DayOrder, Layout, Places, plain
+from shoal.records.readers.layout import MARKED_ROOM, SPARE_ROOM, DayOrder, Layout, Places, plain
 from shoal.records.readers.overlaps import FileOverlaps, made_id
 from shoal.records.readers.paths import room_in, room_name_in
 from shoal.records.readers.remarks import Remarks
@@ -26,11 +27,14 @@ Row = tuple[int, Fields | RejectedLine | bytes]  # its number in the file; bytes
 PADDING = " \t\n\v\f\r\u00a0"  # around a name, an id or a room, in any format; the parser looks for the same
 NESTED = "nested"  # a key in the fields of a reply that was inside its thread, and may be beside it too
 _MOST_TIME_DIGITS = 20
+_SURE_WHOLE_DATES = 2  # so that one odd row does not settle the earlier ones
 _NAMES = ("id", "user", "same_as", "room", "relay", "nick")
 
 
 def with_one_room(fields: Fields) -> Fields:
-    """The spare one, if the row leaves the best place empty."""
+    """A marked one, or else the spare one if the row leaves the best place empty."""
+    if type(marked := fields.pop(MARKED_ROOM, None)) is str and marked.lstrip(PADDING).startswith("#"):
+        fields["room"] = marked
     if (spare := fields.pop(SPARE_ROOM, None)) not in (None, "") and fields.get("room") in (None, ""):
         fields["room"] = spare
     return fields
@@ -57,7 +61,7 @@ class Converter:
         self.size_bytes = size_bytes
         self._orders: set[DayOrder] = set()
         self._whole_dates = 0  # the sum of the rows' evidence
-        self._undecided = HeldBack[Row]()
+        self._undecided, self._on_quarters = HeldBack[Row](), HeldBack[Row]()
         self._repeats = repeats or Repeats()
         self._told = False
 
@@ -72,7 +76,15 @@ class Converter:
             self.remarks.reading(self.source, ", ".join(said))
 
     def chunks(self, rows: Iterable[Row], last: bool = False) -> Iterator[Chunk]:
-        """Unless these are the `last` rows, one whose date reads in two ways is kept for `finish`."""
+        """Unless these are the `last` rows, one whose date reads in two ways is kept for `finish`.
+
+        A pipe may never end, so one on a quarter hour is kept only until other rows have shown the dates to be whole.
+        """
+        yield from self._chunks(rows, last)
+        if self._whole_dates >= _SURE_WHOLE_DATES:
+            yield from self._chunks(self._on_quarters.taken(), last)
+
+    def _chunks(self, rows: Iterable[Row], last: bool) -> Iterator[Chunk]:
         body, numbers, rejected = bytearray(), list[int](), list[RejectedLine]()
         for number, row in rows:
             try:
@@ -94,7 +106,7 @@ class Converter:
 
     def finish(self) -> Iterator[Chunk]:
         """The rows that waited for the rest of the file to show how their dates are read."""
-        return self.chunks(self._undecided.taken(), last=True)
+        return self._chunks(chain(self._on_quarters.taken(), self._undecided.taken()), last=True)
 
     def _line(self, number: int, fields: Fields, last: bool) -> bytes:
         if type(fields.get("ts")) is tuple:
@@ -102,7 +114,7 @@ class Converter:
             self._whole_dates += fields["ts"].evidence
         if isinstance(joined := fields.get("ts"), JoinedTime):
             if joined.if_midnight and self._whole_dates <= 0 and not last:
-                self._undecided.add((number, fields))
+                self._on_quarters.add((number, fields))
                 return b""
             fields["ts"] = joined.if_midnight if joined.if_midnight and self._whole_dates < 0 else joined.text
         if type(ts := fields.get("ts")) in (str, int, Decimal):
@@ -116,6 +128,8 @@ class Converter:
                     return b""
                 time = self._in_order(time, str(ts))
             fields["ts"] = time
+            if not self.layout.day_order and may_start_with_year(str(ts)):
+                self.remarks.year_last[self.source] += 1
             if len(time) == len("2026-01-31") and time[4] == "-":
                 self.remarks.at_midnight[self.source] += 1
         for name in _NAMES:

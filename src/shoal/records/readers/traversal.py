@@ -8,11 +8,12 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from shoal.records.readers.jsontext import UNDECODED, JsonText, NotJson
-from shoal.records.readers.objects import ObjectReader, Outcome, at
+from shoal.records.readers.objects import OUTSIDE_ARRAYS, ObjectReader, Outcome, at
 from shoal.records.readers.rows import PADDING, Row
 from shoal.records.readers.waiting import HeldBack
 
 USUAL_ARRAYS = ("messages", "comments", "data", "items", "records", "rows", "results")
+_ANSWERS = ("data", "items", "records", "rows", "results")  # of an API; no thread keeps its replies so
 # In a room that says who made it and when, and so is nearly a message itself.
 _ROOMS_ARRAYS = (*USUAL_ARRAYS, "posts", "entries", "chats", "lines", "events")
 # Beside the array, in Discord, Twitch, Slack, Telegram and Element exports.
@@ -41,7 +42,8 @@ class _Holder:
     def room(self) -> tuple[str | None, str | None]:
         """Its id and its name. A bare `id` goes with a bare `name`, and both may be those of the export."""
         is_header = not self.is_listed and self._first("id") and self._first("name")
-        if is_header and (name := self._first(*_SURE_ROOM_NAMES)):
+        is_marked = (self._first("channel") or "").startswith("#")
+        if is_header and (name := self._first(*_SURE_ROOM_NAMES, *["channel"] * is_marked)):
             return self._first(*_ROOM_IDS), name
         return self._first(*_ROOM_IDS, *["id"] * ("name" in self.members)), self._first(*_ROOM_NAMES)
 
@@ -62,15 +64,28 @@ class _Array:
     holds_messages: bool
     others: HeldBack[Outcome] = field(default_factory=HeldBack)
     near_misses: int = 0
+    keyed: int = 0  # messages inside the others
 
 
 def holds_chat(value: object, objects: ObjectReader) -> bool:
     """Whether this is no row, but has some inside it. What is attached to a row, such as a quotation, makes no room."""
     if isinstance(value, dict) and objects.is_nearly_chat(value):
         if objects.is_chat(value):
-            return False
+            return objects.may_be_header(value) and any(_is_answer(value.get(key), objects) for key in _ANSWERS)
         value = {key: inner for key, inner in value.items() if key in _ROOMS_ARRAYS}
     return _has_chat(value, objects, _DEEPEST)
+
+
+def _is_answer(value: object, objects: ObjectReader) -> bool:
+    arrays = map(value.get, USUAL_ARRAYS) if isinstance(value, dict) else [value]
+    return any(isinstance(array, list) and any(map(objects.is_chat, array)) for array in arrays)
+
+
+def _keyed_chat(value: object, objects: ObjectReader, depth: int) -> int:
+    """How many messages are inside a value that has no array of them."""
+    inner = value.values() if isinstance(value, dict) else value if isinstance(value, list) else ()
+    containers = (each for each in inner if depth and isinstance(each, list | dict))
+    return sum(objects.is_chat(each) or _keyed_chat(each, objects, depth - 1) for each in containers)
 
 
 def _has_chat(value: object, objects: ObjectReader, depth: int) -> bool:
@@ -89,6 +104,7 @@ class Traversal:
         self._objects, self._text, self._numbers = objects, text, numbers
         self._outermost = _Array("", None, holds_messages=False)
         self.found, self.advice = 0, ""
+        self._messages = self._keyed = 0
 
     def next_value(self) -> Iterator[Row]:
         """The rows of one outermost value. It may be a message itself, as in what jq prints."""
@@ -99,6 +115,8 @@ class Traversal:
 
     def leftovers(self) -> Iterator[Row]:
         """The outermost values that held no messages."""
+        if self.found and self._keyed:
+            self._objects.leave_out(OUTSIDE_ARRAYS, self._keyed)
         return self._others(self._outermost)
 
     def _array(self, array: _Array, depth: int) -> Iterator[Row]:
@@ -111,6 +129,7 @@ class Traversal:
                 yield from self._item(array, depth)
         finally:
             array.others.drop()
+        self._keyed += 0 if array.holds_messages else array.keyed
         if array.near_misses and not array.holds_messages:
             self._objects.leave_out(f'of "{array.name:.40}", which lack a time, a user or a text', array.near_misses)
 
@@ -121,8 +140,10 @@ class Traversal:
             value = yield from self._container(array.name, array.holder, depth + 1, None)
         else:
             self._text.pass_value()
+            if not array.holds_messages:
+                array.keyed += _keyed_chat(value, self._objects, _DEEPEST)
         if self._objects.is_chat(value):
-            array.holds_messages, self.found = True, self.found + 1
+            array.holds_messages, self.found, self._messages = True, self.found + 1, self._messages + 1
         elif self.found > found:
             return
         if array.holds_messages:
@@ -150,7 +171,7 @@ class Traversal:
     def _container(
         self, name: str, holder: _Holder | None, depth: int, around: _Holder | None
     ) -> Generator[Row, None, object]:
-        """Returns an object's members, but for any that are too large."""
+        """Returns an object's members, but for any that are too large, unless it is a header like a message."""
         if depth > _DEEPEST:
             self._text.skip_container()
         elif self._text.peek() == "[":
@@ -161,25 +182,35 @@ class Traversal:
 
     def _object(self, depth: int, around: _Holder | None) -> Generator[Row, None, object]:
         holder, is_first = _Holder(around, is_listed=not around and depth > 1), True
+        has_answer = False
         self._text.take("{")
         try:
             while self._text.goes_on("}", is_first):
                 is_first, key, value = False, self._text.take_key(), self._text.peek_value()
-                if key in USUAL_ARRAYS and self._text.peek() == "[":
-                    yield from self._array(_Array(key, holder, holds_messages=True), depth + 1)
-                    continue
-                if value is UNDECODED or isinstance(value, list | dict):
-                    members = yield from self._container(key, holder, depth + 1, holder)
-                    value = members if value is UNDECODED else value
-                else:
-                    self._text.pass_value()
-                if len(holder.members) < _MOST_MEMBERS:
-                    holder.members[key] = value
+                messages = self._messages
+                yield from self._member(holder, key, value, depth + 1)
+                has_answer |= key in _ANSWERS and self._messages > messages
         except (NotJson, EOFError):
             yield from self._released(holder)
             raise
         yield from self._released(holder)
+        if has_answer and self._objects.may_be_header(holder.members):
+            self._objects.leave_out('whose "message" stands beside an array of messages, as a header\'s does')
+            return {}
         return holder.members
+
+    def _member(self, holder: _Holder, key: str, value: object, depth: int) -> Iterator[Row]:
+        if key in USUAL_ARRAYS and self._text.peek() == "[":
+            yield from self._array(_Array(key, holder, holds_messages=True), depth)
+            return
+        if value is UNDECODED or isinstance(value, list | dict):
+            members = yield from self._container(key, holder, depth, holder)
+            value = members if value is UNDECODED else value
+            self._keyed += self._objects.is_chat(members)
+        else:
+            self._text.pass_value()
+        if len(holder.members) < _MOST_MEMBERS:
+            holder.members[key] = value
 
     def _placed(self, number: int, outcomes: list[Outcome], holder: _Holder | None) -> Iterator[Row]:
         for row in self._objects.numbered(number, outcomes):
