@@ -10,6 +10,7 @@ import subprocess
 import sys
 import textwrap
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -351,6 +352,17 @@ async def test_an_object_that_is_written_over_in_place_counts_for_nothing_until_
     await store.look_again()
     assert store.unreadable() == {COPY.digest}
     assert await store.get(COPY.digest) == b"rot!" and not store.unreadable()
+
+
+async def test_looking_at_the_times_of_many_objects_makes_no_path_for_each(tmp_path, restart, monkeypatch):
+    store, joined, join = restart(), [], Path.__truediv__
+    for number in range(40):
+        await store.put(Copy("messages", number % 3, number, f"{number:04x}"), b"kept")
+    os.utime(tmp_path / "objects" / "messages-1-31-001f", (0, 0))
+    monkeypatch.setattr(Path, "__truediv__", lambda path, name: joined.append(name) or join(path, name))
+    await store.look_again()
+    assert store.unreadable() == {"001f"}
+    assert len(joined) < 10
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reading every object could show it")
