@@ -19,7 +19,7 @@ import msgspec
 
 from shoal.access.revoked import PATH, refusing
 from shoal.client.congestion import CongestionWindow
-from shoal.client.manifest import read_manifest, token_in_use
+from shoal.client.manifest import DEPLOYMENT_FILE, read_manifest, token_in_use
 from shoal.client.revocations import ALONE, Revocations
 from shoal.client.roster import KnownNodes, Routes
 from shoal.node.addresses import Addresses
@@ -103,6 +103,8 @@ class Cluster:
             raise CommandError(f"no usable token: set SHOAL_TOKEN, or put one in {directory}/cluster.json")
         ca = None if manifest.ca is None else Path(directory) / manifest.ca
         async with cls.connect([node.url for node in manifest.nodes], token, ca, manifest.revoked) as cluster:
+            if cluster._revocations:
+                cluster._revocations.is_current = Path(directory, DEPLOYMENT_FILE).exists()
             known = KnownNodes(Path(directory), manifest)
             cluster._use(known.routes)
             following = asyncio.create_task(known.follow(cluster._addresses, cluster._use))
@@ -239,7 +241,7 @@ class Cluster:
         self._nodes, self._spares = nodes_at(routes.usual), nodes_at(routes.spare)
         self.urls = routes.usual
         if self._revocations:
-            self._revocations.urls = [*routes.usual, *routes.spare]
+            self._revocations.routes = routes
 
     def _choose(self, first: int, tried: set[str]) -> _Node:
         """Leaves for last those that have failed lately.

@@ -10,6 +10,7 @@ from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import write_whole
 
 FILE_NAME = "cluster.json"
+DEPLOYMENT_FILE = "deployment.json"  # only the operator's own folder has one
 
 
 class ListedNode(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -13,6 +13,7 @@ import msgspec
 
 from shoal.access.calls import Revocation
 from shoal.access.revoked import PATH
+from shoal.client.roster import Routes
 
 NODES_ASKED = 5
 ENOUGH_ANSWERS = 3
@@ -20,19 +21,21 @@ PATIENCE_S = 2.0
 ASK_EVERY_S = 30.0
 ALONE = (
     "no second node says that this one has not been revoked, so it was sent no token; "
-    "if the others have left, get a new cluster.json"
+    "get a new cluster.json, or list only this node in it if you know that it is still in the cluster"
 )
 
 
 class Revocations:
     """A revoked host may itself be asked, and lie. So a certificate is refused if half of the answers list it.
 
-    A lone answer could be that host's own, so it takes two. A client that knows fewer than three nodes must do without,
-    or one failure would stop it.
+    A lone answer could be that host's own, so it takes two. A client with fewer than three `usual` nodes must do
+    without, or one failure would stop it. It may have no way to reach the `spare` ones. Nor is a second answer needed
+    if the list `is_current`, as in the folder from which hosts are revoked.
     """
 
     def __init__(self, urls: Sequence[str], listed: Sequence[str]) -> None:
-        self.urls, self._known, self._doubted = urls, set(listed), set[str]()
+        self.routes, self.is_current = Routes([*urls], []), False
+        self._known, self._doubted = set(listed), set[str]()
         self._learnt_at, self._lone = -math.inf, list[str]()
         self._learning: asyncio.Task[None] | None = None
 
@@ -53,7 +56,7 @@ class Revocations:
 
     @property
     def _least_answers(self) -> int:
-        return 2 if len(set(self.urls)) >= 3 else 1
+        return 2 if len(set(self.routes.usual)) >= 3 and not self.is_current else 1
 
     def close(self) -> None:
         if self._learning:
@@ -62,7 +65,8 @@ class Revocations:
     async def _learn(self, session: aiohttp.ClientSession) -> None:
         """A node that was the only one to answer is asked again, since most of the others may be down."""
         answers: list[set[str]] = []
-        urls = dict.fromkeys([*self._lone, *random.sample(self.urls, min(NODES_ASKED, len(self.urls)))])
+        known = [*self.routes.usual, *self.routes.spare]
+        urls = dict.fromkeys([*self._lone, *random.sample(known, min(NODES_ASKED, len(known)))])
         asked = {asyncio.create_task(_ask(session, url)): url for url in urls}
         try:
             for answer in asyncio.as_completed(asked):

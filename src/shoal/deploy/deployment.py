@@ -11,6 +11,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from shoal.access.table import Role, Token, first_tokens
+from shoal.client.manifest import DEPLOYMENT_FILE as DEPLOYMENT_FILE
 from shoal.client.manifest import ListedNode, write_private
 from shoal.deploy.certificates import FILES, MEMBER_FILES, Authority
 from shoal.deploy.clients import list_nodes
@@ -22,7 +23,6 @@ from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import sync_tree
 from shoal.windows.settings import Member, Settings
 
-DEPLOYMENT_FILE = "deployment.json"
 NODE_FILE = "node.json"
 ETCD_FILE = "etcd.json"
 HOSTS = "hosts"
