@@ -20,3 +20,19 @@ that sealing, repair, erasure and backup all go by.
 **Test.** `tests/refresh/test_failures.py`: a range that is cured hours late, windows that are unreadable for hours, and windows that are lost.
 
 **Cost.** While a range keeps failing, no message leaves the disks, though none can be read past `--retain`. Status reports it all that time.
+
+## A window that came back stopped expiry for good
+
+**Found by** the tester of fixes to saving, a model. Two disks were lost with an open window, and the third came back with an earlier,
+sealed window of that lane. Its messages were never counted, and nothing ever expired again.
+
+**Cause.** A review tried only each lane's newest missing window, which was lost, so it queued no reissue. The floor waited for any
+missing window that could be read. Before the fix above, that window expired uncounted.
+
+**Fix.** The check that holds the floor now names the window that it waits for. If that can be read, the ranges that miss it are queued.
+Each review also tries a lane's oldest missing window, so this case does not wait for the floor. Trying all of them at every review would cost
+a call for each retained window of each lane that is down.
+
+**Test.** `test_a_window_that_comes_back_is_counted_although_its_lanes_others_are_lost` in `tests/refresh/test_failures.py`.
+
+**Cost.** A review makes up to twice as many calls for a range with gaps. A window between two lost ones is counted only an hour after it would have expired.

@@ -13,7 +13,7 @@ from shoal.refresh.lead.failures import CannotAnalyse, with_failure
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
-from tests.simulation.disk import Disk
+from tests.simulation.disk import Disk, Platter
 from tests.simulation.history import counted_in
 from tests.simulation.stage import perform
 from tests.simulation.test_emptied_disks import empty_together, perform_with_loss
@@ -140,6 +140,33 @@ def test_a_window_that_cannot_be_read_for_hours_with_every_node_up_is_counted_in
         assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
 
     perform(script, retain_s=10)
+
+
+@pytest.mark.parametrize(("back", "waits_for"), [(0, [4]), (1, [5, 500, 1000, 1001])], ids=["oldest", "between"])
+def test_a_window_that_comes_back_is_counted_although_its_lanes_others_are_lost(back, waits_for):
+    async def script(stage):
+        crew = stage.a, stage.b, stage.c
+        stage.blame(*stage.world.machines.values(), spoiled=True)
+        stage.world.promises.may_fail = True
+        for slot in range(3):
+            assert await stage.clients.send(stage.a.node, [stage.clients.line(EPOCH + 10 * slot + 1.0)])
+        with unreadable():
+            await hours_pass(stage, 3)
+            for machine in crew:
+                objects = machine.platter.objects.items()
+                kept = [(digest, each) for digest, each in objects if each[0].kind != "messages"]
+                kept += [(digest, each) for digest, each in objects if each[0].serial == EPOCH // 10 + back]
+                stage.world.stop(machine)
+                machine.platter = Platter(objects=kept, life=machine.platter.life)
+                stage.world.start(machine)
+            await asyncio.sleep(30)
+        assert not counted_in(stage.history.newest[EPOCH + 30])
+        await hours_pass(stage, *(3 * each for each in waits_for))
+        assert counted_in(stage.history.newest[EPOCH + 30]) == {f"r{back}"}
+        await hours_pass(stage, 4000, 5000)
+        assert stage.history.page.floor > EPOCH // 10 + 3
+
+    perform_with_loss(script, retain_s=90, every_s=30, horizon_s=30)
 
 
 @pytest.mark.parametrize("is_sealed", [False, True])

@@ -1,6 +1,6 @@
 """Tells uncounted messages that are gone from those that may yet be counted, which must not expire."""
 
-from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.entries import Failure, Head
 from shoal.refresh.archive.versions import Archive
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import or_none, together
@@ -19,13 +19,14 @@ class Remains:
     def __init__(self, calendar: Calendar, network: Messenger, disk: Disk, seals: Seals, archive: Archive) -> None:
         self._calendar, self._network, self._disk, self._seals, self._archive = calendar, network, disk, seals, archive
 
-    async def must_be_kept(self, head: Head, floor: int) -> bool:
-        """Whether that floor would take any. A full disk ends the wait, or nothing could ever be saved again."""
+    async def reason_to_wait(self, head: Head, floor: int) -> Failure | Window | None:
+        """The first that this floor would take. A full disk ends the wait, or nothing could ever be saved again."""
         page, settings = self._calendar.page, self._calendar.settings
         if self._disk.is_full():
-            return False
-        if any(settings.floor_for(failure.end) < floor for failure in head.failed):
-            return True
+            return None
+        for failure in head.failed:
+            if settings.floor_for(failure.end) < floor:
+                return failure
         windows = {each for each in head.unsealed if settings.floor_at(settings.period_of(each.slot)) < floor}
         if head.unsealed_slots and settings.floor_at(settings.period_of(head.unsealed_slots[0])) < floor:
             windows.update(
@@ -39,8 +40,8 @@ class Remains:
                     windows |= missing
         for window in sorted(windows):
             if window.slot >= page.floor and await self._may_come_back(window):
-                return True
-        return False
+                return window
+        return None
 
     async def _has_lost_others(self, end: int, missing: set[Window]) -> bool:
         """A reissue must count every window that the last version did, so then there can be none."""

@@ -7,7 +7,7 @@ from itertools import compress
 
 from msgspec.structs import replace
 
-from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, FarClock, Head, Pointer
+from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Failure, FarClock, Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
 from shoal.refresh.lead.far_clocks import combined, shown_by
@@ -90,8 +90,8 @@ class Review:
             has_voted=True,
             held_since=held_since if is_holding else None,
         )
-        if (floor := retention.waited_for(head, page)) and await self._remains.must_be_kept(head, floor):
-            return retention.waiting_on(head)
+        if (floor := retention.waited_for(head, page)) and (reason := await self._remains.reason_to_wait(head, floor)):
+            return retention.waiting_on(head.with_stale(await self._regained(head, floor, reason)))
         return head
 
     async def _recheck(self, head: Head, page: Page) -> Head:
@@ -106,7 +106,7 @@ class Review:
         """A failure or a gap matters more than late records. The rest are served as they came, so none is starved."""
         gapped, mending = head.gapped[::-1], list[int]()
         for some in (gapped[first : first + GAPS_AT_ONCE] for first in range(0, len(gapped), GAPS_AT_ONCE)):
-            mending += compress(some, map(any, await together(map(self.recovered, some))))
+            mending += compress(some, await together(map(self._is_mending, some)))
         overflow = page.settings.ends(*head.overflow) if head.overflow else ()
         retries = [failure.end for failure in head.failed if failure.retry_at <= head.done]
         resting = {failure.end for failure in head.failed}.difference(retries)
@@ -173,10 +173,28 @@ class Review:
 
     async def recovered(self, end: int) -> list[bool]:
         """For each lane that a range is missing, whether its newest missing window can now be read."""
+        newest = {window.lane: window for window in await self._missing(end)}
+        return await together(map(self._is_readable, newest.values()))
+
+    async def _is_mending(self, end: int) -> bool:
+        """A lane may miss very many windows, so each review tries only its newest and its oldest."""
+        if any(await self.recovered(end)):
+            return True
+        missing = await self._missing(end)
+        newest, oldest = ({window.lane: window for window in each}.values() for each in (missing, missing[::-1]))
+        return any(await together(map(self._is_readable, sorted({*oldest} - {*newest}))))
+
+    async def _regained(self, head: Head, floor: int, reason: Failure | Window) -> list[int]:
+        """The ranges that keep that floor waiting for a window which can be read. Only their reissue ends the wait."""
+        if not (isinstance(reason, Window) and await self._is_readable(reason)):
+            return []
+        ends = (end for end in head.gapped if self._calendar.settings.floor_for(end) < floor)
+        return [end for end in ends if reason in await self._missing(end)]
+
+    async def _missing(self, end: int) -> list[Window]:
         pointer = await self.newest(end)
         missing, floor = await self._archive.missing(pointer) if pointer else (), self._calendar.page.alias_floor
-        newest = dict(sorted(window for window in missing if window.slot >= floor))
-        return await together(self._is_readable(Window(lane, slot)) for lane, slot in newest.items())
+        return sorted(window for window in missing if window.slot >= floor)
 
     async def _is_readable(self, window: Window) -> bool:
         if (seal := await self._seals.get(window)) is None:
