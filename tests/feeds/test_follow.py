@@ -1,3 +1,4 @@
+import asyncio
 import bz2
 import contextlib
 import gzip
@@ -6,6 +7,7 @@ import json
 import lzma
 import os
 import random
+import resource
 import shutil
 import subprocess
 import time
@@ -18,6 +20,7 @@ from shoal.client.feeds.cursors import LogFile
 from shoal.client.feeds.follow import LogFollower
 from shoal.client.feeds.spool import Spool
 from shoal.records.parse import parse
+from shoal.records.readers.layout import OWN_LAYOUT
 from shoal.runtime.errors import CommandError
 from tests.support.cluster import SHOAL, rig, wait_for
 
@@ -103,6 +106,25 @@ def test_each_line_is_read_once_through_any_rotations_and_restarts(log, reader, 
                 pack(rotated, chance.choice(list(PACKERS)))
         chance.choice([reader.restart, reader.ids, reader.follower.step, lambda: None])()
     assert sorted(reader.ids()) == sorted(log.written)
+
+
+def test_a_log_is_followed_beside_more_rotated_files_than_a_process_may_open_at_first(log, tmp_path, request):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    request.addfinalizer(lambda: resource.setrlimit(resource.RLIMIT_NOFILE, limits))
+    for _ in range(100):
+        log.write(1)
+        log.rename()
+    log.write(1)
+
+    async def first_step(spool):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (len(os.listdir("/dev/fd")) + 50, limits[1]))
+        following = asyncio.create_task(follow.follow(log.path, OWN_LAYOUT, spool))
+        await asyncio.sleep(0)
+        assert following.cancel()
+
+    with Spool.open(tmp_path / "spool") as spool:
+        asyncio.run(first_step(spool))
+        assert [json.loads(chunk.body)["id"] for _, chunk in spool.oldest_first()] == log.written[-1:]
 
 
 def test_a_writer_may_go_on_in_the_renamed_file_wherever_that_is(log, reader, tmp_path):

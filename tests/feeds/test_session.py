@@ -86,6 +86,22 @@ def test_a_room_with_only_listeners_is_left_and_not_joined_again(session, monkey
     assert "not heard" not in capsys.readouterr().err
 
 
+@pytest.mark.parametrize(
+    ("tokens", "joins", "parts"),
+    [
+        ("MAXTARGETS=2", [5], [2, 2, 1]),
+        ("TARGMAX=JOIN:3,PART:4,PRIVMSG:1", [3, 2], [4, 1]),
+        ("MAXTARGETS=1 TARGMAX=JOIN:,PART:", [5], [5]),
+    ],
+)
+def test_no_request_names_more_rooms_than_the_server_takes(session, monkeypatch, tokens, joins, parts):
+    monkeypatch.setattr(rooms, "DESERTED_S", 0)
+    hear(session, f":s 005 me {tokens} :are supported", ":s 005 me NICKLEN=30 :are supported")
+    assert [line.count("#") for line in listing(session, *(f"#{name} 1" for name in "abcde"))] == joins
+    hear(session, *(f":me!shoal@h JOIN #{name}" for name in "abcde"))
+    assert [line.count("#") for line in listing(session, *(f"#{name} 1" for name in "abcde"))] == parts
+
+
 def test_listeners_leave_a_deserted_room_together(session):
     hear(session, ":me!shoal@h JOIN #dead", ":two!shoal@h JOIN #dead")
     assert listing(session, "#dead 2") == []

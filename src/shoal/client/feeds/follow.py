@@ -23,6 +23,7 @@ from shoal.records.readers.remarks import Remarks
 from shoal.records.readers.repeats import Repeats
 from shoal.records.readers.rows import Converter
 from shoal.records.receipt import RejectedLine
+from shoal.runtime.children import raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note
 
@@ -48,6 +49,7 @@ def rotated_names(path: Path) -> re.Pattern[str]:
 
 
 async def follow(path: Path, layout: Layout, spool: Spool) -> None:
+    raise_open_file_limit()  # each rotated file stays open, and years of them may lie beside the log
     with contextlib.closing(LogFollower(path, spool, layout)) as follower:
         while True:
             more = spool.waiting_bytes < MOST_SPOOLED_BYTES and not spool.held_bytes and follower.step()

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from irctokens.line import Line, build
 
@@ -45,6 +45,7 @@ class JoinedRooms:
         self._listing: set[str] | None = None  # what the list that is under way has shown
         self._list_notice = ""
         self._list_trouble: str | None = None
+        self._most_rooms: dict[str, int] = {}  # that each command may name
         self.joined: dict[str, str] = {}  # each folded name, and the server's spelling
 
     @property
@@ -62,6 +63,12 @@ class JoinedRooms:
     def worth_remembering(self) -> list[str]:
         """With those that it has yet to ask for, so that a short connection forgets none."""
         return sorted({*self.joined.values(), *self._waiting, *self._owed})
+
+    def supported(self, tokens: Mapping[str, str]) -> None:
+        """A server ignores the rooms past its limit without a word. InspIRCd applies MAXTARGETS to PART."""
+        pairs = (each.partition(":")[::2] for each in tokens.get("TARGMAX", "").upper().split(","))
+        limits = {"PART": tokens.get("MAXTARGETS", ""), **dict(pairs)}
+        self._most_rooms = {command: int(most) for command, most in limits.items() if most.isdecimal()}
 
     def found(self, room: str) -> None:
         if not self._named:
@@ -177,7 +184,7 @@ class JoinedRooms:
 
     def _part(self, now: float) -> Line | None:
         due = [self.joined[room] for room, at in self._leave_at.items() if self._shut_out or at <= now]
-        if not (leaving := _one_line_of(due, lambda _: True)):
+        if not (leaving := _one_line_of(due, lambda _: True, self._most_rooms.get("PART"))):
             return None
         for folded in map(self._fold, leaving):
             del self.joined[folded], self._leave_at[folded]
@@ -193,16 +200,16 @@ class JoinedRooms:
             self._asked_at[folded] = now
             return True
 
-        asking = _one_line_of(self._waiting, is_to_ask)
+        asking = _one_line_of(self._waiting, is_to_ask, self._most_rooms.get("JOIN"))
         return build("JOIN", [",".join(asking)]) if asking else None
 
 
-def _one_line_of(rooms: list[str], is_wanted: Callable[[str], bool]) -> list[str]:
+def _one_line_of(rooms: list[str], is_wanted: Callable[[str], bool], most: int | None) -> list[str]:
     """Takes rooms off the end of the list until a line is full."""
     taken, length = list[str](), 0
     while rooms:
         size = len(rooms[-1].encode(errors="surrogateescape")) + 1
-        if taken and length + size > JOIN_BYTES:
+        if taken and (length + size > JOIN_BYTES or len(taken) == most):
             break
         if is_wanted(room := rooms.pop()):
             taken.append(room)

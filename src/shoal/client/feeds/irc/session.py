@@ -264,6 +264,7 @@ class Session:
 
     def _note_supported(self, line: Line, _: float) -> None:
         self._supported.update(token.partition("=")[::2] for token in line.params[1:-1])
+        self.rooms.supported(self._supported)
 
     def _refused_login(self, line: Line, _: float) -> None:
         """Once it is in, only the operator's login can fail, and the public rooms are still worth hearing."""
