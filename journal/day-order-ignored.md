@@ -13,3 +13,6 @@ that reads only with the month first, since its neighbours would be misread in s
 
 **What cannot be fixed.** `26/01/15` is still read with its year last. A file of 15 January 2026 with the year first, and a British one of
 26 January 2015, are the same bytes. Rejecting it as for dashes would also refuse `15/01/26`, which is how many spreadsheets save a date. An expected failure shows it.
+
+It is no longer silent. A warning counts the rows whose date would be a more recent one with its year first, and not in the future. So `15/01/26` gets none.
+`test_a_date_that_would_be_more_recent_with_its_year_first_is_named` shows both.

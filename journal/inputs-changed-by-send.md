@@ -20,3 +20,6 @@ than those of the saved data.
 Trimming only from format level 4 on was looked at again, and not built. Release 0.3.0 promises both that files are trimmed and that
 rooms are compared exactly, so one promise would go. Worse, a program that posts `ann ` and later erases `ann ` would erase nothing, and if
 erasures trimmed too they could not reach the names that are already saved.
+
+No rule keeps both promises. Take one message in the rooms `#a` and `#a `. Posted, they must be two, since rooms are compared exactly. In a file they must be one,
+since files are trimmed. So the padded line cannot mean the same both ways.

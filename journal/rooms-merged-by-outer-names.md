@@ -12,3 +12,6 @@ A bare `channel` displaces no id. Where a document's `id` and `name` are the exp
 
 **Cost and limits.** `{"id": 11, "name": "Support", "channel": "web"}` and `{"id": 7, "name": "Weekly", "channel": "general"}` have one form, and so
 have rows whose `chat_id` is a room's or their own. The id is taken, because standard error then says so, while merged rooms pass unseen.
+
+A bare `channel` that starts with `#` is no medium, so it is the room in both forms. For such rows that is what 0.3.0 read.
+`test_a_bare_channel_that_is_marked_as_a_room_is_the_room` shows it. Without that mark the two forms still cannot be told apart.
