@@ -127,6 +127,19 @@ def test_a_log_is_followed_beside_more_rotated_files_than_a_process_may_open_at_
         assert [json.loads(chunk.body)["id"] for _, chunk in spool.oldest_first()] == log.written[-1:]
 
 
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("last", [b"", b"entry"])
+def test_a_sparse_file_beside_the_log_does_not_hold_it_up(log, reader, last):
+    with (sparse := log.path.with_name("lastlog")).open("wb") as file:
+        file.truncate(file.seek((1 << 40) + 7))
+        file.write(last)
+    log.write(5)
+    assert reader.ids() == log.written
+    with contextlib.closing(LogFile(sparse)) as file:
+        assert file.head() == last
+    sparse.unlink()
+
+
 def test_a_writer_may_go_on_in_the_renamed_file_wherever_that_is(log, reader, tmp_path):
     log.write(5)
     reader.ids()

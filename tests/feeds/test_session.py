@@ -102,6 +102,13 @@ def test_no_request_names_more_rooms_than_the_server_takes(session, monkeypatch,
     assert [line.count("#") for line in listing(session, *(f"#{name} 1" for name in "abcde"))] == parts
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hidden member may be somebody who has yet to speak")
+def test_a_room_whose_other_listener_is_hidden_is_left(session, monkeypatch):
+    monkeypatch.setattr(rooms, "DESERTED_S", 0)
+    hear(session, ":me!shoal@h JOIN #dead", ":s 353 me = #dead :me!shoal@h")
+    assert listing(session, "#dead 2") == ["PART #dead"]
+
+
 def test_listeners_leave_a_deserted_room_together(session):
     hear(session, ":me!shoal@h JOIN #dead", ":two!shoal@h JOIN #dead")
     assert listing(session, "#dead 2") == []

@@ -1,6 +1,7 @@
 """How far a log has been read. A log is known by its bytes, since rotation changes its name, its inode or both."""
 
 import bz2
+import errno
 import gzip
 import lzma
 import math
@@ -162,6 +163,11 @@ class LogFile:
         offset = 0
         while (block := self.read(offset, 1 << 20 if offset else MARK_BYTES)) and not block.strip(b"\0"):
             offset += len(block)
+            try:  # a sparse file such as lastlog may have terabytes of them
+                offset = offset if self._unpacked else os.lseek(self._file.fileno(), offset, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno == errno.ENXIO:  # nothing else follows
+                    return b""
         return self.read(offset + len(block) - len(block.lstrip(b"\0")), MARK_BYTES)
 
     def begins_as(self, cursors: Iterable[Cursor]) -> list[Cursor]:
