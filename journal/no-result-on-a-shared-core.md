@@ -147,3 +147,14 @@ at its ten minutes. Such a run has no final read-back, so it would miss the loss
 CI's report had such lines, under `every_message_is_in_a_newest_version`. They are no miscount. That check holds each range's newest version to everything that was
 ever acknowledged, and the run had ended before the reissues came. `counts_are_exact` holds a version to the windows that it read, and it held, there and in each run above.
 The system's fault was the starved reissue, and the check is right for a run that has settled.
+
+## Two later sightings
+
+The trial `hubs-fail etcd` failed on seed 3301, with 18 nodes on five cores that it shared. It gave up waiting for a result that agrees with a query.
+No reissue had been forgotten. That range's had been published 59 s earlier, with the counts that a query gave in the end. But other reissues were still queued, so the nodes
+shed work and refused the query nine times. The last reissue came 100 s after the trial gave up. Every range's newest version then agreed with its query,
+and no other promise was broken. The trial was not run again.
+
+The record tester, a model, saw windows stay missing for 160 s after two of five nodes had been away for 100 s. Its logs show that the nodes shed work, and that refreshes
+were up to 14 s late on a period of 6 s. No reissue was published for 115 s, and they began when the load ended. With the same fault at 30 messages a second, where that script's
+default is 100, the cluster was healthy 34 s after the nodes returned. Both are the known issue: on cores that are too slow, reissues wait.
