@@ -1,6 +1,7 @@
 """Drops the aliases that repeat another by a wrong clock.
 
 That goes by their relays (repeats.py). Those that name none, like all from before format level 4, go by the gaps alone.
+Of only two relays, the later is taken for the wrong one, since messages go by the earlier.
 """
 
 from bisect import bisect_left, bisect_right
@@ -9,7 +10,10 @@ from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
 from itertools import chain
 
+from msgspec.structs import replace
+
 from shoal.collectives.team import Team
+from shoal.identity.agreed import agreed
 from shoal.identity.aliases import NOTHING_KNOWN, Spoken
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
 from shoal.identity.repeats import Reports, TrueTimes, surely_right, true_times
@@ -37,29 +41,33 @@ def without_mistimed(
     had another holder then. Its aliases may show that, or else a stamp or mark of a right relay that saw it speak.
     """
     if not clocks:
-        return plain(aliases)
-    times, findings = defaultdict[str, dict[str, dict[float, set[str]]]](dict), KnownClocks(clocks)
+        return agreed(aliases)
+    findings = KnownClocks(tuple(replace(each, against="") for each in clocks))
+    times = defaultdict[str, dict[str, dict[float, set[str]]]](dict)
     for alias in aliases:
         times[alias.user].setdefault(alias.same_as, {}).setdefault(alias.ts, set()).update(relays_of(alias))
     histories = {name: _History(own, findings, until) for name, own in times.items()}
     given = {(name, to): histories[name].true_times(to) for name, own in times.items() for to in own if to != name}
-    renamed_at, kept = _renames(given, team), list[Alias]()
+    renamed_at, kept, ahead = _renames(given, team), set[Alias](), list[Alias]()
     early = {name for (name, _), some in given.items() if any(ts < true for ts, true in some.items())}
     spoke = _rightly_seen(early, stamps, records_of, findings) if early else NOTHING_KNOWN
     for name, own in times.items():
         doubtful = (freeings := own.pop(name, {})).keys() - surely_right(freeings, findings)
         halves = {ts: renamed_at[name, ts] for ts in doubtful if (name, ts) in renamed_at}
         freed = histories[name].true_times(name, is_freeing=True) | halves
-        kept += (Alias(name, ts, name) for ts, true in freed.items() if ts == true or true not in freed)
+        kept.update(Alias(name, ts, name) for ts, true in freed.items() if ts == true or true not in freed)
         givings = {true for to in own for true in given[name, to].values()}
         events = sorted({*freed.values(), *givings})
         for to in own:
+            standing = sorted(ts for ts, true in given[name, to].items() if ts == true)
+            kept.update(Alias(name, ts, to) for ts in standing)
             for ts, true in given[name, to].items():
                 is_lent = (before := bisect_left(events, ts)) and events[before - 1] in givings
                 is_held = is_lent or before < bisect_left(events, true - AGREE_S) or freed.get(true) == true
                 is_held = is_held or spoke.between(name, ts, true - AGREE_S)
-                kept += [Alias(name, ts, to)] * (ts == true or (ts < true and not is_held))
-    return kept
+                if ts < true and not is_held and not _around(ts, ts, standing):  # or it would hide that one
+                    ahead.append(Alias(name, ts, to))
+    return agreed(each for each, bare in zip(aliases, plain(aliases), strict=True) if bare in kept) + ahead
 
 
 def _rightly_seen(names: set[str], stamps: Iterable[Stamp], records_of: RecordsOf, findings: KnownClocks) -> Spoken:

@@ -1,0 +1,68 @@
+"""Several relays' reports of one rename are one event, and a line beside it keeps its speaker."""
+
+import pytest
+
+import shoal
+from shoal.records.record import Alias
+from tests.identity.test_people import renames, said, until
+from tests.identity.test_several_clocks import by, people
+from tests.support.scripted import START, sighting
+
+PEOPLE = 10
+
+
+def chat(clocks, lines=(("old", -50), ("new", 100)), reporting=None):
+    """Everybody renames once, and speaks so many seconds from then. `clocks` has what each relay makes of a time."""
+    records = []
+    for person in range(PEOPLE):
+        ts, old = START + 200.8 + 10 * person, f"old{person}"
+        for relay, clock in clocks.items():
+            for name, at in lines:
+                records.append(sighting(f"{at}", clock(ts + at), f"{name}{person}", f"w{person} at {at}", relay=relay))
+            if relay in (reporting or clocks):
+                records += [{"ts": clock(ts), "relay": relay, "user": n, "same_as": old} for n in (f"new{person}", old)]
+    return records
+
+
+def off_by(*errors):
+    return {f"r{place}": lambda ts, error=error: ts + error for place, error in enumerate(errors)}
+
+
+def counts(records):
+    result = shoal.analyze(records)
+    return result.messages / PEOPLE, result.users / PEOPLE
+
+
+@pytest.mark.parametrize(
+    "errors", [(-0.4, 0, 0, 0, -2.3), (-1.1, 0, 1.1), (-0.4, 0, 0, 0, 0.3, -2.3, -3.5), (0, 5), (0, 0, 9, 9), (0, 90)]
+)
+def test_a_rename_keeps_one_person_whatever_its_relays_clocks(errors):
+    assert counts(chat(off_by(*errors))) == (2, 1)
+
+
+def test_the_later_of_two_relays_frees_no_name_under_its_next_holder():
+    assert counts(chat(off_by(0, 20), [("old", -50), ("new", 50), ("old", 10), ("old", 30)])) == (4, 2)
+
+
+@pytest.mark.parametrize(("relay", "at", "is_same"), [("b", 130, True), ("a", 130, False), ("b", 185, False)])
+def test_a_relays_second_report_or_a_much_later_one_is_a_second_rename(relay, at, is_same):
+    aliases = by("a", renames(120, "g", "x")) + by(relay, renames(at, "g", "x"))
+    first, second = people([said("g", 110.0, "1"), said("x", 190.0, "2")], aliases)
+    assert (first == second) == is_same
+
+
+def test_a_name_that_was_freed_between_two_relays_reports_has_two_holders():
+    aliases = by("a", [*renames(120, "g", "x"), Alias("x", 125.0, "x")]) + by("b", renames(130, "g", "x"))
+    messages = [said("x", 122.0, "1"), said("g", 127.0, "2"), said("x", 140.0, "3")]
+    assert people(messages, aliases) == [until("g", 120), until("g", 130), until("g", 130)]
+
+
+def test_a_relay_that_writes_whole_seconds_leaves_a_last_line_with_its_speaker():
+    assert counts(chat(off_by(0, 0, 0) | {"whole": int}, [("old", -0.6), ("new", 0.1), ("new", 50)])) == (3, 1)
+
+
+def test_a_name_that_changes_hands_within_a_whole_second_still_parts_two_people():
+    aliases = by("whole", renames(120, "b", "c") + renames(120, "a", "b"))
+    aliases += by("exact", renames(120.2, "b", "c") + renames(120.8, "a", "b"))
+    a, b, later_b, c = people([said(name, 105.0 + 10 * n, str(n)) for n, name in enumerate("abbc")], aliases)
+    assert a == later_b != b == c
