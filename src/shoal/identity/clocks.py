@@ -71,6 +71,10 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
         is_same = (self.relay, self.against) == (other.relay, other.against)
         return is_same and (self.most < 0) == (other.most < 0) and gap <= 2 * AGREE_S
 
+    def mirrors(self, other: "WrongClock") -> bool:
+        """Whether its error is the other's, as seen from the far side."""
+        return self.is_near(WrongClock(self.relay, -other.most, -other.least))
+
     def touches(self, start: int, end: int) -> bool:
         """Whether the range may hold this clock's copies, or the others' copies of the same messages."""
         earliest, latest = self.since - self.most - AGREE_S, self.until - self.least + AGREE_S

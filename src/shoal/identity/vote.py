@@ -14,7 +14,8 @@ from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import runs
 from shoal.collectives.team import Team
 from shoal.identity import texts
-from shoal.identity.clocks import AGREE_S, Clocks, Spans, WrongClock, of_each_relay, spanning
+from shoal.identity.clocks import AGREE_S, FOREVER, Clocks, Spans, WrongClock, blaming, of_each_relay, spanning
+from shoal.records.marks import mark_for
 from shoal.records.record import Message, Stamp, decode_message, stable_hashes
 from shoal.records.stamps import TEXT_BITS, Witnesses, are_old
 from shoal.records.stubs import Stubs
@@ -23,14 +24,19 @@ LEAST_VOTERS = 3
 LEAST_MESSAGES = 2  # one odd message decides nothing
 LEAST_ERRORS = 3  # of a relay that is off by another amount each time
 LEAST_AHEAD_S = 300  # however short the horizon: a slow clock's copies come late, and a fault delays the next vote
+MOST_VOTERS = 32  # in a ballot: more relays than share a wrong clock
 
 
 class Ballot(NamedTuple):
-    """How many messages showed an error with the same text as the majority's, and how many with an altered one."""
+    """How many messages showed an error with the same text as the majority's, and how many with an altered one.
+
+    `voters` are the marks of the relays in those majorities, or the lowest of them.
+    """
 
     clock: WrongClock
     same: int
     altered: int
+    voters: frozenset[int] = frozenset()
 
 
 def ballots(parts: Sequence[Stubs], stamps: Sequence[Stamp], spans: Spans) -> list[Ballot]:
@@ -81,7 +87,7 @@ def _disputed(stamps: Sequence[Stamp]) -> list[Stamp]:
 def _under_one_id(sightings: list[Message], witnesses: Witnesses) -> Iterator[Ballot]:
     stamped = [(some[0], stamps) for some in texts.wordings(sightings) if (stamps := witnesses.stamps(some))]
     for _, stamps in stamped:
-        yield from (Ballot(_clock_of(*each), 1, 0) for each in mistimed(stamps))
+        yield from _against_the_most(stamps, 1, 0)
         yield from (Ballot(clock, 1, 0) for clock in _between_two(stamps))
     firsts = [first for first, _ in stamped]
     alike = {pair for one, other in texts.restyled(firsts) for pair in ((one, other), (other, one))}
@@ -89,10 +95,21 @@ def _under_one_id(sightings: list[Message], witnesses: Witnesses) -> Iterator[Ba
     choices = Counter(odd for odd, _ in alike)
     for odd, whole in (pair for pair in alike if choices[pair[0]] == 1):
         theirs = {each.relay for each in stamped[odd][1]}.difference(each.relay for each in stamped[whole][1])
-        wrong = mistimed([*stamped[odd][1], *stamped[whole][1]])
-        yield from (Ballot(_clock_of(*each), 0, 1) for each in wrong if each[0] in theirs)
+        both = [*stamped[odd][1], *stamped[whole][1]]
+        yield from (each for each in _against_the_most(both, 0, 1) if each.clock.relay in theirs)
         if len(theirs) == 1:
-            yield from (Ballot(clock, 0, 1) for clock in _between_two([*stamped[odd][1], *stamped[whole][1]]))
+            yield from (Ballot(clock, 0, 1) for clock in _between_two(both))
+
+
+def _against_the_most(stamps: Sequence[Stamp], same: int, altered: int) -> list[Ballot]:
+    if not (wrong := [_clock_of(*each) for each in mistimed(stamps)]):
+        return []
+    voters = _lowest(map(mark_for, {each.relay for each in stamps}.difference(each.relay for each in wrong)))
+    return [Ballot(clock, same, altered, voters) for clock in wrong]
+
+
+def _lowest(voters: Iterable[int]) -> frozenset[int]:
+    return frozenset(sorted(voters)[:MOST_VOTERS])
 
 
 def _between_two(stamps: Iterable[Stamp]) -> Iterator[WrongClock]:
@@ -124,10 +141,11 @@ def mistimed(stamps: Iterable[Stamp]) -> list[tuple[str, int, float]]:
 def _merged(some: Iterable[Ballot]) -> list[Ballot]:
     """One for each run of a relay's errors, and each single error with altered texts. Any split gives the same."""
     merged = list[Ballot]()
-    for each in sorted(some, key=lambda each: (not each.same, each.clock.against, each)):
+    for each in sorted(some, key=lambda each: (not each.same, each.clock.against, each.clock)):
         last = merged[-1] if merged and bool(merged[-1].same) == bool(each.same) else None
         if last and last.clock.is_near(each.clock) and (each.same or last.clock.least == each.clock.least):
-            merged[-1] = Ballot(spanning([last.clock, each.clock]), last.same + each.same, last.altered + each.altered)
+            clock, voters = spanning([last.clock, each.clock]), _lowest(last.voters | each.voters)
+            merged[-1] = Ballot(clock, last.same + each.same, last.altered + each.altered, voters)
         else:
             merged.append(each)
     return merged
@@ -189,12 +207,12 @@ def _findings(
     An altered text at another time may be one side of an edit. So it shows that a relay alters texts only if it has
     that relay's known error, and it alone outvotes only a relay that is in time with nobody, by its commonest error.
     """
-    altered = defaultdict[str, list[Ballot]](list)
+    cast, altered = _upheld(cast, known), defaultdict[str, list[Ballot]](list)
     for each in (each for each in cast if each.altered):
         altered[each.clock.relay].append(each)
     before = of_each_relay(tuple(each for each in known if not 0 < each.least < margin_s))
     found, errors = list[WrongClock](), Counter(each.clock.relay for each in cast if each.same)
-    for clock, same, _ in cast:
+    for clock, same, *_ in cast:
         near = [each for each in before.get(clock.relay, ()) if each.is_near(clock)]
         if same >= LEAST_MESSAGES or (same and near):
             found.append(clock)
@@ -211,6 +229,34 @@ def _findings(
         found += [each for each in doubtful if each.relay not in right]
     ahead_s = max(margin_s, LEAST_AHEAD_S)
     return [replace(each, since=max(each.since - margin_s, 0), until=each.until + ahead_s) for each in found]
+
+
+def _upheld(cast: list[Ballot], known: Clocks) -> list[Ballot]:
+    """Relays that share an error are the majority of some messages, and then seem to show the opposite one in others.
+
+    So a vote is void if its relay has that opposite error by the votes of more relays. A bare two are also void if both
+    have been found to have it at that time, since a quiet range may hold no message that shows it again.
+    """
+    outvoted, found = defaultdict[int, list[Ballot]](list), defaultdict[int, list[WrongClock]](list)
+    for each in (each for each in cast if each.same >= LEAST_MESSAGES):
+        outvoted[mark_for(each.clock.relay)].append(each)
+    for clock in (each for each in blaming(known) if (each.since, each.until) != (0, FOREVER)):  # no mere suspect
+        found[mark_for(clock.relay)].append(clock)
+
+    def is_void(ballot: Ballot) -> bool:
+        clock, size = ballot.clock, len(ballot.voters)
+        since, until = clock.since - clock.most, clock.until - clock.least
+
+        def has_lost(voter: int) -> bool:
+            return any(len(each.voters) > size and each.clock.mirrors(clock) for each in outvoted.get(voter, ()))
+
+        def was_found(voter: int) -> bool:
+            return any(e.since < until and since < e.until and e.mirrors(clock) for e in found.get(voter, ()))
+
+        is_known = size < LEAST_VOTERS and all(map(was_found, ballot.voters))
+        return is_known or size - sum(map(has_lost, ballot.voters)) < LEAST_VOTERS - 1
+
+    return [each for each in cast if each.clock.against or not is_void(each)]
 
 
 def _with_altered(clock: WrongClock, altered: Iterable[Ballot]) -> WrongClock:
