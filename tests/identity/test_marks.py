@@ -57,6 +57,16 @@ def test_an_edit_counts_though_it_has_the_mark_of_a_relay_that_lags_at_times():
     assert len(count([("right", 110, LONG[:19]), ("laggy", 150, LONG)], (WrongClock("laggy", 3, 120),))) == 2
 
 
+@pytest.mark.parametrize("texts", [(LONG[:19], LONG), (LONG, LONG[:19])])
+def test_an_edit_counts_though_its_first_text_has_the_mark_of_a_relay_that_was_slow_and_alters_nothing(texts):
+    assert len(count([("slow", 110, texts[0]), ("right", 150, texts[1])], (WrongClock("slow", -40, -40),))) == 2
+
+
+@pytest.mark.parametrize(("errors", "ts"), [((-40, -40), 150), ((-30, -30), 110), ((-100, -3), 110)])
+def test_a_relay_too_small_to_be_sampled_gives_way_if_it_shares_a_steady_error(errors, ts):
+    assert count([("small", 110, LONG), ("right", 150, LONG)], (WrongClock("slow", *errors),)) == [("b", ts, LONG)]
+
+
 @pytest.mark.parametrize(("relay", "person"), [("right", "b"), ("slow", "a")])
 def test_a_slow_clocks_rename_takes_no_message_of_the_names_last_holder(relay, person):
     aliases = by("right", renames(160, "a", "b")) + by("slow", renames(160, "a", "b"), -40)
@@ -115,6 +125,16 @@ def test_a_cluster_counts_heavy_traffic_beside_a_slow_relay_that_cuts_and_a_fast
 @pytest.mark.xfail(strict=True, reason="it looks like an edit that has the mark of a relay that lags at times")
 def test_a_right_relays_cut_copy_counts_once_beside_only_a_fast_relays_whole_one():
     assert len(count([("right", 110, LONG[:19]), ("fast", 150, LONG)], (FAST,))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a shortening edit just after that clock was corrected")
+def test_a_right_relays_cut_copy_counts_once_beside_only_a_slow_relays_whole_one():
+    assert len(count([("slow", 110, LONG), ("right", 150, LONG[:19])], (WrongClock("slow", -40, -40),))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a right copy beside a lagging one")
+def test_a_relay_too_small_to_be_sampled_gives_way_with_an_error_of_its_own():
+    assert count([("small", 110, LONG), ("right", 150, LONG)], ()) == [("b", 150, LONG)]
 
 
 def test_a_loud_names_sample_does_not_depend_on_its_marks():

@@ -33,7 +33,7 @@ def seen(*messages):
 @pytest.mark.parametrize("error", [-200, -9, 9, 200])
 def test_only_the_relays_with_the_error_are_outvoted(error, wrong):
     result = shoal.analyze(chat(error, START, wrong))
-    assert (result.messages, result.coverage.wrong_clocks) == (300, dict.fromkeys(wrong, [error]))
+    assert (result.messages, result.coverage.wrong_clocks) == (300, {relay: [error] for relay in wrong})
 
 
 @pytest.mark.parametrize("seats", [1, 3])
@@ -52,6 +52,11 @@ def test_two_that_are_known_to_be_wrong_outvote_nobody_in_a_quiet_range():
     assert errors_of(seen("a100 x40 y40"), known=known) == {}
     assert errors_of(seen("a800 x740 y740"), known=known) == {"a": [60]}, "they may have been corrected since"
     assert errors_of(seen("a100 x40 b40"), known=known) == {"a": [60]}
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like two right hubs and three fast relays")
+def test_two_wrong_relays_that_are_the_majority_of_all_their_messages_outvote_nobody():
+    assert errors_of(seen("a100 x40 y40", "b100 x40 y40", "c100 x40 y40")).keys() <= {"x", "y"}
 
 
 def test_two_relays_in_a_wrong_zone_move_no_message():

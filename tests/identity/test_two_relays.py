@@ -62,7 +62,25 @@ def test_a_relay_that_lags_takes_no_edit_that_both_relays_saw():
 
 def test_a_third_relay_leaves_it_to_the_majority():
     lines, _ = chat(30, 14)
-    assert not shoal.analyze([*lines, sighting("x", START + 1, "ann", relay="c")]).coverage.clock_findings
+    third = [each | {"relay": "c"} for each in lines[:60] if each["relay"] == "a"]
+    findings = shoal.analyze(lines + third).coverage.clock_findings
+    assert {(each.relay, each.against) for each in findings} == {("b", "")}
+
+
+@pytest.mark.parametrize("error", [-30, 30])
+@pytest.mark.parametrize("others", ["c", "cd", "ac"])
+def test_relays_of_other_rooms_change_nothing(error, others):
+    lines, truth = chat(error, 14)
+    lines += [sighting("x", START + 1, "ann", relay=relay, room="#other") for relay in others]
+    assert shoal.analyze(lines).messages == len(truth) + 1
+
+
+def test_among_many_relays_a_pair_that_only_lags_at_times_takes_no_room_among_the_findings():
+    lines = [sighting("x", START + 1, "ann", relay="c")]
+    for n in range(60):
+        said = sighting(f"m{n}", START + 100 + 5 * n, f"user{n}", f"w{n} says")
+        lines += [said | {"relay": "a"}, said | {"relay": "b", "ts": said["ts"] + n % 2 * 5}]
+    assert not shoal.analyze(lines).coverage.clock_findings
 
 
 @pytest.mark.parametrize("error", [-30, 30])

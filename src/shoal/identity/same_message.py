@@ -144,9 +144,19 @@ class CopyRules:
         relays = [each.stamped for each in senders[: at + 1]]
         if at and relays[at] and (self._is_slow(ts[at], relays[at]) or self._blamed(ts[at], relays[at], ts[0])):
             return False
-        unknown = [self._blamed(ts[i], senders[i].relays, ts[at]) for i in range(at) if not relays[i]]
+        unknown = [self._slow_unstamped(ts[i], senders[i], ts[at], senders[at]) for i in range(at) if not relays[i]]
         is_enough = all(unknown) and len({each.relay for some in unknown for each in some}) >= len(unknown)
         return is_enough and all(self._is_slow(ts[i], relays[i]) for i in range(at) if relays[i])
+
+    def _slow_unstamped(self, ts: float, senders: _Senders, later_ts: float, later: _Senders) -> list[WrongClock]:
+        """The clocks that may have given an earlier time to the same text.
+
+        The sample can miss a small relay. If no mark accounts for the gap and a steady error does, it has that one.
+        """
+        if (own := self._blamed(ts, senders.relays, later_ts)) or self._blamed(later_ts, later.relays, ts):
+            return own
+        shared = self._blamed(ts, set(), later_ts) if senders.relays.isdisjoint(later.relays) else []
+        return [each for each in shared if each.most - each.least <= AGREE_S]
 
     def _is_slow(self, ts: float, relays: set[str]) -> bool:
         return relays <= {each.relay for each in self._findings.of(relays, ts) if each.most < 0}
@@ -168,15 +178,16 @@ class CopyRules:
         return clocks if relays <= {each.relay for each in clocks} else []
 
     def _is_mistimed_copy(self, one: _Wording, other: _Wording, is_altered: bool, senders_of: _SendersOf) -> bool:
-        """A relay that only lags at times has its mark on right copies too, as a slow one has not.
+        """A relay has its mark on right copies too, if it only lags at times or its clock has just been corrected.
 
-        So with no stamp or slow relay's mark, a text is taken for such a copy only if that relay alters texts.
+        So with no stamp, a text is taken for such a copy only if that relay alters texts.
         """
         if not self._findings.bands or abs(one.ts - other.ts) <= AGREE_S:
             return False
         (relays, is_stamped), (theirs, _) = senders_of(one.in_time), senders_of(other.in_time)
         blamed = self._blamed(one.ts, relays, other.ts)
-        if is_stamped or (relays and one.ts < other.ts and self._is_slow(one.ts, relays)):
+        is_slow = relays and one.ts < other.ts and self._is_slow(one.ts, relays)
+        if is_stamped or (is_slow and any(each.alters for each in self._findings.of(relays, one.ts))):
             is_explained = bool(blamed) or self._are_both_mistimed(one.ts, relays, other.ts, theirs)
             return is_explained and relays.isdisjoint(theirs)
         is_free = relays.isdisjoint(theirs) if relays else not (one.mistimed or other.mistimed)

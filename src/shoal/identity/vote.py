@@ -26,6 +26,8 @@ LEAST_ERRORS = 3  # of a relay that is off by another amount each time
 LEAST_AHEAD_S = 300  # however short the horizon: a slow clock's copies come late, and a fault delays the next vote
 MOST_VOTERS = 32  # in a ballot: more relays than share a wrong clock
 
+_InTimeOf = Callable[[set[str]], Collection[str]]  # gives those of some relays that are in time with another
+
 
 class Ballot(NamedTuple):
     """How many messages showed an error with the same text as the majority's, and how many with an altered one.
@@ -52,8 +54,17 @@ def ballots(parts: Sequence[Stubs], stamps: Sequence[Stamp], spans: Spans) -> li
             if any(since <= each.ts < until for since, until in spans):
                 under_id[each.user, each.id, each.room].append(each)
     cast = (each for some in under_id.values() if len(some) > 1 for each in _under_one_id(some, witnesses))
-    has_majority = len(_some_relays(disputed, spans)) == LEAST_VOTERS
-    return _merged(each for each in cast if not (has_majority and each.clock.against))
+    return _undecided_pairs_only(_merged(cast))
+
+
+def _undecided_pairs_only(cast: list[Ballot], known: Clocks = ()) -> list[Ballot]:
+    """A gap between two relays says nothing more once a majority has voted against one of them."""
+    wrong = {each.relay for each in blaming((*known, *(ballot.clock for ballot in cast)))}
+    return [each for each in cast if not each.clock.against or wrong.isdisjoint(_pair(each))]
+
+
+def _pair(ballot: Ballot) -> set[str]:
+    return {ballot.clock.relay, ballot.clock.against}
 
 
 def _some_relays(stamps: Iterable[Stamp], spans: Spans) -> list[str]:
@@ -86,9 +97,10 @@ def _disputed(stamps: Sequence[Stamp]) -> list[Stamp]:
 
 def _under_one_id(sightings: list[Message], witnesses: Witnesses) -> Iterator[Ballot]:
     stamped = [(some[0], stamps) for some in texts.wordings(sightings) if (stamps := witnesses.stamps(some))]
+    is_pair = len({each.relay for _, stamps in stamped for each in stamps}) < LEAST_VOTERS
     for _, stamps in stamped:
         yield from _against_the_most(stamps, 1, 0)
-        yield from (Ballot(clock, 1, 0) for clock in _between_two(stamps))
+        yield from (Ballot(clock, 1, 0) for clock in _between_two(stamps) if is_pair)
     firsts = [first for first, _ in stamped]
     alike = {pair for one, other in texts.restyled(firsts) for pair in ((one, other), (other, one))}
     alike.update(texts.cut_from(firsts))
@@ -97,7 +109,7 @@ def _under_one_id(sightings: list[Message], witnesses: Witnesses) -> Iterator[Ba
         theirs = {each.relay for each in stamped[odd][1]}.difference(each.relay for each in stamped[whole][1])
         both = [*stamped[odd][1], *stamped[whole][1]]
         yield from (each for each in _against_the_most(both, 0, 1) if each.clock.relay in theirs)
-        if len(theirs) == 1:
+        if is_pair and len(theirs) == 1:
             yield from (Ballot(clock, 0, 1) for clock in _between_two(both))
 
 
@@ -166,15 +178,25 @@ def outvoted(
     everyones: bytes, stamps: Sequence[Stamp], spans: Spans, margin_s: int, team: Team, known: Clocks = ()
 ) -> list[WrongClock]:
     """The findings from the team's `joined` ballots. A collective operation, which seldom needs a hop."""
-    cast = _valid(everyones, lambda: team.agree(_some_relays(stamps, spans), _united))
-    return _findings(cast, margin_s, known, lambda relays: team.agree(_in_time(relays, stamps, spans), _united))
+
+    def in_time_of(relays: set[str]) -> list[str]:
+        return team.agree(_in_time(relays, stamps, spans), _united)
+
+    cast = _valid(everyones, known, lambda: team.agree(_some_relays(stamps, spans), _united), in_time_of)
+    return _findings(cast, margin_s, known, in_time_of)
 
 
-def _valid(everyones: bytes, relays: Callable[[], Collection[str]]) -> list[Ballot]:
-    """A gap between two relays is a finding only where there is no third, who could say which of them is wrong."""
+def _valid(
+    everyones: bytes, known: Clocks, relays: Callable[[], Collection[str]], in_time_of: _InTimeOf
+) -> list[Ballot]:
+    """Many relays have too many pairs that lag at times. There a gap counts only if a side is in time with nobody."""
     cast = _unpacked(everyones)
-    has_majority = any(each.clock.against for each in cast) and len(relays()) >= LEAST_VOTERS
-    return [each for each in cast if not (has_majority and each.clock.against)]
+    if not any(each.clock.against for each in cast) or len(relays()) < LEAST_VOTERS:
+        return cast
+    cast = _undecided_pairs_only(cast, known)
+    paired = {relay for each in cast if each.clock.against for relay in _pair(each)}
+    right = set(in_time_of(paired) if paired else ())
+    return [each for each in cast if not (each.clock.against and _pair(each) <= right)]
 
 
 class ReadersVote:
@@ -193,15 +215,12 @@ class ReadersVote:
             self._in_time.update(_in_time(unsure, stamps, self._spans))
 
     def outvoted(self, margin_s: int, known: Clocks) -> list[WrongClock]:
-        return _findings(_valid(self._ballots, lambda: self._relays), margin_s, known, lambda _: self._in_time)
+        cast = _valid(self._ballots, known, lambda: self._relays, lambda _: self._in_time)
+        return _findings(cast, margin_s, known, lambda _: self._in_time)
 
 
-def _findings(
-    cast: list[Ballot], margin_s: int, known: Clocks, in_time_of: Callable[[set[str]], Collection[str]]
-) -> list[WrongClock]:
-    """`in_time_of` gives those of some relays that are in time with another.
-
-    Only a sample shows when a clock was wrong, so a finding reaches `margin_s` further each way. One message is
+def _findings(cast: list[Ballot], margin_s: int, known: Clocks, in_time_of: _InTimeOf) -> list[WrongClock]:
+    """Only a sample shows when a clock was wrong, so a finding reaches `margin_s` further each way. One message is
     enough to show an error that is `known` of its relay from other times, unless it is a lag, which moves no message.
 
     An altered text at another time may be one side of an edit. So it shows that a relay alters texts only if it has
