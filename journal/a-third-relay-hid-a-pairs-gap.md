@@ -12,8 +12,9 @@ one shared no message with them and could decide nothing. A test even asked for 
 against either relay. In a larger network it is also dropped if both are in time with somebody, since hundreds of pairs that lag now and
 then would fill the room for findings.
 
-**What failed.** My first rule dropped a gap only for a relay that had lost a vote on whole texts. A relay that cuts every text never
-does, so a drawn network got findings of both kinds, and counted seven messages twice.
+**What failed.** My first rule dropped a gap only for a relay that had lost a vote on whole texts. A drawn network then counted seven
+messages twice, and I blamed the relay that cuts every text. Tightening the vote did not help. The right relays' records had come a period
+late, so the gaps were stored before any majority existed. A stored gap now gives way wherever either relay has been outvoted.
 
 **Tests.** `test_relays_of_other_rooms_change_nothing` in tests/identity/test_two_relays.py. `test_a_third_relay_leaves_it_to_the_majority`
 now has a third relay that sees the pair's messages, and asks for the finding by name.

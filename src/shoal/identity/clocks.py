@@ -164,7 +164,12 @@ class KnownClocks:
         return [each for relay in relays for each in self._of_relay.get(relay, ()) if each.since <= ts < each.until]
 
     def apart(self, relays: Set[str], ts: float, others: Set[str], other_ts: float) -> list[WrongClock]:
-        """Those `between_two` that account for these relays' time being later than the others'."""
+        """Those `between_two` that account for these relays' time being later than the others'.
+
+        A gap may have been stored before a third relay's records came. It gives way to what the majority then found.
+        """
+        if self.of(relays, ts) or self.of(others, other_ts):
+            return []
         theirs = (each for each in self.between_two if relays == {each.relay} and others == {each.against})
         return [each for each in theirs if each.explains(ts, other_ts)]
 
