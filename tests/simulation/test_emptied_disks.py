@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.runtime.tasks import or_none
 from shoal.windows.save.crew import Recall
@@ -50,6 +51,30 @@ def test_a_window_is_missing_if_two_of_its_disks_were_emptied(restarts_again):
         await asyncio.sleep(30)
         assert [window.state for window in stage.history.results[1].coverage.windows] == ["missing"]
         assert (await stage.on(stage.a, lambda node: node.keeper.lack())).doing
+
+    perform_with_loss(script)
+
+
+@pytest.mark.parametrize(
+    ("level", "has_batches", "state"), [(3, True, "sealed"), (3, False, "missing"), (4, True, "missing")]
+)
+def test_disks_that_a_release_without_lives_has_filled_are_not_taken_for_emptied(level, has_batches, state):
+    """From level 4 no such release has run, so they are old disks."""
+
+    async def script(stage):
+        await stage.on(stage.a, lambda node: node.calendar.update(lambda page: replace(page, level=level)))
+        assert await stage.save(stage.record())
+        await asyncio.sleep(1)
+        stage.blame(stage.a, stage.b, spoiled=True)
+        for machine in (stage.a, stage.b):
+            stage.world.stop(machine)
+            machine.platter = Platter(machine.platter.batches if has_batches else ())
+        for machine in (stage.a, stage.b):
+            stage.world.start(machine)
+        await asyncio.sleep(5)
+        await stage.close()
+        await asyncio.sleep(30)
+        assert [window.state for window in stage.history.results[1].coverage.windows] == [state]
 
     perform_with_loss(script)
 
