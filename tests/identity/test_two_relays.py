@@ -5,6 +5,7 @@ import random
 import pytest
 
 import shoal
+from shoal.identity.clocks import WrongClock, undecided
 from tests.identity.test_far_clocks import newest
 from tests.support.cluster import rig, shoal_json, wait_for
 from tests.support.scripted import END, START, sighting
@@ -73,6 +74,13 @@ def test_relays_of_other_rooms_change_nothing(error, others):
     lines, truth = chat(error, 14)
     lines += [sighting("x", START + 1, "ann", relay=relay, room="#other") for relay in others]
     assert shoal.analyze(lines).messages == len(truth) + 1
+
+
+def test_a_stored_gap_gives_way_for_just_the_times_that_a_majority_has_decided():
+    gap = WrongClock("b", 30, 30, 0, 1000, against="a")
+    outvoted = WrongClock("b", 30, 30, 100, 200), WrongClock("a", -30, -30, 500, 2000), WrongClock("c", 9, 9)
+    assert [(each.since, each.until) for each in undecided((gap, *outvoted))] == [(0, 100), (200, 530)]
+    assert undecided((gap,)) == (gap,)
 
 
 def test_among_many_relays_a_pair_that_only_lags_at_times_takes_no_room_among_the_findings():

@@ -132,6 +132,23 @@ def blaming(clocks: Clocks) -> Clocks:
     return tuple(each for each in clocks if not each.against)
 
 
+def undecided(clocks: Clocks) -> Clocks:
+    """The gaps between two relays, less the times for which a majority has found either one wrong.
+
+    A gap may have been stored before a third relay's records came.
+    """
+    blamed, kept = of_each_relay(blaming(clocks)), list[WrongClock]()
+    for gap in (each for each in clocks if each.against):
+        decided = [(each.since, each.until) for each in blamed.get(gap.relay, ())]
+        decided += [(each.since + gap.least, each.until + gap.most) for each in blamed.get(gap.against, ())]
+        since = gap.since
+        for first, last in sorted([*decided, (gap.until, FOREVER)]):
+            if since < min(first, gap.until):
+                kept.append(replace(gap, since=since, until=first))
+            since = max(since, last)
+    return tuple(kept)
+
+
 def banded(clocks: Clocks) -> Clocks:
     """For times without stamps. Where many findings overlap, as when all relays lag at times, a few stand for all."""
     bands, reach = list[list[WrongClock]](), -FOREVER
@@ -152,7 +169,7 @@ class KnownClocks:
 
     def __init__(self, clocks: Clocks) -> None:
         self._of_relay, self.bands = of_each_relay(blaming(clocks)), banded(clocks)
-        self.between_two = [each for each in clocks if each.against]
+        self.between_two = undecided(clocks)
         self._by_mark = {mark_for(relay): relay for each in clocks for relay in (each.relay, each.against)}
 
     def relay_marked(self, mark: int) -> str:
@@ -164,12 +181,7 @@ class KnownClocks:
         return [each for relay in relays for each in self._of_relay.get(relay, ()) if each.since <= ts < each.until]
 
     def apart(self, relays: Set[str], ts: float, others: Set[str], other_ts: float) -> list[WrongClock]:
-        """Those `between_two` that account for these relays' time being later than the others'.
-
-        A gap may have been stored before a third relay's records came. It gives way to what the majority then found.
-        """
-        if self.of(relays, ts) or self.of(others, other_ts):
-            return []
+        """Those `between_two` that account for these relays' time being later than the others'."""
         theirs = (each for each in self.between_two if relays == {each.relay} and others == {each.against})
         return [each for each in theirs if each.explains(ts, other_ts)]
 

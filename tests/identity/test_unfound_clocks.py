@@ -1,0 +1,38 @@
+"""Wrong clocks that the vote misses. The README lists both."""
+
+import pytest
+
+import shoal
+from tests.identity.test_far_clocks import NOON
+from tests.support.cluster import rig, wait_for
+from tests.support.scripted import START, sighting
+from tests.support.shift import read
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The vote comes before names are resolved.")
+def test_a_relay_that_knows_everybody_by_another_name_is_outvoted():
+    lines = [{"user": "guest", "same_as": "ann", "ts": START}]
+    for n in range(20):
+        said = sighting(f"m{n}", START + 100 + n, "ann", f"line {n}")
+        lines += [said | {"relay": relay} for relay in "abc"]
+        lines.append(said | {"relay": "bridge", "user": "guest", "ts": said["ts"] - 30})
+    assert shoal.analyze(lines).coverage.wrong_clocks == {"bridge": [-30]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its finding has lapsed, and its copies lie elsewhere.")
+def test_a_query_allows_for_a_far_clock_that_returns_from_a_silence():
+    def sighted(start):
+        talk = [sighting(f"m{start}-{n}", start + 10 + n) for n in range(20)]
+        errors = {"a": 0, "b": 0, "zone": -3600}
+        return [each | {"relay": relay, "ts": each["ts"] + errors[relay]} for each in talk for relay in errors]
+
+    back = NOON + 3600
+    with rig(1, clock=float(NOON)) as cluster:
+        cluster.save(sighted(NOON))
+        cluster.close_through(NOON + 900)
+        wait_for(lambda: "relay zone" in read(cluster, "/v1/status")["summary"], "the relay to be named")
+        cluster.close_through(back)
+        cluster.latest(lambda result: result["to"] == back)
+        cluster.save(sighted(back))
+        cluster.close_through(back + 150)
+        assert "zone" in cluster.query(back, back + 150)["coverage"]["wrong_clocks"]
