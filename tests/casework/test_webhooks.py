@@ -19,6 +19,9 @@ def receiver():
             status = 413 if body["group"]["members"] in server.refused else status
             server.tries.append(body["group"]["members"])
             server.open.wait()
+            if status is None:
+                self.wfile.write(f"I cannot {self.requestline}\r\n\r\n".encode())
+                return
             if status == 200:
                 server.calls.append(body)
             self.send_response(status)
@@ -103,6 +106,27 @@ def test_groups_that_are_refused_hold_up_no_other_and_show_in_status():
         wait_for(lambda: cluster.status()["healthy"], "the refused groups to be taken")
         assert heard() == [bot_names(number) for number in range(6)]
         assert cluster.call("GET", "/v1/webhooks").json() == [webhook | {"through": 2}]
+
+
+def test_a_failing_webhooks_url_stays_out_of_the_log_and_status_names_it_after_a_restart():
+    with rig(1, clock=START) as cluster, receiver() as server:
+        server.status, log = None, cluster.local.layout.log("n0")
+        (webhook,) = cluster.call("POST", "/v1/webhooks", {"url": server.url}).json()
+        cluster.save([*chatter(200), *bots(1)])
+        cluster.close_through(START + 900)
+        wait_for(lambda: "Cannot call a webhook" in log.read_text(), "an answer that is not HTTP")
+        assert "key=" not in log.read_text() + json.dumps(cluster.status())
+        assert webhook["id"] in log.read_text()
+
+        cluster.kill("n0")
+        server.open.clear()
+        tries = len(server.tries)
+        try:
+            cluster.local.start("n0")
+            wait_for(lambda: len(server.tries) > tries, "a call that hangs")
+            assert "webhooks_failing" in [each["cause"] for each in cluster.status()["troubles"]]
+        finally:
+            server.open.set()
 
 
 @pytest.mark.parametrize("url", ["hook", "file:///hook", "http://", "http://127.0.0.1:x/", "http://127.0.0.1/a\nb"])

@@ -117,6 +117,8 @@ class Webhooks:
     async def _catch_up(self, id: str, is_sender: Callable[[], bool]) -> None:
         while is_sender() and (entry := await self._ledger.get(PREFIX + id)):
             before = msgspec.json.decode(entry.value, type=Progress)
+            if before.webhook.trouble:  # perhaps from before a restart, or from another sender
+                self.failing.add(id)
             after = await self._call(await self._queue_unread_versions(await self._queue_next_version(before)))
             if after != before:
                 await self._ledger.swap(PREFIX + id, entry.revision, msgspec.json.encode(after))
@@ -127,7 +129,7 @@ class Webhooks:
             if self._has_more_to_queue(after):
                 continue
             if after.seen == before.seen and after.waiting:
-                raise RetryLater(f"{id}: {after.webhook.trouble}")
+                raise RetryLater(f"`shoal webhook list` says why {id} fails")  # the trouble may quote the secret URL
             if after.seen == before.seen:
                 return
         self.failing.discard(id)
@@ -199,6 +201,7 @@ class Webhooks:
                 if (news := _news(reports[alert.version], alert)) is None:
                     continue
                 if trouble := await _post(session, progress.webhook.url, alert.key, news):
+                    self.failing.add(progress.webhook.id)  # the calls after it may hang too
                     troubles.append(trouble)
                     waiting[alert.key] = replace(alert, tries=alert.tries + 1)
                 else:
@@ -241,5 +244,7 @@ async def _post(session: aiohttp.ClientSession, url: str, key: str, news: NewGro
             return None if 200 <= answer.status < 300 else f"the receiver answered {answer.status}"
     except TimeoutError:
         return f"the receiver did not answer within {ANSWER_S:.0f} s"
+    except aiohttp.ClientResponseError:
+        return "the receiver's answer was not HTTP"
     except (aiohttp.ClientError, OSError, ValueError) as error:
         return f"the call failed: {error}"
