@@ -300,11 +300,16 @@ async def read_verdicts(request: web.Request) -> web.Response:
 
 
 async def _newest(request: web.Request, id: str) -> Found | None:
-    """None for a group that has expired since an earlier ruling, or that may be in a version which cannot be read."""
+    """None for a group that has expired since an earlier ruling, or that may be in a version which cannot be read.
+
+    The latter's basis is found afterwards. That is not so if an earlier ruling has one, which it would take over.
+    """
     casework = parts_of(request).casework
     try:
         found = await casework.keeping.newest(id)
-    except RetryLater:
+    except RetryLater as error:
+        if any(each.basis for each in (await casework.decisions.verdicts_on(id)).rulings):
+            raise RetryLater(f"nothing was changed: {error}; ask again, or name a version or a kept case") from error
         return None
     if found is None and not (await casework.decisions.verdicts_on(id)).rulings:
         raise Refusal(404, f"no retained version has a group {id}; if a query found it, give that query's range")
