@@ -8,12 +8,13 @@ from typing import NamedTuple
 
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts
 from shoal.identity.clocks import AGREE_S
-from shoal.identity.same_message import CopyRules, OneMessage
+from shoal.identity.same_message import CopyRules, Marks, OneMessage
 from shoal.records.marks import NO_RELAY, mark_in, unmarked
 from shoal.records.record import Message, decode_message
 from shoal.records.table import Stack
@@ -92,7 +93,13 @@ def _messages(
         marks[each] = min(mark_in(record), marks.get(each, NO_RELAY))  # as if the twins had been merged before
     for row_of in under_id.values():
         if sum(map(len, row_of.values())) > 1:
-            yield from ((message, row_of) for message in rules.messages(list(row_of), marks))
+            yield from ((message, row_of) for message in rules.messages(list(row_of), _first_marks(row_of, marks)))
+
+
+def _first_marks(copies: Iterable[Message], marks: Marks) -> Marks:
+    """Only those of each second's first copy, since some readers have dropped the later ones (records/seconds.py)."""
+    latest_first = sorted(copies, key=lambda each: each.ts, reverse=True)
+    return {each: marks[each] for each in {replace(each, ts=each.ts // 1): each for each in latest_first}.values()}
 
 
 def _without_twins(stack: Stack, rows: Rows, inside: NDArray[np.bool_], keys: NDArray[np.uint64]) -> tuple[Rows, Rows]:
