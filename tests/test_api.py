@@ -51,6 +51,9 @@ async def test_a_client_sends_reads_and_gives_the_factors_inside_a_running_loop(
         assert group.members == BOTNET
         assert client.query(datetime.fromtimestamp(START, UTC), START + 900, wait_s=120).messages == len(RECORDS)
         assert client.query(np.float64(START), np.int64(START + 900)).messages == len(RECORDS)
+        rooms = sorted({each["room"] for each in RECORDS})
+        for given in (np.array(rooms), list(np.array(rooms))):
+            assert client.query(START, START + 900, rooms=given).messages == len(RECORDS)
         assert len(client.evidence(group.id).members) == len(BOTNET)
         assert len(client.status().nodes) == 3
         model = client.factors()

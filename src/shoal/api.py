@@ -90,7 +90,7 @@ class Client:
         self, start: Time, end: Time, *, rooms: Sequence[str] = (), allow_missing: bool = False, wait_s: float = 10
     ) -> Report:
         """The same for any sealed range, and maybe only inside some rooms."""
-        rooms = [rooms] if isinstance(rooms, str) else rooms
+        rooms = [rooms] if isinstance(rooms, str) else msgspec.json.decode(_encode(rooms))  # they may be numpy's
         query = {"from": _epoch(start), "to": _epoch(end), "rooms": rooms, "allow_missing": allow_missing}
         return self._report(lambda cluster: queried(cluster, query, wait_s))
 

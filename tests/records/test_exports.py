@@ -884,3 +884,18 @@ def test_a_bare_channel_that_is_marked_as_a_room_is_the_room(read):
     assert [each.room for each in read("chat_id,ts,user,text,channel\nx1,5,u,x,#a\n8,5,u,x,web\n")] == ["#a", "8"]
     assert read(json.dumps({"id": 7, "name": "Weekly", "channel": "#a", "messages": [row(0)]}))[0].room == "#a"
     assert read(json_lines([row(0, chat_id="8", message_id="1", channel="#a")]))[0].room == "8"
+
+
+@pytest.mark.parametrize("missing", ["NULL", "\\N", "NA", "NaN"])
+def test_a_tables_word_for_no_value_joins_nobody(read, missing):
+    ann, bob, alias = read(f"ts,user,text,same_as\n{TS},ann,,{missing}\n{TS},bob,hi,{missing}\n{TS},guest,,Nan\n")
+    assert (ann.text, bob.text, alias.same_as) == ("", "hi", "nan")
+
+
+@pytest.mark.parametrize("sort_keys", [False, True])
+def test_listed_rooms_with_a_title_are_known_by_their_ids_if_nothing_else_names_them(read, sort_keys):
+    rooms = [{"id": f"r{n}", "title": "Lobby", "messages": [row(0)]} for n in range(2)]
+    document = json.dumps(rooms, sort_keys=sort_keys)
+    assert [each.room for each in read(document)] == ["r0", "r1"]
+    assert {each.room for each in read(document, "#threads.json")} == {"#threads"}
+    assert {each.room for each in read(document, room="#given")} == {"#given"}

@@ -24,6 +24,7 @@ _NEAR_S = 10 * 366 * 86_400  # a number further than this from a row's time is n
 _MAY_BE_TIME = re.compile(r"^\W*[0-9]|[0-9]:[0-9]")
 _LINE_END = re.compile(r"\r\n?|\n")
 _NO_ID = frozenset(("null", "\\n", "na", "n/a", "#n/a", "nan", "none", "<na>"))  # as databases, R and pandas write it
+_NO_PERSON = frozenset(("NULL", "null", "\\N", "NA", "N/A", "#N/A", "NaN", "<NA>"))  # spelt exactly, for Nan is a name
 _STRAY_QUOTE = "a quote is misplaced or never closed"
 _QUOTED_ROWS = "that may be short rows, but lie between quotes and are read as part of a text"
 
@@ -256,6 +257,8 @@ def _fields(cells: list[str], header: _Header) -> Fields | None:
         fields["ts"] = _parts(cells, header.columns["ts"])
     if fields.get("id", "").lower() in _NO_ID:
         del fields["id"]
+    if fields.get("same_as") in _NO_PERSON:
+        del fields["same_as"]
     fields = with_one_room(fields)
     for field in ("id", "user", "same_as", "room", "relay"):
         if fields.get(field, "")[:1].isdigit():

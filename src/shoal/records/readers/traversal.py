@@ -50,6 +50,11 @@ class _Holder:
     def room_for_members(self) -> tuple[str | None, str | None]:
         return self.room() if self.is_listed else (self._first(*_ROOM_IDS), self._first(*_SURE_ROOM_NAMES))
 
+    def titled_room(self) -> tuple[str | None, str | None]:
+        """The last resort for an item of a list, since a thread in a room has an id and a title too."""
+        is_titled = self.is_listed and self._first("id") and self._first("title")
+        return (self._first("id"), self._first("title")) if is_titled else (None, None)
+
     def _first(self, *places: str) -> str | None:
         values = (at(self.members, place) for place in places)
         return next(filter(None, (str(each).strip(PADDING) for each in values if type(each) in (str, int))), None)
@@ -229,8 +234,9 @@ class Traversal:
     def _released(self, holder: _Holder) -> Iterator[Row]:
         for rows, room in ((holder.roomless, holder.room()), (holder.from_members, holder.room_for_members())):
             for row in rows.taken():
-                if holder.around and not any(room) and not self._objects.has_room_in_path:
+                is_roomless = not any(room) and not self._objects.has_room_in_path
+                if holder.around and is_roomless:
                     holder.around.from_members.add(row)
                     continue
-                self._objects.put_in_room(row, *room)
+                self._objects.put_in_room(row, *(holder.titled_room() if is_roomless else room))
                 yield row
