@@ -199,19 +199,31 @@ def test_a_backup_from_before_the_upgrade_is_finished_restores_a_cluster_that_ca
         answer(old, "POST", "/v1/records", json_lines(chatter(20)).encode())
         answer(old, "POST", "/v1/clock", {"now": END + 2})
         first = answer(old, "GET", "/v1/results/1").json()
-    with up(tmp_path / "old"):
-        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", tmp_path / "old")
 
-    def serves(folder, **release):
+    def publish(cluster, period):
+        end = END + 900 * period
+        answer(cluster, "POST", "/v1/records", json_lines(chatter(20, end - 100, end)).encode())
+        answer(cluster, "POST", "/v1/clock", {"now": end + 2})
+        wait_for(lambda: answer(cluster, "GET", "/v1/results/latest").json()["to"] == end, "the period's result")
+        return sorted(each["version"] for each in answer(cluster, "GET", "/v1/results").json()["versions"])
+
+    with up(tmp_path / "old") as (_, old):
+        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", tmp_path / "old")
+        used = publish(old, 1)
+
+    def serves(folder, period, **release):
+        """The numbers of its versions, once it has published that period."""
         with up(tmp_path / folder, **release) as (_, new):
             assert holds(answer(new, "GET", "/v1/results/1").json(), first)
-            return folder == "onward" and answer(new, "GET", "/v1/upgrade").json()["state"]
+            assert release or answer(new, "GET", "/v1/upgrade").json()["state"] == "finished"
+            return publish(new, period)
 
     for folder in ("onward", "back"):
         assert "delete `seed`" in shoal("restore", tmp_path / "backup", "--dir", tmp_path / folder).stderr
-    assert serves("onward") == "finished"
+    assert set(serves("onward", 1)).intersection(used) == {1}
     require_release(RELEASE_0_3)
-    serves("back", env=release_environment(tmp_path / "third", RELEASE_0_3))
+    serves("back", 1, env=release_environment(tmp_path / "third", RELEASE_0_3))
     config = json.loads((file := tmp_path / "back" / "config" / "n0.json").read_text())
     file.write_text(json.dumps({key: value for key, value in config.items() if key != "seed"}))
-    serves("back", env=second_release)
+    numbers = serves("back", 2, env=second_release)
+    assert len(numbers) >= 3 and numbers == list(range(1, len(numbers) + 1))

@@ -8,6 +8,7 @@ from shoal.records.record import Stamp
 from shoal.records.stamps import Witnesses
 from tests.identity.test_clocks import old_key
 from tests.identity.test_people import LONG, count, path, renames, rows, said
+from tests.identity.test_several_clocks import by, people
 
 
 @pytest.mark.xfail(strict=True, reason="these aliases name no relay, so the second trip looks like copies")
@@ -37,3 +38,19 @@ def test_two_renames_at_one_instant_give_the_same_person_in_every_range():
 @pytest.mark.xfail(strict=True, reason="with no stamp or mark, a fast relay's copy looks like the right one")
 def test_an_unmarked_copy_keeps_its_time_beside_a_fast_one_when_another_relay_is_as_slow():
     assert [row[2] for row in rows(count([said("a", 110.0), said("a", 150.0)], [], clocks=[-40, 40]))] == [110]
+
+
+@pytest.mark.xfail(strict=True, reason="with no stamp or mark, the first text looks like a slow relay's cut copy")
+def test_an_unmarked_edit_counts_when_it_follows_by_the_error_of_a_relay_that_cuts():
+    assert len(rows(count([said("a", 110.0, text=LONG[:19]), said("a", 150.0, text=LONG)], [], clocks=[-40]))) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="with no stamps or marks, it looks like a right relay's edit")
+def test_an_unmarked_cut_copy_counts_once_beside_only_a_fast_relays_whole_one():
+    assert len(rows(count([said("a", 110.0, text=LONG[:19]), said("a", 150.0, text=LONG)], [], clocks=[-9, 31]))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="with no stamp or mark, it looks like a message that only the slow relay saw")
+def test_a_slow_clocks_rename_takes_no_unmarked_message_of_the_names_last_holder():
+    aliases = by("right", renames(160, "a", "b")) + by("relay", renames(160, "a", "b"), -40)
+    assert people([said("b", 140.0)], aliases, clocks=[-40]) == ["b"]

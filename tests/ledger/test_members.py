@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from shoal.deploy.etcd_config import etcd_program, read_etcd_config
 from shoal.deploy.etcd_last_copy import LastCopy
-from shoal.deploy.etcd_peers import Peers
+from shoal.deploy.etcd_peers import ANSWER_S, Peers
 from shoal.deploy.etcd_supervisor import Supervisor
 from shoal.deploy.local.etcd import client_tls, local_members
 from shoal.ledger.etcd.restart import Waiting
@@ -304,10 +304,13 @@ async def test_an_old_machine_leaves_the_running_member_of_its_name_alone(etcd, 
     async with peers.session:
         booted = Supervisor(config, peers, None, trust_disk=False)
         booted._state = Waiting(log_position(etcd.disk(0)), failures=1)
+        waits = 0
         for _ in range(30):
-            if await booted._join(config.others[0]) or "have not called" in booted._said:
+            assert await booted._join(config.others[0]) is None
+            if (waits := waits + ("have not called" in booted._said)) == 5:
                 break
             await asyncio.sleep(1)
+        assert waits == 5
         assert int(identity) in {voter.id for voter in await peers.voters(config.others[0])}
 
 
@@ -320,6 +323,8 @@ async def test_a_second_machine_waits_while_the_members_address_leads_to_the_fir
         second = subprocess.Popen([*etcd.members[0].argv[:-1], moved], stdout=output, stderr=output)
     try:
         await until(lambda: "have not called" in log.read_text() or "starting" in log.read_text())
+        await asyncio.sleep(3 * ANSWER_S)  # it tries again each time that this has passed
+        assert second.poll() is None
         assert "starting" not in log.read_text() and await etcd.identity(0) == identity
     finally:
         second.terminate()

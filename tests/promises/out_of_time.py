@@ -6,6 +6,7 @@ from collections import defaultdict
 
 CUT_OFF = "the trial was cut off"
 NO_ANSWER = "no node could answer within"
+NO_COPY = "has no copy"
 LEAST_BROKEN = 3  # a starved node breaks off a listing now and then
 
 
@@ -55,7 +56,11 @@ def _span(call):
 
 def _gave_up(answer):
     """A client that looks for a lost object gives up in the same words."""
-    return isinstance(answer, str) and NO_ANSWER in answer and "has no copy" not in answer
+    return isinstance(answer, str) and NO_ANSWER in answer and NO_COPY not in answer
+
+
+def _lacks_an_object(call):
+    return call["status"] == 503 and NO_COPY in str(call["answer"])
 
 
 def _ended_healthy(history):
@@ -71,9 +76,14 @@ def _listings_since(history, moment):
 
 
 def _has_broken_listing(history):
-    """Whether the read-back never got some range, and mostly for broken bodies. It runs even if nothing has settled."""
+    """Whether the read-back never got some range, mostly for broken bodies or always for a lost object.
+
+    It runs even if nothing has settled.
+    """
 
     def is_broken(calls):
+        if len(calls) >= LEAST_BROKEN and all(map(_lacks_an_object, calls)):
+            return True
         broken = sum("ClientPayloadError" in str(call["answer"]) for call in calls if call["status"] is None)
         return all(call["status"] != 200 for call in calls) and broken >= max(LEAST_BROKEN, len(calls) / 2)
 
@@ -88,7 +98,8 @@ def _listings_put_off(history):
 
     def is_put_off(calls):
         waits = sum(call["status"] == 503 or "TimeoutError" in str(call["answer"]) for call in calls)
-        return all(call["status"] in (503, None) for call in calls) and 2 * waits > len(calls)
+        is_unanswered = all(call["status"] in (503, None) for call in calls)
+        return is_unanswered and 2 * waits > len(calls) and not all(map(_lacks_an_object, calls))
 
     return [span for span, calls in _listings_since(history, history.settled_at()).items() if is_put_off(calls)]
 

@@ -377,10 +377,10 @@ def refuse(events, *spans):
         events[at] = call("query", at, {"from": start, "to": end}, "1 window is missing", status=409)
 
 
-def read_back_unsettled(events, *failures):
+def read_back_unsettled(events, *failures, status=None):
     events["settled"] = {"kind": "settled", "at": 150, "problem": "gave up"}
     for at, failure in enumerate(failures, 151):
-        events[at] = call("messages", at, dict(PERIOD), failure, status=None)
+        events[at] = call("messages", at, dict(PERIOD), failure, status=status)
 
 
 def answer_after_refusals(events):
@@ -401,6 +401,8 @@ NO_WORD_OF_THE_DISK = "TimeoutError: gave up waiting for the status to say that 
         (lambda e: read_back_unsettled(e, *["ClientPayloadError()"] * 3), "", False),
         (lambda e: read_back_unsettled(e, "ClientPayloadError()", "abandoned"), CUT_OFF, True),
         (lambda e: read_back_unsettled(e, *["TimeoutError()"] * 3), CUT_OFF, True),
+        (lambda e: read_back_unsettled(e, *["n2 has no copy of 38"] * 3, status=503), CUT_OFF, False),
+        (lambda e: read_back_unsettled(e, *["short of CPU"] * 3, status=503), CUT_OFF, True),
         (lambda e: answer(e, "status").update(healthy=True), NO_WORD_OF_THE_DISK, False),
         (lambda e: answer(e, "status").update(healthy=False), NO_WORD_OF_THE_DISK, True),
     ],
@@ -423,6 +425,7 @@ def lose_a_window_for_good(events):
     ("spoil", "is_only_late"),
     [
         (lambda e: e["messages"].update(status=503, answer="short of CPU"), True),
+        (lambda e: e["messages"].update(status=503, answer="n2 has no copy of 38"), False),
         (lambda e: e["messages"].update(status=409, answer="a window is missing"), False),
         (lambda e: e["messages"].update(status=None, answer="TimeoutError()"), True),
         (lambda e: e["messages"].update(status=None, answer="ClientPayloadError()"), False),
