@@ -30,3 +30,5 @@ Three holes are mended. `test_a_run_that_never_settled_is_not_excused_for_what_k
 - A lost window counted only if the very same range was refused twice, but the polls ask for random ranges. Two that overlap now count.
 - A listing that broke off at every try was excused if the run had not settled.
 - A status that called the cluster healthy for two minutes, with a disk full, was excused as a wait that ran out.
+
+A later check found a fourth. A listing that only ever got 503 because no node had a copy of an object was excused as put off.

@@ -139,6 +139,7 @@ def test_under_load_and_with_a_node_down_nothing_of_theirs_is_left_and_nobody_el
         assert sorted(now["groups"], key=lambda group: group != other_ring) == [other_ring, ring | {"members": rest}]
         counts = {"messages": first["messages"] - len(others), "users": 1}
         assert now["erased"] == {"records": len(theirs) + 1, "groups": [ring["id"]], **counts}
+        assert all(now[total] == first[total] for total in ("messages", "users", "fit"))
         assert sum(window["records"] for window in now["coverage"]["windows"]) == len(others)
         for version in (1, 2, 3, results[0]["version"]):
             report = shoal_json("verify", "--version", version, *where)
