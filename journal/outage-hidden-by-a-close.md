@@ -10,3 +10,16 @@ A node now closes only as of a time for which it has seen a heartbeat under 10 s
 writes. If it needs the heartbeat, it reads it just before the close, so the close is no later than it was.
 
 `test_an_outage_that_ends_just_after_a_slot_was_due_to_close_is_listed` shows it.
+
+## A close that lands late still hides a short outage
+
+**Found by** the record tester, a model. With windows of 2 s and live traffic, etcd was paused for 12 s, and no outage was listed in 3 of 3 pauses. Pauses of 25 s were listed.
+
+**Cause.** A node closes as of any time within 10 s of its last heartbeat or saved batch. Logging on real nodes showed that such closes, sent during the pause,
+landed when it ended. The gap between heartbeats was 14 s, but the last closed slot had ended under 8 s before, and that counts as a sign of life.
+By that reasoning an outage of up to about 20 s can be hidden. The limit was not measured.
+
+**Not fixed.** It was found in the last half hour, and no fix was built. Judging the gap by the heartbeat alone would list outages on a starved cluster,
+whose closes go on while its heartbeat waits. Closing only as of the last sign of life would delay every close that has no traffic. The second is the one to try.
+
+**Test.** `test_an_outage_is_listed_although_a_close_that_was_sent_during_it_lands_at_its_end` in `tests/windows/test_closing.py` is expected to fail.

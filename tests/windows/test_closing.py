@@ -3,6 +3,10 @@
 import asyncio
 from unittest.mock import patch
 
+import pytest
+
+from shoal.windows.calendar import Page
+from shoal.windows.outages import _noting_outage
 from shoal.windows.save.crew import Fence
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
@@ -74,3 +78,9 @@ def test_nobody_reads_seals_from_the_ledger_while_a_slot_is_being_sealed():
         World(0, Settings(lanes=6, window_s=30), 6).run(play)
     assert [key for at, key in reads if key.startswith("seal/")]
     assert not [key for at, key in reads if key.startswith("seal/") and 2 <= at < 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a close that lands late counts as a sign of life")
+def test_an_outage_is_listed_although_a_close_that_was_sent_during_it_lands_at_its_end():
+    page = Page(settings=Settings(lanes=1, window_s=2, grace_s=0), first=0, closed=49, floor=0, clock=None)
+    assert _noting_outage(100.0, 112.0, page.closing_at(104.0)).outages
