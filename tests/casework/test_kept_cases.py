@@ -1,12 +1,16 @@
 """What a verdict keeps, and what it stops vouching for."""
 
 import json
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from shoal.casework.alerts import _key_of_change
 from shoal.casework.basis import Basis
+from shoal.casework.case import KeptCase
+from shoal.casework.decisions import Ruling, Verdicts
+from shoal.casework.keeping import Keeping
 from shoal.detector.findings import Group
 from tests.casework.test_webhooks import receiver
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
@@ -192,3 +196,32 @@ def test_a_verdict_on_a_group_that_the_allowlist_hides_keeps_its_case(listed):
         case = read(cluster, "/v1/case", group=id, kept="true")
         assert (kept["messages"], case["report"]["groups"][0]["members"]) == (90, bot_names(0))
         assert read(cluster, "/v1/report")["groups"] == []
+
+
+@pytest.mark.parametrize("is_retained", [True, False])
+async def test_a_case_that_has_made_way_is_not_made_again_but_one_that_failed_is(is_retained):
+    """A group's first case and its 19 newest are there. The last verdict has none."""
+    bases = [Basis(number + 1, 900 * number, 900 * (number + 1), (), ()) for number in range(22)]
+    rulings = [Ruling("watch", "", "ann", at, basis=basis) for at, basis in enumerate(bases)]
+    kept = [KeptCase("id", each.version, each.start, each.end, (), at, 9, 9, ()) for at, each in enumerate(bases)]
+    made = []
+
+    class Remaking(Keeping):
+        def __init__(self):
+            self._calendar = SimpleNamespace(page=SimpleNamespace(erasure_step=0))
+
+        async def listed(self, id=None):
+            return [kept[0], *kept[2:-1]]
+
+        async def read(self, id, is_wanted):
+            return None
+
+        async def _seen_in(self, basis, id):
+            made.append(basis.version)
+
+        def _is_retained(self, basis):
+            return is_retained
+
+    for ruling in rulings:
+        await Remaking()._complete(Verdicts("id", rulings), ruling)
+    assert made == [22] * is_retained

@@ -282,3 +282,13 @@ def test_a_look_up_finds_a_person_in_the_ranges_that_they_spent_under_a_guest_na
         for name in (BOTS[0], former):
             found = read(cluster, "/v1/lookup", user=name)
             assert ([each["result"]["version"] for each in found["matches"]], len(found["cases"])) == ([3, 2, 1], 1)
+
+
+def test_a_benign_verdict_on_a_query_covers_no_link_that_the_query_did_not_show():
+    with rig(1, clock=float(START)) as cluster:
+        talk = acting(0, BOTS, text="chess rook pawn", room="#club")
+        links = [each | {"id": f"+{each['id']}"} for each in acting(0, BOTS, text="coins at evil.example/win")]
+        id = group_of(publish(cluster, 0, talk, links), BOTS[0])["id"]
+        rule(cluster, id, "benign", "--from", START, "--to", END, "--rooms", "#club")
+        assert verdict_on(cluster, BOTS[0], **{"from": START, "to": END, "room": "#club"}) == "benign"
+        assert list(read(cluster, "/v1/report").get("outdated", ())) == [id]

@@ -124,6 +124,15 @@ def test_two_tabs_keep_their_own_tokens_until_one_signs_out(cluster, page):
     assert cluster.local.tokens["analyst"] not in page.evaluate("JSON.stringify([localStorage, sessionStorage])")
 
 
+def test_allowlisting_a_group_says_why_a_member_stays(cluster, page):
+    go(page, cluster.plain, cluster.plain)
+    page.route("**/v1/allowlist", lambda route: route.fulfill(json={"notes": {bot_names(1)[0]: "was freed"}}))
+    page.get_by_text("Allowlist every member").click()
+    page.locator("details").get_by_label("Reason").fill("ours")
+    press(page, "Add to the allowlist")
+    expect(page.locator("details[open]")).to_contain_text(f'1 member stayed. "{bot_names(1)[0]}" was freed.')
+
+
 @pytest.mark.parametrize("mishap", ["a failed load", "allowlisting", "a slow answer"])
 def test_a_draft_outlasts(cluster, page, mishap):
     go(page, cluster.plain, cluster.plain)
@@ -201,7 +210,7 @@ def test_a_name_that_no_field_takes_is_shown_in_a_form_that_one_does(cluster, pa
     go(page, cluster.odd, cluster.odd)
     assert shown in part(page, "Why each member is in it").locator("tbody td:first-child a").all_inner_texts()
     look_up(page, "user", shown)
-    expect(page.locator("main")).to_contain_text("1 group in the 2 retained versions")
+    expect(page.locator("main")).to_contain_text(f"1 group in the {cluster.latest()['version']} retained versions")
     go(page, "Decisions", "Decisions")
     page.get_by_label("Names").fill(shown)
     page.get_by_label("Reason").fill("ours")
@@ -209,10 +218,10 @@ def test_a_name_that_no_field_takes_is_shown_in_a_form_that_one_does(cluster, pa
     assert wait_for(lambda: allowlisted(cluster), "the name") == [name]
 
 
-def test_a_look_up_offers_the_other_reading_of_a_backslash(page):
+def test_a_look_up_offers_the_other_reading_of_a_backslash(cluster, page):
     look_up(page, "user", r"tab\tand\nline")
     page.get_by_role("link", name="Read it as a tab or a line break").click()
-    expect(page.locator("main")).to_contain_text("1 group in the 2 retained versions")
+    expect(page.locator("main")).to_contain_text(f"1 group in the {cluster.latest()['version']} retained versions")
 
 
 def test_a_click_after_typing_in_a_filter_is_not_lost(cluster, page):

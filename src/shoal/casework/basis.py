@@ -60,13 +60,16 @@ class Basis(msgspec.Struct, frozen=True):
         """Whether a later range or a reissue shows a new link, keywords of which half are new, or twice the members.
 
         A link is enough by itself, because accounts that were taken over can keep their old words beside it. So is one
-        to a known site, which may be a shortener or anybody's to write on.
+        to a known site, which may be a shortener or anybody's to write on. A query may have left out rooms or late
+        records, so after a verdict on one, links and size count in every range that ends after the query's start.
         """
         is_reissue = end == self.end and self.size and self.version and (version or 0) > self.version
-        if end <= self.end and not is_reissue:
-            return False
-        if self.size and (len(group.members) >= 2 * self.size or _links(group.keywords) - _links(self.keywords)):
+        is_later = end > self.end or is_reissue
+        has_more = self.size and (len(group.members) >= 2 * self.size or _links(group.keywords) - _links(self.keywords))
+        if has_more and (is_later or (self.version is None and end > self.start)):
             return True
+        if not is_later:
+            return False
         if not group.keywords:
             return bool(self.size and self.keywords)
         return bool(self.new_hosts(group)) or 2 * len(self.new_words(group)) >= len(group.keywords)

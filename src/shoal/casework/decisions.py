@@ -1,8 +1,9 @@
 """Analysts' verdicts and allowlist. They live in the ledger, and making the same change twice changes nothing."""
 
-import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Set
-from typing import Annotated, Literal
+from types import MappingProxyType
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 from msgspec import UNSET, UnsetType
@@ -10,7 +11,8 @@ from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
-from shoal.identity.names import as_shown
+from shoal.identity.aliases import SAME_EVENT_S
+from shoal.identity.names import SHOWN_S, as_shown, founding_name, held_until
 from shoal.ledger.calls import MOST_KEYS
 from shoal.ledger.interface import Entry, Ledger
 from shoal.ledger.rewriting import rewrite_entries
@@ -132,10 +134,19 @@ class AllowlistChange(msgspec.Struct, forbid_unknown_fields=True):
             raise ValueError("adding to the allowlist needs a reason")
 
 
+class Meant(NamedTuple):
+    """Which of a name's holders is to be listed, in the fields of an Allowance."""
+
+    as_of: float | None
+    held_since: float | None = None
+    remembered_until: float | None = None
+
+
 class Allowance(msgspec.Struct, omit_defaults=True):
     """Folded names that were added, or taken off, together. Each means whoever had it at the chat's time `as_of`.
 
-    They `were_nicks` if somebody had shown each as a nick by then.
+    They `were_nicks` if somebody had shown each as a nick by then. Names that have been freed were theirs from
+    `held_since`, or 0, and the cluster keeps the alias that says so until `remembered_until`.
     """
 
     users: list[str]
@@ -145,11 +156,30 @@ class Allowance(msgspec.Struct, omit_defaults=True):
     signed: str = ""
     as_of: float | None = None
     were_nicks: bool = False
+    held_since: float | None = None
+    remembered_until: float | None = None
 
     @property
     def meant_at(self) -> float:
         """Release 0.3.0 noted only the wall clock, which is the chat's time in a live cluster."""
         return self.at if self.as_of is None else self.as_of
+
+    def means(self, since: float | None, end: float) -> bool:
+        """Whether it is for the holder whom a range that ends then shows, with this `held_since`.
+
+        A range knows no later freeing, so only its end tells of an earlier holder, unless they took the name back.
+        """
+        if since is not None and since > self.meant_at:
+            return False
+        if self.held_since is None:
+            return True
+        is_earlier = since is not None and since < self.held_since - SAME_EVENT_S
+        return self.held_since < end and not (is_earlier and end <= (self.remembered_until or 0))
+
+    def shown_as(self, user: str, end: float) -> str:
+        """A former holder has the bare name in a range that ended before they freed it."""
+        until = None if self.held_since is None else held_until(user)
+        return founding_name(user) if until and end <= until + SHOWN_S else user
 
 
 class Allowlist(msgspec.Struct):
@@ -167,30 +197,23 @@ class Allowlist(msgspec.Struct):
         return {user for entry in self.entries for user in entry.users}
 
     @property
-    def times(self) -> dict[str, list[float]]:
-        """For each name, when its holder was one who is meant."""
-        times = dict[str, list[float]]()
-        for entry in self.entries:
-            for user in entry.users:
-                times.setdefault(user, []).append(entry.meant_at)
-        return times
-
-    @property
     def accounts(self) -> dict[str, float]:
         """When each name was first listed, unless it was somebody's nick then."""
         return {
             user: entry.meant_at for entry in reversed(self.entries) if not entry.were_nicks for user in entry.users
         }
 
-    def hiding_in(self, result: Result) -> Callable[[str], bool]:
-        """Whether it hides a member. Neither the name's next holder is hidden, nor one who has freed it."""
-        times = self.times
+    def hiding(self, held_since: Mapping[str, float], end: float) -> list[Allowance]:
+        """The entries as they apply to a range. They hide no other holder of a name, nor one who has freed it."""
 
-        def hides(member: str) -> bool:
-            since = result.held_since.get(member, -math.inf)
-            return any(since <= each for each in times.get(member, ()))
+        def applies(entry: Allowance, user: str) -> bool:
+            return entry.means(held_since.get(entry.shown_as(user, end)), end)
 
-        return hides
+        return [replace(each, users=[user for user in each.users if applies(each, user)]) for each in self.entries]
+
+    def hidden_in(self, result: Result) -> set[str]:
+        entries = self.hiding(result.held_since, result.end)
+        return {each.shown_as(user, result.end) for each in entries for user in each.users}
 
 
 class ChangedAllowlist(Allowlist):
@@ -346,17 +369,18 @@ class Decisions:
         as_of: float | None = None,
         passed_on: Set[str] = frozenset(),
         nicks: Set[str] = frozenset(),
+        meant: Mapping[str, Meant] = MappingProxyType({}),
     ) -> Allowlist:
         """The names that were `passed_on` since they were listed are listed for their present holders too."""
         adding, removing = set(map(as_shown, asked.add)), set(map(as_shown, asked.remove))
 
         def change(old: Allowlist) -> Allowlist:
             new = adding - (old.users - passed_on)
-            added = Allowance(sorted(new), asked.reason, by, int(self._wall()), asked.by, as_of)
-            apart = (
-                replace(added, users=sorted(new - nicks)),
-                replace(added, users=sorted(new & nicks), were_nicks=True),
-            )
+            added = Allowance([], asked.reason, by, int(self._wall()), asked.by, as_of)
+            alike = defaultdict[tuple[bool, Meant], list[str]](list)
+            for name in sorted(new):
+                alike[name in nicks, meant.get(name, Meant(as_of))].append(name)
+            apart = (replace(added, users=some, were_nicks=are, **who._asdict()) for (are, who), some in alike.items())
             entries = _without([*old.entries, *apart], removing)
             if len(msgspec.json.encode(entries)) > MOST_ALLOWLIST_BYTES:
                 raise BadDecision(f"the allowlist would be over {MOST_ALLOWLIST_BYTES >> 20} MiB; take some names off")

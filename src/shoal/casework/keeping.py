@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase, Origin
-from shoal.casework.case_store import CaseStore
+from shoal.casework.case_store import MOST_FOR_A_GROUP, CaseStore
 from shoal.casework.decisions import Conflict, Decisions, NewVerdict, Ruling, Verdicts
 from shoal.casework.filters import Filter
 from shoal.casework.history import History
@@ -138,10 +138,12 @@ class Keeping:
                 await self._decisions.give_basis(id, ruling, Basis.of(*found))
                 await self._keep(*found, ended)
             return True
-        basis = ruling.basis
-        own = [each for each in await self.listed(id) if each.is_of_range(basis)]
+        basis, kept = ruling.basis, await self.listed(id)
+        own = [each for each in kept if each.is_of_range(basis)]
         if not any(each.is_of(basis) and each.kept_at >= ruling.at for each in own):
-            if own and not self._is_retained(basis):
+            is_full = len(kept) >= MOST_FOR_A_GROUP  # so another case would cost the group one that it has
+            has_made_way = is_full and ruling.at <= sorted(each.kept_at for each in kept)[1]
+            if has_made_way or ((own or is_full) and not self._is_retained(basis)):
                 return True
             if found := await self._seen_in(basis, id):
                 await self._keep(*found, ended)

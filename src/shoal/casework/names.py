@@ -4,7 +4,8 @@ import asyncio
 import math
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
+from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -21,16 +22,21 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.reading import Scope
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page
+from shoal.windows.erasures import Stretch
 from shoal.windows.seal.open_windows import OpenSlots
 
 
 class Person(NamedTuple):
-    """What results call them now. To a range that ends after `since`, and by `until`, they were just `name`."""
+    """What results call them now. To a range that ends after `since`, and by `until`, they were just `name`.
+
+    So they were in each of the stretches for which they had it `again`.
+    """
 
     shown: str
     name: str
     since: float = -math.inf
     until: float = math.inf
+    again: tuple[Stretch, ...] = ()
 
     @property
     def labels(self) -> set[str]:
@@ -38,9 +44,9 @@ class Person(NamedTuple):
         return {self.shown, self.name, *([former_holder(self.name, self.until)] if self.until < math.inf else [])}
 
     def is_member(self, member: str | None, end: int) -> bool:
-        if member == self.shown:  # a bare name was somebody else's before it was freed
-            return member != self.name or self.since < end
-        return self.since < end <= self.until if member == self.name else member in self.labels
+        if member == self.name:
+            return any(since < end <= until for since, until in ((self.since, self.until), *self.again))
+        return member in self.labels
 
 
 def all_retained(page: Page) -> Scope:
@@ -57,6 +63,7 @@ class _Saved(NamedTuple):
     aliases: list[Alias]
     known: Aliases
     scope: Scope
+    retaken: dict[str, dict[Stretch, list[Stretch]]]  # what `_retaken` has worked out so far
 
     def behind(self, names: Set[str]) -> dict[str, set[Person]]:
         asked_about, people = [each for each in self.aliases if each.user in names], defaultdict[str, set[Person]](set)
@@ -72,10 +79,22 @@ class _Saved(NamedTuple):
 
     def at(self, speeches: Iterable[tuple[str, float]]) -> set[Person]:
         """Who spoke under these names at these times."""
+        behind, holders = self._behind(speeches)
+        return {self._person(each, holders) for each in behind.values()}
+
+    def tenures(self, times: Mapping[str, float]) -> dict[str, Stretch]:
+        """The freeings of each name between which it was the own name of whoever had it at its time.
+
+        For a name that is lent to somebody who began under another, they are those around that time.
+        """
+        behind, _ = self._behind(times.items())
+        return {at.name: self.known.tenure(who if who.name == at.name else at) for at, who in behind.items()}
+
+    def _behind(self, speeches: Iterable[tuple[str, float]]) -> tuple[dict[Holder, Holder], dict[Alias, Holder]]:
         moments = {Holder(name, math.nextafter(ts, math.inf)) for name, ts in speeches}  # after a freeing just then
         lent = {each: alias for each in moments if (alias := self.known.in_force(*each))}
         holders = self._holders(lent.values())
-        return {self._person(holders[lent[each]] if each in lent else each, holders) for each in moments}
+        return {each: holders[lent[each]] if each in lent else each for each in moments}, holders
 
     def changes_of_hands(self, name: str) -> list[float]:
         """The name's freeings, but for those after which its holder took it back."""
@@ -89,7 +108,20 @@ class _Saved(NamedTuple):
         return self.known.people([*wanted, *self.known.retakings(self.scope.end)], Team.solo())
 
     def _person(self, holder: Holder, holders: dict[Alias, Holder]) -> Person:
-        return Person(self.known.shown(holder, holders, self.scope.end), holder.name, *self.known.tenure(holder))
+        since, until = tenure = self.known.tenure(holder)
+        again = self._retaken(holder.name).get(tenure, ()) if until < math.inf else ()
+        return Person(self.known.shown(holder, holders, self.scope.end), holder.name, since, until, tuple(again))
+
+    def _retaken(self, name: str) -> dict[Stretch, list[Stretch]]:
+        """When the name was back with each of its former holders, by their tenure."""
+        if name not in self.retaken:
+            history, found = self.known.of_names({name: 0}), dict[Stretch, list[Stretch]]()
+            holders = self.known.people([each for each in history if each.same_as != name], Team.solo())
+            for alias, following in pairwise(history):
+                if (who := holders.get(alias)) and who.name == name:
+                    found.setdefault(self.known.tenure(who), []).append((alias.ts, following.ts))
+            self.retaken[name] = found
+        return self.retaken[name]
 
 
 class Names:
@@ -119,10 +151,18 @@ class Names:
         """For each folded name that is or was an alias, the other people who have held it."""
         return (await self._saved(names)).behind(names)
 
-    async def held_since(self, names: Set[str], now: float) -> dict[str, float]:
-        """When each folded name was last freed before its present holder. Those that are lent out are left out."""
-        saved = await self._saved(names)
-        return {name: each.since for name in names for each in saved.at([(name, now)]) if each.name == name}
+    async def tenures(self, names: Set[str], now: float) -> dict[str, Stretch]:
+        """By the retained aliases, for each folded name's present holder, or for the former one that it names."""
+        saved = await self._saved(set(map(founding_name, names)))
+
+        def work_out() -> dict[str, Stretch]:
+            found = saved.tenures(dict.fromkeys(names, now))
+            for name in names:
+                if (until := held_until(name)) is not None:
+                    (found[name],) = saved.tenures({founding_name(name): until}).values()
+            return found
+
+        return await asyncio.to_thread(work_out)
 
     async def changes_of_hands(self, names: set[str], since: int) -> dict[str, list[float]]:
         """The retained ones, for each of the names that has an alias in a closed window from `since` on."""
@@ -143,7 +183,7 @@ class Names:
         clocks = carried_on(self._archive.head.clocks, self._archive.head.done)
         aliases = without_mistimed(aliases, clocks, scope.end, Team.solo())
         spoken = await self._spoken(contested(aliases), scope)
-        return _Saved(aliases, Aliases(aliases, page.settings.alias_life, spoken), scope)
+        return _Saved(aliases, Aliases(aliases, page.settings.alias_life, spoken), scope, {})
 
     async def _messages(self, names: set[str], scope: Scope) -> list[Message]:
         excerpts = await self._read(names, scope, with_messages=True)

@@ -39,7 +39,7 @@ class Report(Result, kw_only=True):
 def report_of(result: Result, allowlist: Allowlist, verdicts: Iterable[Verdicts], only: str | None = None) -> Report:
     """Of every group, or `only` the one with that id, and then it says nothing of other users."""
     groups, hidden, tracking = list[Group](), list[Hidden](), {}
-    hides = allowlist.hiding_in(result)
+    hides = allowlist.hidden_in(result).__contains__
     for group in (group for group in result.groups if only in (None, group.id)):
         shown = [name for name in group.members if not hides(name)]
         if len(shown) < len(group.members):
@@ -54,7 +54,8 @@ def report_of(result: Result, allowlist: Allowlist, verdicts: Iterable[Verdicts]
     members = {name for group in groups for name in group.members}
     other_names = {name: others for name, others in result.other_names.items() if name in members}
     nicks = {name: shown for name, shown in result.nicks.items() if name in members}
-    held_since = {name: since for name, since in result.held_since.items() if name in members}
+    named = members.union(*(each.members for each in hidden))
+    held_since = {name: since for name, since in result.held_since.items() if name in named}
     shown_of = replace(
         result, groups=groups, tracking=tracking, other_names=other_names, nicks=nicks, held_since=held_since
     )
@@ -66,7 +67,9 @@ def report_of(result: Result, allowlist: Allowlist, verdicts: Iterable[Verdicts]
 
 
 def with_verdicts(report: Report, verdicts: Iterable[Verdicts]) -> Report:
-    groups, hidden = {group.id: group for group in report.groups}, {each.group for each in report.hidden or ()}
+    """A verdict's basis counts a group's hidden members, so they are counted here too."""
+    hidden = {each.group: each.members for each in report.hidden or ()}
+    groups = {each.id: replace(each, members=[*each.members, *hidden.get(each.id, ())]) for each in report.groups}
     standing, outdated = dict[str, Ruling](), dict[str, Ruling]()
     for each in verdicts:
         if (ruling := each.standing) and (each.group in groups or each.group in hidden):

@@ -1,5 +1,6 @@
 """One node's part in casework, wired together."""
 
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Container, Coroutine, Hashable
 from pathlib import Path
@@ -11,7 +12,7 @@ from msgspec.structs import asdict, replace
 from shoal.casework.case import CaseFile, Origin
 from shoal.casework.case_search import CaseSearch
 from shoal.casework.case_store import CaseCatalog, CaseStore
-from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, Decisions
+from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, Decisions, Meant
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
 from shoal.casework.freeings import FreeingsKeeper
@@ -23,7 +24,7 @@ from shoal.casework.nicks import Nicks
 from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search, Term
 from shoal.casework.sightings import Sightings
-from shoal.identity.names import as_shown
+from shoal.identity.names import as_shown, former_holder, founding_name, held_until
 from shoal.records.record import stable_hash
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
@@ -128,7 +129,11 @@ class Casework:
         except NotRetained:
             evidence, messages = None, None
         hidden = {name for each in report.hidden or () for name in each.members}
-        allowlist = await self.decisions.allowlist()
+        allowlisted = [
+            replace(entry, users=users)
+            for entry in (await self.decisions.allowlist()).hiding(report.held_since, report.end)
+            if (users := sorted(user for user in entry.users if entry.shown_as(user, report.end) in hidden))
+        ]
         track, user = report.tracking.get(group.id), as_shown(origin.filter.user or "")
         if not any(user in (name, *report.other_names.get(name, ())) for name in group.members):
             origin = replace(origin, filter=replace(origin.filter, user=None))
@@ -137,7 +142,7 @@ class Casework:
             made_at=int(self._wall()),
             origin=origin,
             verdicts=await self.decisions.verdicts_on(group.id),
-            allowlisted=[replace(e, users=users) for e in allowlist.entries if (users := sorted(hidden & {*e.users}))],
+            allowlisted=allowlisted,
             report=replace(report, tracking={group.id: replace(track, left=[])} if track else {}),
             members_left=len(track.left) if track else 0,
             evidence=evidence,
@@ -146,19 +151,52 @@ class Casework:
 
     async def change_allowlist(self, asked: AllowlistChange, by: str) -> ChangedAllowlist:
         """A name may be listed before it is ever in a group, so one that hides nobody is noted, and not refused."""
-        times, adding, now = (await self.decisions.allowlist()).times, set(map(as_shown, asked.add)), self._now()
-        held_since = await self._names.held_since(again, now) if (again := adding & times.keys()) else {}
-        freed = await self._refresher.archive.freeings() if again else {}
-        passed_on = {
-            name
-            for name, since in held_since.items()
-            if max([since, *freed.get(stable_hash(name), ())]) > max(times[name])
-        }
+        old, adding, now = await self.decisions.allowlist(), set(map(as_shown, asked.add)), self._now()
+        again = adding & old.users
+        meant = await self._meant(adding, again, now) if adding else {}
         idle = await self._hiding_nobody(set(adding)) if adding else {}
-        allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on, await self._nicks_among({*idle}))
-        notes = dict.fromkeys(set(map(as_shown, asked.remove)) - times.keys(), "was not on the allowlist")
-        notes |= idle
+        passed_on = again - {
+            name
+            for entry in old.entries
+            for name in again.intersection(entry.users)
+            if entry.means(meant[name].held_since, math.nextafter(now, math.inf))
+        }
+        nicks = await self._nicks_among({*idle})
+        allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on, nicks, meant)
+        notes = dict.fromkeys(set(map(as_shown, asked.remove)) - old.users, "was not on the allowlist")
+        notes |= idle | await self._on_earlier_holders(meant, allowlist, idle)
         return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))
+
+    async def _meant(self, names: set[str], again: set[str], now: float) -> dict[str, Meant]:
+        """The ledger has the freeings of groups' members too, so a new name can be listed while a crew is down."""
+        reading = self._names.tenures(names, now)
+        tenures = await (reading if again else or_none(reading)) or {}
+        freed, life = await self._refresher.archive.freeings(), self._calendar.settings.alias_life
+
+        def meant(name: str) -> Meant:
+            (since, until), named_until = tenures.get(name, (-math.inf, math.inf)), held_until(name)
+            last = named_until or min(now, math.nextafter(until, 0))  # others may have had it before it was taken back
+            if since == -math.inf:
+                noted = (ts for ts in freed.get(stable_hash(founding_name(name)), ()) if ts <= last)
+                since = max(noted, default=0.0 if named_until or until < math.inf else since)
+            as_of = now if named_until else last
+            return Meant(now) if since == -math.inf else Meant(as_of, since, life.end_of(since) if since else None)
+
+        return {name: meant(name) for name in names}
+
+    async def _on_earlier_holders(
+        self, meant: dict[str, Meant], allowlist: Allowlist, idle: dict[str, str]
+    ) -> dict[str, str]:
+        """The analyst may have a result in view that shows the name's last holder."""
+        freed = {name: who.held_since for name, who in meant.items() if who.held_since and not held_until(name)}
+        if freed and (latest := await or_none(self._refresher.archive.latest())):
+            hidden = allowlist.hidden_in(msgspec.json.decode(latest.result, type=Result))
+            freed = {name: since for name, since in freed.items() if name in idle or name not in hidden}
+        return {
+            name: (f"{idle[name]}. It " if name in idle else "")
+            + f'was freed, so means whoever has had it since; add "{former_holder(name, since)}" for the one before'
+            for name, since in freed.items()
+        }
 
     async def _nicks_among(self, names: set[str]) -> set[str]:
         """An erasure goes by this once the messages have expired. Each name costs a search, so a long list has none."""

@@ -25,7 +25,14 @@ export async function groupPage(parameters, view) {
   const whenRead = (draw, without = () => null) => later(evidence.then(draw, without));
   const track = report.tracking[id];
   const facts = [counted(group.members.length, "member"), `score ${count(group.score)}`, group.pattern];
-  const allow = el("details", el("summary", "Allowlist every member"), allowForm(view.reload, group.members));
+  const allow = el("details", el("summary", "Allowlist every member"), allowForm(showAllowed, group.members));
+  /** A name that has changed hands since this range means somebody else now, so its member stays. */
+  async function showAllowed({ notes = {} }) {
+    const left = Object.keys(notes).length ? await get("report", source).then(({ groups }) => groups, () => []) : [];
+    const shown = left.flatMap(({ members }) => members).filter((name) => Object.hasOwn(notes, name));
+    if (shown.length) throw new Error(`The names were added, but ${counted(shown.length, "member")} stayed. "${shown[0]}" ${notes[shown[0]]}.`);
+    await view.reload();
+  }
   const lapse = el("div");
   const drawLapse = ({ outdated }) => fill(lapse, outdated?.[group.id] && saysSomethingElse(outdated[group.id]));
   const onChange = () => get("report", source).then(drawLapse);
