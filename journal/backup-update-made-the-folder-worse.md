@@ -13,3 +13,8 @@ dropped the authority's key, and two at once deleted each other's objects.
 
 A tester of this fix, a model, found a fourth way: an update from a cluster that had been restored without messages. That is
 refused too, and so is one from a cluster that was restored from an earlier backup.
+
+## Two clusters that were founded in one window
+
+The tester of the operator's tools, a model, found that an update took them for one, and replaced the other's backup. They must now also share a token, as for a restore's records.
+The test is in `tests/cluster/test_backup_faults.py`.

@@ -20,3 +20,12 @@ If the cluster, the operator's folder and the backup's records are all lost, not
 **Cost.** Each of those commands makes one more call, which the audit log shows.
 
 **Test.** `tests/cluster/test_withdrawals.py`.
+
+## Three later faults
+
+Testers of the operator's tools, who are models, found these. Each has a test in the same file.
+
+- An erasure was skipped if the backup had another with the same number, as two clusters from one backup do. Now the entry decides, and not its number.
+  One that was asked for again by hand is still skipped, or it would take the name's later holders out of the results.
+- A new backup did not get the records that the operator's folder had, so it knew of no erasure that the ledger had forgotten. Now it gets them.
+- A restore crashed if the admin's token and 500 more had been revoked, since it looked the admin's name up in the list that it had just cut.

@@ -248,3 +248,10 @@ def test_a_host_that_runs_only_etcd_keeps_its_ports(address):
     placed = _place_etcd([*hosts[:2], Host(address.format(9), 9000)], hosts)
     again = _place_etcd([_host_of_member(URL(each.member.client_url), hosts) for each in placed], hosts)
     assert again == placed
+
+
+def test_an_update_refuses_the_backup_of_a_cluster_that_was_founded_at_the_same_time(tmp_path):
+    for status in (0, 1):
+        with rig(1, clock=START) as cluster:
+            said = shoal("backup", "--cluster", cluster.directory, "--out", tmp_path / "b", "--update", status=status)
+    assert "another cluster" in said.stderr

@@ -5,17 +5,22 @@ import shutil
 import msgspec
 from msgspec.structs import replace
 
-from shoal.access.table import TABLE, AccessTable
+from shoal.access.table import MOST_REVOKED_TOKENS, TABLE, AccessTable, Token, sha256_of
 from shoal.backup.catching_up import caught_up
 from shoal.backup.folder import BackupFolder
 from shoal.backup.records import WITHDRAWN, surviving
+from shoal.backup.withdrawals import Withdrawals
 from shoal.deploy.certificates import Authority
 from shoal.deploy.local import cluster as local
 from shoal.deploy.revoking import issued_in
 from shoal.node.seed import ENTRIES_FILE, _read_entries
+from shoal.records.record import stable_hash
 from shoal.windows.calendar import KEY, decode_page, encode_page
+from shoal.windows.erasures import ERASURES
+from shoal.windows.save.lineage import LIVES
 from tests.casework.test_webhooks import receiver
 from tests.cluster.test_backup import publish, restored
+from tests.erasure.test_finding import much_later
 from tests.support.cluster import Rig, call, rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, sighting
 from tests.support.traces import files_with
@@ -115,3 +120,58 @@ def test_certificates_that_were_issued_after_the_backup_are_revoked(tmp_path):
         < issued_in(tmp_path / "site")
         < {*msgspec.json.decode(entries[TABLE], type=AccessTable).revoked_certificates}
     )
+
+
+def test_an_erasure_is_found_whatever_its_number(tmp_path):
+    """Two clusters have come from one backup, and each has an erasure of its own with the same number."""
+
+    def found(backup, *since):
+        latest = caught_up(backup, surviving(backup, tmp_path / "later", since))
+        return [(each.number, each.founder) for each in latest.erasures]
+
+    with rig(1, clock=START) as old:
+        where = "--cluster", old.directory
+        shoal("backup", "--out", tmp_path / "first", *where)
+        with restored(tmp_path / "first", tmp_path / "new") as new:
+            for name in ("ann", "cy"):
+                shoal("erase", name, "--cluster", new.directory)
+        old.close_through(END)
+        for name in ("bob", "cy"):
+            shoal("erase", name, *where)
+        shoal("backup", "--out", tmp_path / "later", *where)
+    backup = BackupFolder(tmp_path / "later").read()
+    assert (found(backup), found(backup, tmp_path / "new")) == ([], [(3, stable_hash("ann"))])
+
+
+def entries_of(cluster):
+    return msgspec.json.decode(cluster.request("GET", "/v1/backup"))["entries"]
+
+
+def test_a_later_backup_knows_of_an_erasure_that_the_ledger_has_forgotten(tmp_path):
+    with rig(1, clock=START, retain_s=1800) as old:
+        where = "--cluster", old.directory
+        publish(old, START)
+        shoal("backup", "--out", tmp_path / "first", *where)
+        shoal("erase", "bot0x3", *where)
+        much_later(old, START + 9000)
+        wait_for(lambda: not any(key.startswith(ERASURES) for key in entries_of(old)), "expiry")
+        shoal("backup", "--out", tmp_path / "later", *where)
+    backup = BackupFolder(tmp_path / "later").read()
+    first = (tmp_path / "first").rename(tmp_path / "moved")
+    shutil.rmtree(first / "objects" / WITHDRAWN)
+    taken = BackupFolder(first).read()
+    assert len(caught_up(taken, surviving(taken, first, [tmp_path / "later"])).erasures) == 1
+    assert not caught_up(backup, surviving(backup, tmp_path / "later", [])).erasures
+
+
+def test_a_backup_has_no_count_of_the_old_disks_lives_and_outlasts_any_number_of_revocations(tmp_path):
+    with rig(1, clock=START) as old:
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+        given = entries_of(old)
+    backup = BackupFolder(tmp_path / "backup").read()
+    assert not [key for key in (*given, *backup.snapshot.entries) if key.startswith(LIVES)]
+    table = msgspec.json.decode(backup.snapshot.entries[TABLE], type=AccessTable)
+    more = (Token(f"relay{number}", "relay", sha256_of(str(number))) for number in range(MOST_REVOKED_TOKENS))
+    backup.snapshot.entries[TABLE] = msgspec.json.encode(replace(table, tokens=(*table.tokens, *more)))
+    known = Withdrawals.in_ledger(backup.snapshot.entries)
+    assert caught_up(backup, replace(known, revoked=frozenset(known.tokens))).has_new_admin

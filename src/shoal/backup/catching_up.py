@@ -27,6 +27,7 @@ def caught_up(backup: Backup, known: Withdrawals) -> CaughtUp:
     """
     table = msgspec.json.decode(backup.snapshot.entries[TABLE], type=AccessTable)
     revoked = [each for each in table.tokens if each.sha256 in known.revoked]
+    names = {each.sha256: each.name for each in (*table.tokens, *table.revoked_tokens)}
     table = replace(
         table.barring_from_nodes(known.certificates),
         tokens=tuple(each for each in table.tokens if each not in revoked),
@@ -37,15 +38,26 @@ def caught_up(backup: Backup, known: Withdrawals) -> CaughtUp:
     secrets = {role: secret for role, secret in backup.secrets.items() if sha256_of(secret) not in known.revoked}
     if has_new_admin := "admin" not in secrets:
         secrets["admin"] = new_secret()
-        name = next(each.name for each in table.revoked_tokens if each.sha256 == sha256_of(backup.secrets["admin"]))
+        name = names[sha256_of(backup.secrets["admin"])]
         table = table.with_token(Token(name, "admin", sha256_of(secrets["admin"])))
     snapshot = replace(backup.snapshot, entries=backup.snapshot.entries | {TABLE: msgspec.json.encode(table)})
     return CaughtUp(replace(backup, secrets=secrets, snapshot=snapshot), revoked, _later(backup, known), has_new_admin)
 
 
 def _later(backup: Backup, known: Withdrawals) -> list[Erasure]:
-    """An earlier one must not be made again: it would take its names' later holders out of the results."""
-    page, new = backup.page, known.beyond(Withdrawals.in_ledger(backup.snapshot.entries))
+    """One that was made must not be made again: it would take its names' later holders out of the results.
+
+    The backup has the entry of each that was made and is not forgotten. Numbers do not tell, since a restored cluster
+    gives the same ones as the old.
+    """
+    page, own = backup.page, Withdrawals.in_ledger(backup.snapshot.entries)
     last, forgotten = number_at(page.erasure_step), page.alias_floor * page.settings.window_s
-    later = [each for each in (new.erasures if new else ()) if each.number > last and each.until > forgotten]
+    repeated_at = {(each.founder, each.asked): each.until for each in own.erasures if each.asked}
+    new = known.beyond(own)
+
+    def is_due(erasure: Erasure) -> bool:
+        is_repeated = erasure.number <= last and erasure.until < repeated_at.get((erasure.founder, erasure.asked), 0)
+        return erasure.until > forgotten and not is_repeated
+
+    later = filter(is_due, new.erasures if new else ())
     return [replace(each, number=number) for number, each in enumerate(later, last + 1)]

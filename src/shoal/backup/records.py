@@ -71,11 +71,11 @@ async def if_readable(cluster: Cluster, directory: Path) -> Withdrawals | None:
     return None
 
 
-def keep(withdrawals: Withdrawals, directory: Path, but: Path | None = None) -> None:
-    """In a cluster's folder, and in each backup that was taken from there and is still where it was, `but` one."""
+def keep(withdrawals: Withdrawals, directory: Path) -> None:
+    """In a cluster's folder, and in each backup that was taken from there and is still where it was."""
     with _or_say_so(directory):
         withdrawals = _with_issued(withdrawals, directory).with_all(_kept_in(directory))
-        for backup in set(_backups_of(directory)) - {but and but.resolve()}:
+        for backup in set(_backups_of(directory)):
             keep_in(backup / OBJECTS, withdrawals)
     keep_in(directory, withdrawals)
 

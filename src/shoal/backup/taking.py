@@ -9,11 +9,12 @@ from typing import TypeVar, get_args
 from shoal import __version__
 from shoal.access.table import Role
 from shoal.backup.folder import Backup, BackupFolder
+from shoal.backup.withdrawals import Withdrawals
 from shoal.client.cluster import Cluster, Unavailable
 from shoal.client.manifest import read_manifest, token_in_use
 from shoal.deploy.certificates import AUTHORITY_KEY, FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE
-from shoal.node.snapshot import Holding, Snapshot
+from shoal.node.snapshot import Holding, Snapshot, without_lives
 from shoal.node.status import Status
 from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import together
@@ -64,7 +65,9 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
 
 
 def _why_worse(backup: Backup, earlier: Backup) -> str | None:
-    if backup.page.first != earlier.page.first or backup.head.version < earlier.head.version:
+    ours, theirs = (Withdrawals.in_ledger(each.snapshot.entries) for each in (backup, earlier))
+    is_another = backup.page.first != earlier.page.first or not ours.is_of_cluster(theirs)
+    if is_another or backup.head.version < earlier.head.version:
         return "that one is of another cluster, or has later results than this one; choose a new folder"
     is_behind = any(first <= earlier.head.version <= last for first, last in backup.head.skipped)
     if is_behind or (earlier.has_messages and backup.page.lost_before > earlier.page.lost_before):
@@ -110,6 +113,7 @@ async def _between_steps(cluster: Cluster, with_messages: bool) -> Snapshot:
 
 async def _snapshot(cluster: Cluster, with_messages: bool) -> Snapshot:
     whole, page = await _ledger(cluster)
+    whole.entries = without_lives(whole.entries)  # a node that has gone back to 0.3.0 gives them
 
     async def add(lane: int) -> None:
         part = await cluster.get("/v1/backup/seals", Snapshot, {"lane": lane, "closed": page.closed})

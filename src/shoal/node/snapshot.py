@@ -15,6 +15,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import KEY, Calendar, Page, decode_page
 from shoal.windows.erasures import ERASURES
+from shoal.windows.save.lineage import LIVES
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import SEALS, Seal, Seals, Stored
 from shoal.windows.settings import Window
@@ -44,13 +45,18 @@ class Snapshot(msgspec.Struct):
     now: float
 
 
+def without_lives(entries: dict[str, bytes]) -> dict[str, bytes]:
+    """Release 0.3.0 would restore those, and its new disks would then be taken for emptied ones at the next upgrade."""
+    return {key: value for key, value in entries.items() if not key.startswith(LIVES)}
+
+
 async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
     """All but the seals. The calendar, the tokens, and the pointers to results, cases and events are of one moment.
 
     Verdicts and webhooks are read before that moment, so they speak of no version that the backup lacks.
     """
     found = await ledger.scan(_AFTER_SEALS, _LAST_KEY) | await ledger.scan("", SEALS)
-    entries = {key: entry.value for key, entry in found.items()}
+    entries = without_lives({key: entry.value for key, entry in found.items()})
     page, head = decode_page(entries[KEY]), msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
     items = list[Stored]()
     for key, value in entries.items():
