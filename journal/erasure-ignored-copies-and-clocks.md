@@ -17,3 +17,13 @@ second, so the list now goes by whole seconds.
 A copy that first arrives after the erasure is judged by its own time, since nothing is left to match it with.
 
 **Test.** `tests/erasure/test_clocks.py`.
+
+## While ranges waited to be counted again
+
+**Found by** the tester of the operator's tools, a model. After a slow relay's backlog, or the upgrade from 0.3.0, an erasure took a stranger's messages or left some of the person's.
+
+**Cause.** It took the lead's vote on clocks for done once the ranges had been queued.
+
+**Fix.** It goes by the rule that queries use, and holds its own vote on all that it reads while any range waits.
+
+**Test.** `test_an_erasure_holds_its_own_vote_while_a_range_waits_to_be_counted_again` in `tests/erasure/test_clocks.py`.

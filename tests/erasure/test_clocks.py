@@ -1,7 +1,13 @@
 """Erasures where relays' clocks differ, so that a message's copies lie on both sides of a rename."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from shoal.erasure.survey import Survey
+from shoal.refresh.archive.entries import Head
+from shoal.windows.calendar import Page
+from shoal.windows.settings import Settings
 from tests.erasure.test_finding import rename
 from tests.support.cluster import rig, shoal_json
 from tests.support.scripted import END, START, chatter, sighting
@@ -50,3 +56,15 @@ def test_a_copy_goes_with_its_message_and_a_wrong_clocks_rename_takes_nobodys(er
             said = [user for id, user, _ in after if id.startswith(name)]
             assert (len(said), len(set(said))) == (100, 1)
         assert files_with(cluster.directory, "zebulon", "quill") == []
+
+
+@pytest.mark.parametrize(
+    "waiting", [{}, {"stale": (END,)}, {"deferred": (END,)}, {"overflow": (END, END + 900)}], ids=str
+)
+def test_an_erasure_holds_its_own_vote_while_a_range_waits_to_be_counted_again(waiting):
+    settings = Settings(lanes=3)
+    first, closed = settings.slot(START), settings.slot(END + 1800)
+    page = Page(settings=settings, first=first, closed=closed, floor=first, clock=None)
+    head = Head(done=END + 1800, reviewed=END + 1800, has_voted=True, **waiting)
+    survey = Survey(SimpleNamespace(page=page, settings=settings), None, head, (), {})
+    assert survey._timing.voted_to == (0 if waiting else END + 1800)

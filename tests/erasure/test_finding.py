@@ -202,6 +202,90 @@ def test_erasing_them_again_takes_what_has_come_under_a_late_rename(after_late_r
     assert after_late_renames[2] == {"bob's", "stranger's", "before", "cy's"}
 
 
+@pytest.fixture(scope="module")
+def rejections_of_a_next_holders_line():
+    """Before and after the alias comes that passes on a name which a late rename gave to an erased person."""
+    with rig(1, clock=START) as cluster:
+        cluster.save([sighting("first", START + 1, "zebulon")])
+        cluster.close_through(START + 600)
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        cluster.save(rename(START + 100, "zebulon", "quill"))
+        lines = [sighting("cy's", START + 510, "quill"), sighting("bob's", START + 510, "bob")]
+        before = cluster.save(lines)["rejected"]
+        cluster.save([{"ts": START + 500, "user": "quill", "same_as": "cy"}])
+        return before, cluster.save(lines)["rejected"]
+
+
+@pytest.mark.xfail(strict=True, reason="until the alias has come, it is just like a line of the erased person")
+def test_a_next_holders_line_that_overtakes_their_alias_is_saved(rejections_of_a_next_holders_line):
+    assert not rejections_of_a_next_holders_line[0]
+
+
+def test_a_next_holders_line_that_overtook_their_alias_can_be_sent_again(rejections_of_a_next_holders_line):
+    assert not rejections_of_a_next_holders_line[1]
+
+
+def test_a_slow_copy_of_a_known_rename_refuses_no_line_of_the_names_earlier_holder():
+    def renamed(ts, relay):
+        return [each | {"relay": relay} for each in rename(START + ts, "zebulon", "guest")]
+
+    errors = {"a": 0, "b": 0, "slow": -40}
+    with rig(1, clock=START) as cluster:
+        seen = ((number, relay) for number in range(50) for relay in errors)
+        cluster.save(sighting(f"x{n}", START + 60 + 10 * n + errors[by], text=f"hi {n}", relay=by) for n, by in seen)
+        cluster.save([sighting("hers", START + 10, "zebulon", relay="a"), *renamed(300, "a"), *renamed(300, "b")])
+        cluster.save([sighting("earlier", START + 270, "guest", relay="a")])
+        cluster.close_through(START + 750)
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        cluster.save(renamed(260, "slow"))
+        said = [sighting(str(ts), START + ts, "guest", relay="a") for ts in (280, 310)]
+        assert [each["line"] for each in cluster.save(said)["rejected"]] == [2]
+        cluster.close_through(END)
+        cluster.latest(lambda result: result["to"] == END)
+        assert {each["id"]: each["user"] for each in cluster.messages(START, END)}["280"] == "guest"
+
+
+def test_a_late_rename_leads_on_through_renames_that_were_saved_before_it():
+    with rig(1, clock=START, lanes=3) as cluster:
+        cluster.save([sighting("hers", START + 10, "zebulon"), *rename(START + 50, "guest", "bob")])
+        cluster.save([*rename(START + 200, "guest", "quill"), *rename(START + 300, "quill", "desk")])
+        cluster.close_through(START + 600)
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        cluster.save(rename(START + 100, "zebulon", "guest"))
+        lines = (250, "quill"), (350, "desk"), (350, "quill"), (350, "bob")
+        said = [sighting(f"{user}{ts}", START + ts, user) for ts, user in lines]
+        assert [each["line"] for each in cluster.save(said)["rejected"]] == [1, 2]
+
+
+@pytest.mark.parametrize("is_one_request", [True, False])
+@pytest.mark.parametrize("is_taken_back", [True, False])
+def test_a_rename_from_a_name_that_a_late_rename_freed_is_a_strangers(is_one_request, is_taken_back):
+    requests = [rename(START + 100, "zebulon", "guest"), rename(START + 200, "guest", "zebulon") * is_taken_back]
+    requests += [rename(START + 300, "zebulon", "nora"), [sighting("nora's", START + 350, "nora")]]
+    requests += [[sighting("hers too", START + 150, "guest")]]
+    with rig(1, clock=START) as cluster:
+        cluster.save([sighting("hers", START + 10, "zebulon")])
+        cluster.close_through(START + 600)
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        for records in [[each for some in requests for each in some]] * 2 if is_one_request else requests:
+            cluster.save([*records, sighting("bob's", START + 1, "bob")])
+        cluster.close_through(END)
+        said = {each["id"]: each["user"] for each in cluster.messages(START, END)}
+        assert said == {"bob's": "bob"} | ({} if is_taken_back else {"nora's": "nora"})
+        assert files_with(cluster.directory, "zebulon") == []
+
+
+@pytest.mark.xfail(strict=True, reason="an erasure says once and for all when a name was theirs")
+def test_a_name_that_only_a_late_rename_frees_is_free_for_its_next_holder():
+    with rig(1, clock=START) as cluster:
+        cluster.save([sighting("hers", START + 10, "zebulon")])
+        cluster.close_through(START + 600)
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        cluster.save(rename(START + 100, "zebulon", "guest"))
+        said = [sighting("newcomer's", START + 200, "zebulon"), sighting("bob's", START + 200, "bob")]
+        assert not cluster.save(said)["rejected"]
+
+
 def test_a_late_rename_from_a_shared_first_name_refuses_only_their_messages():
     with rig(1, clock=START, lanes=3) as cluster:
         cluster.save([sighting("bob's", START + 1, "guest"), *rename(START + 10, "guest", "bob")])

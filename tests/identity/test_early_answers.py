@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.refresh.archive.entries import Head
-from shoal.refresh.queries import _voted_to
+from shoal.refresh.queries import lead_voted_to
 from shoal.windows.settings import Settings
 from tests.identity.test_people import LONG
 from tests.support.cluster import rig
@@ -43,4 +43,4 @@ def test_a_wrong_clock_that_only_unreviewed_records_show_is_allowed_for():
 )
 def test_nothing_is_voted_on_after_an_upgrade_or_while_a_range_in_the_stretch_waits(changes, voted_to):
     head = replace(Head(version=9, done=9000, reviewed=9000, has_voted=True), **changes)
-    assert _voted_to(head, 1800, 3600, Settings(lanes=3)) == voted_to
+    assert lead_voted_to(head, 1800, 3600, Settings(lanes=3)) == voted_to

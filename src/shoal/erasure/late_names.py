@@ -8,18 +8,20 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable, Iterable, Set
+from itertools import islice
 
 import msgspec
 import numpy as np
 
 from shoal.erasure.holders import NameHolders
+from shoal.erasure.late_freeings import next_holders_aliases
 from shoal.erasure.survey import Survey
 from shoal.ledger.interface import Ledger
 from shoal.records.parse import Parsed
-from shoal.records.record import Alias, decode_message, encode, stable_hash
+from shoal.records.record import Alias, Message, decode_message, encode, stable_hash
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import LEFT_LEVEL, Erased, aliases_in
+from shoal.windows.erasures import LEFT_LEVEL, Erased, Erasure, aliases_in
 from shoal.windows.rows import rows_of
 
 LATE_NAMES = "late-names/"
@@ -46,20 +48,20 @@ class LateNames:
             return []
         if not (erased := self._calendar.erased.after(float(parsed.ts.min()))):
             return []
-        aliases = list(aliases_in(parsed.blob, parsed.rows).values())
+        by_place, others = aliases_in(parsed.blob, parsed.rows), set[int]()
+        for erasure in erased.each:
+            others |= await next_holders_aliases(self._ledger, erasure, by_place)
+        aliases = [each for place, each in by_place.items() if place not in others]
         names = np.array(list(await self._listed(erased, aliases)), np.uint64)
         is_old = parsed.ts < max(each.until for each in erased.each)
         places = np.flatnonzero(np.isin(parsed.name_hash, names) & is_old & parsed.is_message)
         if said := dict(zip(places.tolist(), map(decode_message, parsed.only(places).records), strict=True)):
             with contextlib.suppress(RetryLater, TimeoutError):
                 async with asyncio.timeout(PATIENCE_S):
-                    holders = await self._holders({each.user for each in said.values()}, aliases, erased)
-                return [
-                    place
-                    for place, each in said.items()
-                    if any(one.is_person(*holders.at(each.user, each.ts)) for one in erased.after(each.ts).each)
-                ]
-        return []
+                    survey = await self._survey(aliases, erased)
+                    holders = await survey.including({each.user for each in said.values()}, with_messages=False)
+                return [*others, *(place for place, each in said.items() if _is_erased(each, holders, erased))]
+        return [*others]
 
     async def _listed(self, erased: Erased, aliases: list[Alias]) -> set[int]:
         """With those that the aliases add, which are listed before the aliases are saved."""
@@ -71,16 +73,41 @@ class LateNames:
             new = _given(aliases, names, erased)
             if not new or len(own) + len(new) > MOST_NAMES:
                 return names
+            given = {each.user for each in aliases if stable_hash(each.user) in new}
+            onward = await self._onward(given, aliases, erased)
+            new.update(islice(onward - names - new, MOST_NAMES - len(own) - len(new)))
             revision = entries[key].revision if key in entries else 0
             if await self._ledger.swap(key, revision, msgspec.json.encode(own | new)):
                 return names | new
 
-    async def _holders(self, names: set[str], aliases: list[Alias], erased: Erased) -> NameHolders:
-        """By the aliases that are saved, and these as they will be."""
+    async def _onward(self, names: set[str], aliases: list[Alias], erased: Erased) -> set[int]:
+        """The names that they went on to from these, by aliases that another relay had sent before."""
+        found, asked = set(names), set[str]()
+        with contextlib.suppress(RetryLater, TimeoutError):
+            async with asyncio.timeout(PATIENCE_S):
+                survey = await self._survey(aliases, erased)
+                while found != asked:
+                    holders = await survey.including(asked := set(found), with_messages=False)
+                    given = (each for each in survey.aliases if each.user not in asked and each.same_as in asked)
+                    found |= {each.user for each in given if _is_erased(each, holders, erased)}
+        return set(map(stable_hash, found))
+
+    async def _survey(self, aliases: list[Alias], erased: Erased) -> Survey:
+        """Of the aliases that are saved, and these as they will be."""
         await self._calendar.refresh()
         survey, blob = self._new_survey(), erased.from_blob(b"".join(map(encode, aliases)))
         survey.learn(aliases_in(blob, rows_of(blob)).values() if blob else ())
-        return await survey.including(names, with_messages=False)
+        return survey
+
+
+def _is_erased(record: Message | Alias, holders: NameHolders, erased: Erased) -> bool:
+    return any(each.is_person(*holders.at(record.user, record.ts)) for each in erased.after(record.ts).each)
+
+
+def _is_new_rename(alias: Alias, erasure: Erasure) -> bool:
+    """One between the same names as a known one may be a wrong clock's copy, which only a later result can tell."""
+    names = stable_hash(alias.user), stable_hash(alias.same_as)
+    return erasure.is_news(alias) and all((user, same_as) != names for user, _, same_as in erasure.aliases)
 
 
 def _given(aliases: Iterable[Alias], listed: Set[int], erased: Erased) -> set[int]:
@@ -88,7 +115,7 @@ def _given(aliases: Iterable[Alias], listed: Set[int], erased: Erased) -> set[in
     new, until = set[int](), max((each.until for each in erased.each), default=-math.inf)
     for alias in sorted(aliases, key=lambda each: each.ts):
         same_as = stable_hash(alias.same_as)
-        is_linked = same_as in listed or same_as in new or any(each.is_news(alias) for each in erased.each)
+        is_linked = same_as in listed or same_as in new or any(_is_new_rename(alias, each) for each in erased.each)
         if is_linked and alias.ts < until:
             new.add(stable_hash(alias.user))
     return new - listed

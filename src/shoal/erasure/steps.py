@@ -8,6 +8,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from shoal.erasure.late_freeings import late_freeings_key
 from shoal.erasure.late_names import late_names_key
 from shoal.erasure.rewriting import RewriteRest, RewriteWindows, WindowNow
 from shoal.ledger.interface import Ledger
@@ -143,6 +144,6 @@ class Steps:
         """Once none of its records could be saved again, an erasure's hashes go too."""
         page, kept = self._calendar.page, self._calendar.erased.each
         if (oldest := kept[0].number if kept else number_at(page.erasure_step) + 1) > self._oldest_kept:
-            await self._ledger.delete(erasure_key(0), erasure_key(oldest))
-            await self._ledger.delete(late_names_key(0), late_names_key(oldest))
+            for key in (erasure_key, late_names_key, late_freeings_key):
+                await self._ledger.delete(key(0), key(oldest))
             self._oldest_kept = oldest

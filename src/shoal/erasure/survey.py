@@ -14,6 +14,7 @@ from shoal.records.record import Alias, Stamp, stable_hash
 from shoal.records.reported import plain
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.freed import Freeings
+from shoal.refresh.queries import lead_voted_to
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 
@@ -36,7 +37,7 @@ class Survey:
         self.aliases, self._touching = set[Alias](), defaultdict[str, set[Alias]](set)
         self.said, self._asked, self._heard, self._rounds = list[Utterance](), set[str](), set[str](), 0
         self._alias_floor, self._records, self._stamps = page.alias_floor, set[bytes](), set[Stamp]()
-        voted_to = head.reviewed if head.has_voted else 0
+        voted_to = lead_voted_to(head, 0, self._scope.end, page.settings)
         self._timing = TrueTiming(carried_on(head.clocks, head.done), voted_to, page.timing.horizon_s)
         self._noted = noted
         self.learn(freeings)

@@ -94,7 +94,7 @@ class Queries:
         head = await self._archive.fresh_head()
         elsewhere = look_elsewhere(start, end, closed_through, head.far_clocks, page, open_slots.slots)
         since, clocks = look_back_retained(start, end, page), carried_on(head.clocks, head.done)
-        voted_to = _voted_to(head, since, look_ahead(end, closed_through, settings), settings)
+        voted_to = lead_voted_to(head, since, look_ahead(end, closed_through, settings), settings)
         return Scope(start, end, closed_through, since, open_slots, elsewhere, clocks, voted_to)
 
     async def confirm(self, scope: Scope, missing: int) -> None:
@@ -110,7 +110,7 @@ class Queries:
             )
 
 
-def _voted_to(head: Head, since: int, until: int, settings: Settings) -> int:
+def lead_voted_to(head: Head, since: int, until: int, settings: Settings) -> int:
     """The lead has voted on what the windows before this time hold of the stretch.
 
     That is none while a range in it waits to be made again, or while the versions are those of 0.3.0 or earlier.

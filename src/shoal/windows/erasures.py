@@ -227,8 +227,8 @@ class Erased:
         """Whether a message that a case has kept is known to be theirs, whichever member the case gives it to."""
         return any(ts >= each.since and each.sighted(stable_hash(name), ts, stable_hash(id)) for each in self.each)
 
-    def among(self, blob: bytes, rows: NDArray[np.void]) -> list[int]:
-        """The places of the rows that a sender is to be refused.
+    def among(self, blob: bytes, rows: NDArray[np.void], refused: Iterable[int] = ()) -> list[int]:
+        """The places of the rows that a sender is to be refused. An alias that is `refused` already gives no name.
 
         A late alias may give an erased person a further name. It is saved, as a stand-in's, and what comes with it
         under that name is refused. Nothing that was saved goes by it, or any relay could erase anybody.
@@ -236,6 +236,8 @@ class Erased:
         if not (self.each and len(rows)):
             return []
         aliases = aliases_in(blob, rows)
+        for place in refused:
+            aliases.pop(place, None)
         news = {place for place, alias in aliases.items() if any(each.is_news(alias) for each in self.each)}
         wider = Erased(each.with_late(aliases.values()) for each in self.each) if news else self
         own = (place for place in news if any(stable_hash(aliases[place].user) in each.own for each in self.each))

@@ -57,7 +57,8 @@ class Intake:
         untimely = self._untimely(parsed)
         refused = [RejectedLine(parsed.rows["line"].item(row), reason) for row, reason in untimely.items()]
         late_named = await self.under_late_names(parsed) if self.under_late_names else []
-        erased = sorted({*self._calendar.erased.among(parsed.blob, parsed.rows), *late_named}.difference(untimely))
+        named = self._calendar.erased.among(parsed.blob, parsed.rows, late_named)
+        erased = sorted({*named, *late_named}.difference(untimely))
         refused += [RejectedLine(parsed.rows["line"].item(row), ERASED) for row in erased]
         if refused:
             parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), [*untimely, *erased]))
