@@ -16,4 +16,4 @@ I first let such a pair also join texts whose times agree. A cut copy could then
 
 **What is left.** One message decides nothing. A cut text from one relay and the whole one 5 s later from the other are the same records as a text and its edit that each relay saw one of.
 So it takes two such messages from relays that agree on none, or two with the same text. The test of a single pair in `tests/test_known_issues.py` is still expected to fail.
-A gap of a horizon or more is not looked for between two relays, and renames still apply at both relays' times.
+A gap of a horizon or more is not looked for between two relays.

@@ -3,6 +3,9 @@
 import pytest
 
 import shoal
+from shoal.collectives.team import Team
+from shoal.identity.clocks import WrongClock
+from shoal.identity.mistimed import without_mistimed
 from shoal.records.record import Alias
 from tests.identity.test_people import renames, said, until
 from tests.identity.test_several_clocks import by, people
@@ -44,6 +47,13 @@ def test_the_later_of_two_relays_frees_no_name_under_its_next_holder():
     assert counts(chat(off_by(0, 20), [("old", -50), ("new", 50), ("old", 10), ("old", 30)])) == (4, 2)
 
 
+def test_a_gap_between_two_relays_blames_the_later_no_more_once_the_earlier_is_outvoted():
+    clocks = WrongClock("right", 30, 30, against="slow"), WrongClock("slow", -30, -30)
+    freeings = [Alias("g", 120.0, "g"), Alias("g", 150.0, "g")]
+    aliases = by("other", freeings[:1]) + by("right", freeings[1:])
+    assert without_mistimed(aliases, clocks, 200, Team.solo()) == freeings
+
+
 @pytest.mark.parametrize(("relay", "at", "is_same"), [("b", 130, True), ("a", 130, False), ("b", 185, False)])
 def test_a_relays_second_report_or_a_much_later_one_is_a_second_rename(relay, at, is_same):
     aliases = by("a", renames(120, "g", "x")) + by(relay, renames(at, "g", "x"))
@@ -66,3 +76,15 @@ def test_a_name_that_changes_hands_within_a_whole_second_still_parts_two_people(
     aliases += by("exact", renames(120.2, "b", "c") + renames(120.8, "a", "b"))
     a, b, later_b, c = people([said(name, 105.0 + 10 * n, str(n)) for n, name in enumerate("abbc")], aliases)
     assert a == later_b != b == c
+
+
+@pytest.mark.xfail(strict=True, reason="the line keeps its wrong time, and the rename has its right one")
+def test_a_last_line_that_only_a_late_relay_saw_stays_with_its_speaker():
+    line = sighting("last", START + 220, "old0", relay="r1")
+    assert shoal.analyze([*chat(off_by(0, 30)), line]).users == PEOPLE
+
+
+@pytest.mark.xfail(strict=True, reason="the rename keeps its wrong time, and the line has no copy by that clock")
+def test_a_last_line_that_a_renames_only_relay_missed_stays_with_its_speaker():
+    line = sighting("last", START + 190, "old0", relay="r0")
+    assert shoal.analyze([*chat(off_by(0, 0, 0, -30), reporting=["r3"]), line]).users == PEOPLE

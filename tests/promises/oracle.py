@@ -107,6 +107,28 @@ def resolve(name, at, aliases, life_s, end=math.inf, since=math.inf, spoke=lambd
     return f"{name} (until {datetime.fromtimestamp(until, UTC).isoformat().replace('+00:00', 'Z')})"
 
 
+def standing(sightings):
+    """Each name's (ts, same_as) pairs, less those that other relays' reports of the same event replace."""
+    relays, known = defaultdict(lambda: defaultdict(set)), defaultdict(list)
+    for each in sightings:
+        relays[each.name][each.ts, each.same_as].add(each.relay)
+    for name, own in relays.items():
+        ordered = sorted(sorted(own, reverse=True), key=lambda each: (each[0], each[1] != name))
+        event = []
+        for (ts, to), following in zip(ordered, [*ordered[1:], (math.inf, None)], strict=True):
+            if to == name:
+                is_rounded = following[1] == name and math.floor(following[0]) == ts
+                event, is_replaced = [], is_rounded and not own[ts, to] & own[following]
+            else:
+                is_again = any(own[each] & own[ts, to] and ts - each[0] > 2 for each in event)
+                if not event or event[0][1] != to or is_again or ts - event[0][0] > 60:
+                    event = []
+                event.append((ts, to))
+                is_replaced = ts - event[0][0] > 2
+            known[name] += [(ts, to)] * (not is_replaced)
+    return known
+
+
 def message_key(id, content):
     """What copies share. The trials' relays cut no text short, and no two of them outvote a third's clock."""
     return id, *content[1:]
@@ -204,9 +226,7 @@ class Oracle:
         people = set()
         for count in range(len(doubtful) + 1):
             for chosen in combinations(doubtful, count):
-                known = defaultdict(list)
-                for alias in (*certain, *chosen):
-                    known[alias.name].append((alias.ts, alias.same_as))
+                known = standing((*certain, *chosen))
                 for times in heard[: 1 + bool(spoke)]:
                     people.add(resolve(sighting.name, at, known, self.life_s, end, since, times))
         return people

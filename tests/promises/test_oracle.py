@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.promises.oracle import Sighting, _expected, fold, resolve
+from tests.promises.oracle import Sighting, _expected, fold, resolve, standing
 
 
 def test_names_compare_after_nfkc_and_case_folding():
@@ -46,3 +46,17 @@ def test_a_copy_before_the_range_excuses_only_its_own_persons(people, certain, b
     expected = _expected([(earlier, people, certain), (inside, {"a"}, True)], start=10)
     assert (expected.least, expected.most) == bounds
     assert expected.choices <= {("a", inside.content)}
+
+
+@pytest.mark.parametrize(
+    ("reports", "times"),
+    [
+        pytest.param([(10, "a", "r0"), (15, "a", "r1")], [10], id="one giving"),
+        pytest.param([(10, "a", "r0"), (15, "a", "r0")], [10, 15], id="one relay twice"),
+        pytest.param([(10, "a", "r0"), (12, "g", "r0"), (15, "a", "r1")], [10, 12, 15], id="freed between"),
+        pytest.param([(10, "g", "r0"), (10.5, "g", "r1")], [10.5], id="a whole second"),
+    ],
+)
+def test_several_relays_reports_of_an_alias(reports, times):
+    known = standing(Sighting("x", ts, "g", relay, None, to) for ts, to, relay in reports)
+    assert [ts for ts, _ in known["g"]] == times

@@ -1,7 +1,6 @@
 """Drops the aliases that repeat another by a wrong clock.
 
 That goes by their relays (repeats.py). Those that name none, like all from before format level 4, go by the gaps alone.
-Of only two relays, the later is taken for the wrong one, since messages go by the earlier.
 """
 
 from bisect import bisect_left, bisect_right
@@ -15,7 +14,7 @@ from msgspec.structs import replace
 from shoal.collectives.team import Team
 from shoal.identity.agreed import agreed
 from shoal.identity.aliases import NOTHING_KNOWN, Spoken
-from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
+from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock, blaming, undecided
 from shoal.identity.repeats import Reports, TrueTimes, surely_right, true_times
 from shoal.records.marks import NO_RELAY, mark_in
 from shoal.records.record import Alias, Stamp, decode_stub, stable_hashes
@@ -23,6 +22,11 @@ from shoal.records.reported import plain, relays_of
 
 RecordsOf = Callable[[set[str]], Iterable[bytes]]
 """Gives the saved messages of some names, and perhaps of others."""
+
+
+def findings_on_aliases(clocks: Clocks) -> KnownClocks:
+    """Of only two relays, the later is taken for the wrong one, since messages go by the earlier."""
+    return KnownClocks((*blaming(clocks), *(replace(each, against="") for each in undecided(clocks))))
 
 
 def without_mistimed(
@@ -42,8 +46,7 @@ def without_mistimed(
     """
     if not clocks:
         return agreed(aliases)
-    findings = KnownClocks(tuple(replace(each, against="") for each in clocks))
-    times = defaultdict[str, dict[str, dict[float, set[str]]]](dict)
+    times, findings = defaultdict[str, dict[str, dict[float, set[str]]]](dict), findings_on_aliases(clocks)
     for alias in aliases:
         times[alias.user].setdefault(alias.same_as, {}).setdefault(alias.ts, set()).update(relays_of(alias))
     histories = {name: _History(own, findings, until) for name, own in times.items()}
