@@ -7,6 +7,6 @@ the ledger's counts and made new disks, which were then behind.
 
 **Fix.** A backup has no such counts. Both the node and the command leave them out, since either may be of 0.3.0.
 
-**What is left.** If both are of 0.3.0, after this release has run on the cluster, the backup has them.
+If both are of 0.3.0, the backup still has them. So a node also no longer takes a disk that 0.3.0 has filled for an emptied one.
 
 **Test.** `test_a_backup_has_no_count_of_the_old_disks_lives_and_outlasts_any_number_of_revocations` in `tests/cluster/test_withdrawals.py`.
