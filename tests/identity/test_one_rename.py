@@ -78,6 +78,13 @@ def test_a_name_that_changes_hands_within_a_whole_second_still_parts_two_people(
     assert a == later_b != b == c
 
 
+@pytest.mark.parametrize("errors", [(0, 0, 0, -30), (0, 0, 0, 30), (0, 30)])
+def test_lines_keep_their_side_of_a_rename_that_only_a_wrong_clock_stamped(errors):
+    lines = [("old", -50), ("old", -10), ("new", 10), ("new", 50), ("old", 20), ("old", 60)]
+    assert counts(chat(off_by(*errors), lines, reporting=[f"r{len(errors) - 1}"])) == (6, 2)
+    assert counts(chat(off_by(*errors), lines[:4], reporting=[f"r{len(errors) - 1}"])) == (4, 1)
+
+
 @pytest.mark.xfail(strict=True, reason="the line keeps its wrong time, and the rename has its right one")
 def test_a_last_line_that_only_a_late_relay_saw_stays_with_its_speaker():
     line = sighting("last", START + 220, "old0", relay="r1")

@@ -66,8 +66,8 @@ class Survey:
     def _holders(self) -> NameHolders:
         records, stamps, life = list(self._records), list(self._stamps), self._calendar.settings.alias_life
         timing = self._timing.after_vote(records, stamps)
-        self.said = timing.utterances(records, stamps)
         aliases = timing.aliases(self.aliases, self._scope.end, stamps, records)
+        self.said = timing.utterances(records, stamps, self.aliases, aliases)
         return NameHolders(aliases, self.said, life, self._scope.since, set(plain(self.aliases)).difference(aliases))
 
     async def all_of(self, who: Identity) -> NameHolders:

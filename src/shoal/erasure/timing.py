@@ -8,6 +8,7 @@ from shoal.erasure.holders import Utterance
 from shoal.identity.clocks import FOREVER, Clocks, adopted
 from shoal.identity.copies import true_times
 from shoal.identity.mistimed import without_mistimed
+from shoal.identity.own_clock import OwnClocks
 from shoal.identity.same_message import CopyRules
 from shoal.identity.vote import ReadersVote
 from shoal.records.record import Alias, Stamp, decode_message, fold
@@ -31,10 +32,13 @@ class TrueTiming(NamedTuple):
     ) -> list[Alias]:
         return without_mistimed(list(saved), self.clocks, until, Team.solo(), stamps, lambda _: records)
 
-    def utterances(self, records: Sequence[bytes], stamps: Sequence[Stamp]) -> list[Utterance]:
+    def utterances(
+        self, records: Sequence[bytes], stamps: Sequence[Stamp], saved: Collection[Alias], standing: Collection[Alias]
+    ) -> list[Utterance]:
         messages, numbers = list(map(decode_message, records)), dict[str, int]()
         users = [numbers.setdefault(each.user, len(numbers)) for each in messages]
-        times = true_times(users, records, CopyRules(self.clocks, Witnesses(lambda: stamps)))
+        true = true_times(users, records, CopyRules(self.clocks, Witnesses(lambda: stamps)))
+        times = OwnClocks(saved, standing, self.clocks, FOREVER).times_said(true, records)
         return [
             Utterance(
                 each.user, ts := times.get(place, each.ts), fold(each.nick), each.id, each.ts if ts != each.ts else None

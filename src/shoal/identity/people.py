@@ -15,6 +15,7 @@ from shoal.identity.aliases import Aliases, Holder, Spoken, contested
 from shoal.identity.copies import Copies, copies_among, in_turns, message_keys, repeated, roughly_among, true_times
 from shoal.identity.mistimed import without_mistimed
 from shoal.identity.nearby import Nearby, Outside
+from shoal.identity.own_clock import OwnClocks
 from shoal.identity.same_message import CopyRules
 from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
@@ -92,12 +93,13 @@ def counted(
         seat = _Seat(stack, inside, outside, nearby.all_stamps())
         earliest = Lifetime.of(alias_life).oldest_at(nearby.since)
         until = nearby.aliases_until
-        known = [each for each in aliases if earliest <= each.ts < until]
+        saved = [each for each in aliases if earliest <= each.ts < until]
         stamps = (each for each in seat.stamps if nearby.since <= each.ts < nearby.until)
-        known = without_mistimed(known, nearby.clocks, until, team, stamps, partial(_records_of, seat, nearby))
+        known = without_mistimed(saved, nearby.clocks, until, team, stamps, partial(_records_of, seat, nearby))
+        own_clocks = OwnClocks(saved, known, nearby.clocks, question.end)
         # A later giving says whose the later copies are. A later freeing would change what the range calls people.
         known = [alias for alias in known if alias.ts < question.end or alias.user != alias.same_as]
-        _find_times_said(seat, {alias.user for alias in known}, nearby)
+        _find_times_said(seat, {alias.user for alias in known}, nearby, own_clocks)
         resolver = Aliases(known, alias_life, _spoken(seat, contested(known), nearby.since, question.end))
         holders = _put_under_people(seat, resolver, question.end, team)
         copies = _drop_copies(seat, question.start, nearby)
@@ -117,7 +119,7 @@ def counted(
     return Counted(table, others, *totals, held_since)
 
 
-def _find_times_said(seat: _Seat, aliased: set[str], nearby: Nearby) -> None:
+def _find_times_said(seat: _Seat, aliased: set[str], nearby: Nearby, own_clocks: OwnClocks) -> None:
     """Copies may lie on both sides of a rename, so all go to whoever held the name at the earliest right one."""
     stack, outside = seat.stack, seat.outside
     has_alias = np.zeros(len(stack.numbers), np.bool_)
@@ -131,7 +133,7 @@ def _find_times_said(seat: _Seat, aliased: set[str], nearby: Nearby) -> None:
     for rivals in in_turns(repeated(keys), keys):
         own, others = now[rivals[rivals < len(now)]], around[rivals[rivals >= len(now)] - len(now)]
         records = [*stack.records(own), *outside.records(others)]
-        for place, ts in true_times(user[rivals].tolist(), records, rules).items():
+        for place, ts in own_clocks.times_said(true_times(user[rivals].tolist(), records, rules), records).items():
             if place < len(own):
                 seat.said_at[0][own[place]] = ts
             else:
