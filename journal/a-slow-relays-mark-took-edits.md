@@ -15,3 +15,6 @@ to alter texts, as before there were marks.
 
 **The cost.** In heavy traffic, a whole text that only a slow relay has counts twice beside a right relay's cut one. Those two records
 are also what a shortening edit leaves just after the clock is corrected.
+
+The tester of this fix, a model, found a second cost: a slow relay that cuts too few texts for the sample has them counted twice. Findings
+would have to keep the times that were really seen. That was not built.

@@ -20,3 +20,7 @@ late, so the gaps were stored before any majority existed. A stored gap now give
 now has a third relay that sees the pair's messages, and asks for the finding by name.
 
 **The cost.** A range with such a pair takes one more hop between its seats.
+
+**A regression.** The tester of this fix, a model, showed that where relays share the load, edits were taken for gaps, and 31 of 300 were lost.
+Among three relays or more, a gap now needs two messages with the same text (`test_edits_that_several_right_relays_share_out_all_count`).
+One late stamp in another room still switches the fix off, and a test is expected to fail for that.

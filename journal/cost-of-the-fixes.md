@@ -28,3 +28,14 @@ little about the analysis itself.
 
 All 24 runs agreed with a central run and passed the count check, which demands 99.9% of what relays that were not cut off
 had sent. Some counted less than all that was sighted: down to 99.25% with the fixes, and 99.06% without.
+
+## The last fixes
+
+The code at 7c0ac31 and the last fixes (8bcfadc for ingest, 0d2572b for the lag) were run in the same way. The few after those were not timed.
+
+| Figure | 7c0ac31, in order | Median | The last fixes, in order | Median |
+|---|---|---|---|---|
+| Sightings a core-second | 217,050; 222,395; 228,134 | 222,395 | 192,236; 226,782; 212,694 | 212,694 |
+| Worst lag, s | 2.66; 2.73; 2.58 | 2.66 | 2.63; 2.87; 2.53 | 2.63 |
+
+Ingest does about 4% less again, though the ranges overlap. Each sighting now carries a mark of its relay. The lag did not change.

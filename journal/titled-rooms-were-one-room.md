@@ -11,3 +11,6 @@ object is left alone, since its id may be the export's.
 
 **Test.** `test_listed_rooms_with_a_title_are_known_by_their_ids_if_nothing_else_names_them` in
 `tests/records/test_exports.py`.
+
+**Undone.** The tester of the readers, a model, showed that a message which a titled thread repeats then counted twice, as it had not in
+0.3.0. The test above is now expected to fail, and `test_a_message_that_a_titled_thread_repeats_is_in_one_room` guards the other side.

@@ -27,3 +27,7 @@ range was still in the lead's queue on a loaded machine, and the check had not w
 **The cost.** A ballot carries up to 32 marks between seats. Nothing stored changes.
 
 **What is left.** If the wrong relays are never the minority of any message, they are the only majority there is, and their time counts.
+
+**A regression.** The tester of this fix, a model, showed that two late stamps by one of two right voters saved a slow relay. A ballot is now
+void only if all its voters have lost (`test_one_voters_lag_elsewhere_does_not_save_a_slow_relay`). So both wrong relays must have been
+outvoted somewhere. The test of the larger side now has such messages, and its first input is expected to fail.

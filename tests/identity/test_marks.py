@@ -141,3 +141,13 @@ def test_a_loud_names_sample_does_not_depend_on_its_marks():
     lines = [sighting("m", START + n // 400, "ann", f"word{n:04}", relay=f"r{n % 7}") for n in range(4000)]
     tables = [Table.of_blob(saved(lines, is_marked)) for is_marked in (False, True)]
     assert len({(each.text.tobytes(), each.within_rate().within_caps.tobytes()) for each in tables}) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like an edit just after that clock was corrected")
+def test_a_slow_relays_cut_copy_counts_once_though_the_sample_has_never_shown_it_to_cut():
+    assert len(count([("slow", 110, LONG[:19]), ("right", 150, LONG)], (WrongClock("slow", -40, -40),))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a small relay that shares the error")
+def test_a_copy_that_lags_by_just_another_relays_error_gives_no_message_its_time():
+    assert count([("right", 110, LONG), ("laggy", 150, LONG)], (WrongClock("slow", -40, -40),)) == [("b", 110, LONG)]

@@ -38,8 +38,17 @@ def test_only_the_relays_with_the_error_are_outvoted(error, wrong):
 
 @pytest.mark.parametrize("seats", [1, 3])
 def test_the_side_with_more_relays_prevails_on_any_seats(seats):
-    sightings = seen("a100 x40 y40", "a100 b100 x40", "b100 c100 x40")
-    assert errors_of(sightings, seats=seats) == {"x": [-60]}
+    sightings = seen("a100 x40 y40", "a100 b100 x40", "b100 c100 x40", "a100 b100 y40", "b100 c100 y40")
+    assert errors_of(sightings, seats=seats) == {"x": [-60], "y": [-60]}
+
+
+def test_one_voters_lag_elsewhere_does_not_save_a_slow_relay():
+    assert errors_of(seen("a100 b100 s90", "a110 b100 c100 d100")) == {"a": [10], "s": [-10]}
+
+
+@pytest.mark.xfail(strict=True, reason="one of the two has lost no vote, so it looks like a right voter")
+def test_a_wrong_relay_that_is_seen_only_beside_another_outvotes_nobody():
+    assert "a" not in errors_of(seen("a100 x40 y40", "a100 b100 x40", "b100 c100 x40"))
 
 
 def test_a_slow_and_a_fast_relay_are_both_outvoted_though_each_was_right_once():

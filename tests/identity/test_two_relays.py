@@ -104,3 +104,18 @@ def test_versions_and_listings_agree_on_copies_across_a_periods_end(error):
         assert sorted((each["id"], each["text"]) for each in listed) == sorted(truth)
         wait_for(lambda: sum(each["messages"] for each in newest(cluster).values()) == len(truth), "the reissue")
         assert shoal_json("verify", "--cluster", cluster.directory, "--version", last["version"])["ok"]
+
+
+def test_edits_that_several_right_relays_share_out_all_count():
+    lines = [sighting("x", START + 1, "ann", relay="c")]
+    for n in range(20):
+        said = sighting(f"m{n}", START + 100 + 5 * n, f"user{n}", f"w{n} says", relay="a")
+        lines += [said, said | {"relay": "b", "ts": said["ts"] + 7, "text": said["text"] + " more"}]
+    assert shoal.analyze(lines).messages == 41
+
+
+@pytest.mark.xfail(strict=True, reason="any vote against either relay is taken to decide their gap")
+def test_one_late_stamp_in_another_room_changes_nothing():
+    lines, truth = chat(30, 14)
+    lines += [sighting("x", START + 1 + 5 * (relay == "a"), "ann", relay=relay, room="#other") for relay in "acd"]
+    assert shoal.analyze(lines).messages == len(truth) + 1

@@ -7,6 +7,7 @@ import itertools
 import json
 import os
 import random
+import tempfile
 import tracemalloc
 from unittest import mock
 
@@ -20,6 +21,7 @@ from shoal.records.readers.files import BadFile, chunks
 from shoal.records.readers.jsontext import JsonText
 from shoal.records.readers.layout import Layout
 from shoal.records.record import decode
+from shoal.records.times import epoch_seconds
 from shoal.records.workers import Workers
 from tests.support.cluster import json_lines, shoal_json
 
@@ -893,9 +895,48 @@ def test_a_tables_word_for_no_value_joins_nobody(read, missing):
 
 
 @pytest.mark.parametrize("sort_keys", [False, True])
+@pytest.mark.xfail(strict=True, reason="a thread or an export has an id and a title too")
 def test_listed_rooms_with_a_title_are_known_by_their_ids_if_nothing_else_names_them(read, sort_keys):
     rooms = [{"id": f"r{n}", "title": "Lobby", "messages": [row(0)]} for n in range(2)]
     document = json.dumps(rooms, sort_keys=sort_keys)
     assert [each.room for each in read(document)] == ["r0", "r1"]
     assert {each.room for each in read(document, "#threads.json")} == {"#threads"}
     assert {each.room for each in read(document, room="#given")} == {"#given"}
+
+
+def test_a_message_that_a_titled_thread_repeats_is_in_one_room(read):
+    document = {"messages": [row(0)], "threads": [{"id": 7, "title": "Plans", "messages": [row(0)]}]}
+    assert len({each.room for each in read(json.dumps(document))}) == 1
+
+
+def test_a_row_with_its_own_id_and_room_is_no_header(read):
+    said = {"id": "1", "ts": OWN["ts"], "room": "#a", "user": "ann", "message": "look"}
+    assert [each.text for each in read(json.dumps([said | {"items": [{"type": "service"}]}]))] == ["look"]
+
+
+@pytest.mark.parametrize("key", ["issue_comments", "discussion_replies"])
+def test_replies_are_read_under_any_usual_name(read, key):
+    assert len(read(json.dumps([OWN | {key: [OWN | {"id": "2"}]}]))) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a table's word for no value looks the same")
+def test_somebody_who_is_called_null_can_be_renamed():
+    table = (
+        "id,ts,room,user,text,same_as\n1,1767225601,#a,null,hi,\n,1767225610,,away,,null\n2,1767225620,#a,away,bye,\n"
+    )
+    with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
+        print(table, file=file, flush=True)
+        result = shoal.analyze(file.name)
+    assert (result.messages, result.users) == (2, 1)
+
+
+@pytest.mark.parametrize("time", ["20260115214510Z", "20260115214510+0000", "202601152145Z"])
+def test_a_time_with_no_separator_and_a_zone_is_not_misread(time):
+    with pytest.raises(ValueError, match="two readings"):
+        epoch_seconds(time)
+
+
+@pytest.mark.xfail(strict=True, reason="it has all that a message has, and no message inside it")
+def test_an_empty_page_of_an_api_is_no_message(read):
+    pages = [{"ts": OWN["ts"], "user": "exporter", "message": "ok", "data": data} for data in ([row(0)], [])]
+    assert len(read(json_lines(pages))) == 1

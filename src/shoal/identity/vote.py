@@ -193,7 +193,8 @@ def _valid(
     cast = _unpacked(everyones)
     if not any(each.clock.against for each in cast) or len(relays()) < LEAST_VOTERS:
         return cast
-    cast = _undecided_pairs_only(cast, known)
+    shown = [_pair(each) for each in cast if each.same >= LEAST_MESSAGES]  # altered texts alone may be edits
+    cast = _undecided_pairs_only([each for each in cast if not each.clock.against or _pair(each) in shown], known)
     paired = {relay for each in cast if each.clock.against for relay in _pair(each)}
     right = set(in_time_of(paired) if paired else ())
     return [each for each in cast if not (each.clock.against and _pair(each) <= right)]
@@ -253,7 +254,7 @@ def _findings(cast: list[Ballot], margin_s: int, known: Clocks, in_time_of: _InT
 def _upheld(cast: list[Ballot], known: Clocks) -> list[Ballot]:
     """Relays that share an error are the majority of some messages, and then seem to show the opposite one in others.
 
-    So a vote is void if its relay has that opposite error by the votes of more relays. A bare two are also void if both
+    So a ballot is void if all its voters have that error by the votes of more relays. A bare two are also void if both
     have been found to have it at that time, since a quiet range may hold no message that shows it again.
     """
     outvoted, found = defaultdict[int, list[Ballot]](list), defaultdict[int, list[WrongClock]](list)
@@ -273,7 +274,7 @@ def _upheld(cast: list[Ballot], known: Clocks) -> list[Ballot]:
             return any(e.since < until and since < e.until and e.mirrors(clock) for e in found.get(voter, ()))
 
         is_known = size < LEAST_VOTERS and all(map(was_found, ballot.voters))
-        return is_known or size - sum(map(has_lost, ballot.voters)) < LEAST_VOTERS - 1
+        return is_known or all(map(has_lost, ballot.voters))
 
     return [each for each in cast if each.clock.against or not is_void(each)]
 

@@ -16,6 +16,7 @@ IN_DOUBT = re.compile(
     r"""[0-9]{4}-?[0-9]{2}-?[0-9]{2}(?:
         .[0-9]{2}(?::?[0-9]{2})?[.,][0-9]  # 21.45, whose minutes would be a fraction of a second
         | .[0-9]{2}-[0-9]{2}$  # 21-05, whose minutes would be an offset
+        | [0-9]{4}(?:[0-9]{2})?[Z+-]  # 2145Z, whose first digit would be taken for the T
         | \+[0-9]{2}:[0-9]{2}$  # a date's zone, which would be its time of day
         | .[0-9:.,]++\ ?[+-][0-9]{2}[.,][0-9]  # an offset of +05.30
     )""",

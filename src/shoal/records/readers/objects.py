@@ -28,7 +28,7 @@ _NOTICES = {
 # Reactions, earlier versions and forwards have a message's fields too, so only its name shows an array to hold replies.
 _WHERE = "thread|reply|child|sub|nested|all|top|toplevel|latest|recent|forum|topic"
 _REPLIES = re.compile(
-    rf"({_WHERE}|threaded|direct|inline|message|comment|post|video|article|user)?(replies|comments|children)(list)?"
+    r"(?!quot|forward|fwd|related|parent|moderat|internal|suggest).*(replies|comments|children)(list)?"
     rf"|({_WHERE})?(answers|responses|posts)(list)?"
     r"|(thread|reply|child|sub)(s|messages)?"
 )
@@ -61,7 +61,9 @@ class ObjectReader:
     def may_be_header(self, value: dict[str, Any]) -> bool:
         """An API answers with a time, its caller and a `message` such as "ok", and so has all that a message has."""
         places, is_message = self._shape(value)
-        return is_message and plain("+".join(places.get("text", ()))) == "message"
+        return (
+            is_message and not {"id", "room"} <= places.keys() and plain("+".join(places.get("text", ()))) == "message"
+        )
 
     def advice_on(self, value: dict[str, Any]) -> str:
         return self.layout.advice(self._shape(value)[0], self._names(value), "field")

@@ -50,11 +50,6 @@ class _Holder:
     def room_for_members(self) -> tuple[str | None, str | None]:
         return self.room() if self.is_listed else (self._first(*_ROOM_IDS), self._first(*_SURE_ROOM_NAMES))
 
-    def titled_room(self) -> tuple[str | None, str | None]:
-        """The last resort for an item of a list, since a thread in a room has an id and a title too."""
-        is_titled = self.is_listed and self._first("id") and self._first("title")
-        return (self._first("id"), self._first("title")) if is_titled else (None, None)
-
     def _first(self, *places: str) -> str | None:
         values = (at(self.members, place) for place in places)
         return next(filter(None, (str(each).strip(PADDING) for each in values if type(each) in (str, int))), None)
@@ -238,5 +233,5 @@ class Traversal:
                 if holder.around and is_roomless:
                     holder.around.from_members.add(row)
                     continue
-                self._objects.put_in_room(row, *(holder.titled_room() if is_roomless else room))
+                self._objects.put_in_room(row, *room)
                 yield row
