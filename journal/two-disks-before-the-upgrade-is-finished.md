@@ -1,6 +1,7 @@
 # Two bad disks before the upgrade is finished
 
-The tester of the fixes to saving, a model, found two losses. Both are open, and there was no time for a fix or a test.
+The tester of the fixes to saving, a model, found two losses. Both are open, and there was no time for a fix. The second has a test that is
+expected to fail, at the end of tests/simulation/test_emptied_disks.py.
 
 Two disks that 0.3.0 rebuilt and that hold no batch are taken for emptied. A blank member may confirm before its catching up has found the
 window lost, so 6 of 1,085 acknowledged lines went into windows that never sealed. It should confirm nothing for a blank slot until then.

@@ -672,3 +672,18 @@ def test_a_log_that_is_cut_to_lines_of_few_times_counts_once_though_it_is_kept_a
     log.rename()
     log.path.write_text(lines_of(*rows[1:]))
     assert len(set(reader.ids())) == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cursor keeps only the last 4 KiB that were read")
+def test_a_long_line_counts_though_its_writer_pauses_far_into_it_after_a_rotation(log, reader, monkeypatch):
+    monkeypatch.setattr(follow, "SETTLED_S", -1)
+    log.path.write_text(without_ids(range(3)))
+    reader.ids()
+    rotated, text = log.rename(), lines_of({"ts": START + 9, "user": "ann", "text": "word " * 1300})
+    for part in text[:5000], text[5000:]:
+        append(rotated, part)
+        reader.restart()
+        while reader.follower.step():
+            pass
+    bodies = b"\n".join([*reader.lines, *(chunk.body for _, chunk in reader.spool.oldest_first())])
+    assert len(set(parse(bodies).records)) == 4

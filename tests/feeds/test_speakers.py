@@ -383,3 +383,12 @@ def test_people_leave_the_spool_once_they_are_forgotten(tmp_path, monkeypatch):
     monkeypatch.setattr(speakers, "REMEMBER_S", 0)
     heard_by_listeners((tmp_path, []))
     assert b"home@h" not in (tmp_path / "spool-1.db").read_bytes()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the listener sees the same if that person came back")
+def test_a_stranger_under_a_departed_clones_nick_who_is_renamed_at_once_is_not_that_person(clones):
+    clones.leave("bob")
+    clones.join("bob")
+    clones.rename("bob", "guest1")
+    clones.say("guest1")
+    assert clones.users() == 3

@@ -321,3 +321,28 @@ def test_a_status_notices_an_object_that_has_just_rotted():
         assert (await stage.on(stage.a, lambda node: node.keeper.lack())).copies == 1
 
     perform(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like disks that 0.3.0 has filled since")
+def test_two_disks_from_before_an_unfinished_upgrade_seal_no_window_without_what_they_confirmed():
+    states = []
+
+    async def script(stage):
+        await stage.on(stage.a, lambda node: node.calendar.update(lambda page: replace(page, level=3)))
+        assert await stage.save(stage.record())
+        await asyncio.sleep(1)
+        copies = [(machine, Platter(machine.platter.batches)) for machine in (stage.a, stage.b)]
+        await stage.save_without(stage.c, stage.record())
+        stage.blame(stage.a, stage.b, spoiled=True)
+        for machine, copy in copies:
+            stage.world.stop(machine)
+            machine.platter = copy
+        for machine, _ in copies:
+            stage.world.start(machine)
+        await asyncio.sleep(5)
+        await stage.close()
+        await asyncio.sleep(30)
+        states.extend(window.state for window in stage.history.results[1].coverage.windows)
+
+    perform_with_loss(script)
+    assert states == ["missing"]
