@@ -7,10 +7,11 @@ every release checks before it reads or writes anything else.
     level 2: release 0.2.0
     level 3: release 0.3.0
     level 4: release 0.4.0
+    level 5: release 0.5.0
 """
 
 LEAST_LEVEL = 2  # a cluster of release 0.1.0 rises to this when it is opened
-NEWEST_LEVEL = 4
+NEWEST_LEVEL = 5
 
 
 class ReleaseTooOld(Exception):
