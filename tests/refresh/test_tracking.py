@@ -3,11 +3,14 @@ from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.identity.names import former_holder
 from shoal.refresh.archive import tracking
+from shoal.refresh.archive.continuity import Continuity, NameNote
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
@@ -312,3 +315,32 @@ def test_an_id_that_passed_to_strangers_comes_back_once_the_renames_are_known():
     (theirs, _), (ours, _) = shift.publish(3, names, formerly(names, 1000), held_since=dict.fromkeys(names, 1000))
     assert theirs != id == ours
     assert shift.publish(2, names, held_since=dict.fromkeys(names, 1000))[0][0] == theirs
+
+
+def test_each_member_of_a_lasting_group_is_looked_up_as_often_in_its_last_range_as_in_its_second(monkeypatch):
+    shift, bots, looked_up = Shift(), people(0, 50), []
+    name_now = Continuity.name_now
+    monkeypatch.setattr(Continuity, "name_now", lambda *given: looked_up.append(shift.version) or name_now(*given))
+    for period in range(1, tracking.MOST_APPEARANCES + 3):
+        shift.publish(period, bots, other_names={bot: [f"once-{bot}"] for bot in bots})
+    assert 0 < looked_up.count(shift.version) == looked_up.count(2)
+
+
+@given(st.data())
+def test_members_are_called_as_if_each_appearance_were_looked_up_alone(data):
+    times = st.integers(0, 12).map(lambda step: step * 450)
+    plain = st.sampled_from("abc")
+    names = plain | st.builds(former_holder, plain, times.filter(bool))
+    known = tracking.Known("g", 900)
+    for end in data.draw(st.lists(st.integers(1, 6), unique=True, min_size=1)):
+        group = Group(id="g", members=sorted(data.draw(st.sets(names))), keywords=[], rooms=[], score=1)
+        notes = data.draw(st.dictionaries(names, st.builds(NameNote, times, st.tuples(plain))))
+        known = known.seen(group, tracking.Appearance(end * 900, end), notes)
+    now = Group(id="g", members=sorted(data.draw(st.sets(names))), keywords=[], rooms=[], score=1)
+    people = Continuity([now], data.draw(st.dictionaries(names, times)), data.draw(times))
+    doubtful, called = {*people.doubtful(known.members), *known.notes}, known.as_called(people)
+    for each in known.appearances:
+        assert called.roster(each) == {
+            people.name_now(name, each.end, known.notes.get(name, NameNote())) if name in doubtful else name
+            for name in known.roster(each)
+        }

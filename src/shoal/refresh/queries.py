@@ -68,7 +68,8 @@ class Queries:
         coverage.windows = [window for window in coverage.windows if window.start < scope.read_through]
         coverage.outages = self._calendar.page.outages_in(start, end)
         head = await self._archive.fresh_head()
-        (await self._archive.memory_around(await self._archive.memory(head), head, end)).apply_to(result)
+        memory = await self._archive.memory_around(await self._archive.memory(head), head, end)
+        await asyncio.to_thread(memory.apply_to, result)
         result.ids_from = head.version
         coverage.clocks_capped |= are_capped(head.far_clocks)
         return result

@@ -23,6 +23,9 @@ class NameNote(NamedTuple):
     names: tuple[str, ...] = ()
 
 
+NO_NOTE = NameNote()
+
+
 def notes_on(result: Result) -> dict[str, NameNote]:
     def spoken_under(member: str) -> tuple[str, ...]:
         shown = {founding_name(member), *map(fold, result.nicks.get(member, ()))}
@@ -49,6 +52,12 @@ class Continuity:
     def doubtful(self, names: Iterable[str]) -> list[str]:
         """Those of an earlier range's names that the result may not use for the same people."""
         return [name for name in names if name in self._holders or _may_be_former(name)]
+
+    def turns(self, name: str, note: NameNote) -> list[float]:
+        """The times that `name_now` compares a range's end with. Ranges that end between the same two get one name."""
+        holders = self._holders.get(founding_name(name), ())
+        taken = (self._since[each] for each in (*holders, *note.names) if each in self._since)
+        return [note.since, *taken, *(until + SHOWN_S for each in holders if (until := held_until(each)))]
 
     def name_now(self, name: str, end: int, note: NameNote) -> str:
         """What the result calls the person who was shown under this name in the range that ended then."""

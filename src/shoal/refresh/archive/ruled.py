@@ -27,6 +27,12 @@ def _sampled(group: Group, first_seen: int, now: Appearance, notes: Mapping[str,
     return Known(group.id, first_seen).seen(replace(group, members=group.members[::step]), now, notes)
 
 
+def _last_of(known: Known) -> Known:
+    last = max(known.appearances)
+    group = replace(known.as_group(last), members=sorted(known.roster(last) - known.guests(last.end)))
+    return replace(_sampled(group, known.first_seen, last, known.notes), ruled_at=known.ruled_at)
+
+
 class RuledGroups:
     """Every change also writes the stamp, so a reader needs one call to know that its copy is current."""
 
@@ -58,17 +64,14 @@ class RuledGroups:
         track, now = result.tracking.get(group.id), Appearance(result.end, result.version or 0)
         first_seen = min(result.end, track.first_seen) if track else result.end
         group = replace(group, keywords=[]) if result.rooms else group
-        new = _sampled(group, first_seen, now, notes_on(result))
+        new = await asyncio.to_thread(lambda: _sampled(group, first_seen, now, notes_on(result)))
         is_part = bool(result.rooms) and len(new.members) == len(group.members)
         ids_from = None if result.ids_from is UNSET else result.ids_from
         await self._write(replace(new, is_part=is_part, ids_from=ids_from, ruled_at=result.end), is_ruling=True)
 
     async def follow(self, known: Known) -> None:
         """Keeps a ruled group's last members, for when the versions no longer pass them on."""
-        last = max(known.appearances)
-        group = replace(known.as_group(last), members=sorted(known.roster(last) - known.guests(last.end)))
-        new = replace(_sampled(group, known.first_seen, last, known.notes), ruled_at=known.ruled_at)
-        if new.members:
+        if (new := await asyncio.to_thread(_last_of, known)).members:
             await self._write(new, is_ruling=False)
 
     async def _write(self, new: Known, *, is_ruling: bool) -> None:

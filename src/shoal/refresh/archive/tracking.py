@@ -1,9 +1,10 @@
 """Recognises groups from one result to the next, so that each keeps its id."""
 
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache, partial
-from itertools import chain
+from itertools import accumulate, chain, pairwise
 from types import MappingProxyType
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash
-from shoal.refresh.archive.continuity import Continuity, NameNote
+from shoal.refresh.archive.continuity import NO_NOTE, Continuity, NameNote
 from shoal.refresh.result import Track
 
 MOST_APPEARANCES = 32
@@ -69,14 +70,22 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         One range can report two crews with the same words as one group. A campaign that only replaces its accounts
         loses about as many as it gains.
         """
-        ever, guests, last = set[str](), set[str](), set[str]()
-        for each in sorted(each for each in self.appearances if each.end <= end):
-            new = (roster := self.roster(each)) - ever
-            is_crew, have_stayed = len(new) >= max(LEAST_CREW, len(last) / 2), 4 * len(roster & last) >= 3 * len(last)
-            if last and each.end > self.ruled_at and is_crew and have_stayed:
-                guests |= new
-            ever, last = ever | roster, roster
-        return guests
+        alike, guest_bits, ever, last = Counter(self.members.values()), 0, 0, 0
+        for each, bit in self._in_order():
+            if each.end > end:
+                break
+            new, before = _count(alike, bit) - _count(alike, bit, ever), _count(alike, last)
+            is_crew, have_stayed = new >= max(LEAST_CREW, before / 2), 4 * _count(alike, bit, last) >= 3 * before
+            if before and each.end > self.ruled_at and is_crew and have_stayed:
+                guest_bits |= bit
+            ever, last = ever | bit, bit
+        order = [bit for _, bit in self._in_order()]
+        came_then = {bits for bits in alike if next((bit for bit in order if bits & bit), 0) & guest_bits}
+        return {name for name, bits in self.members.items() if bits in came_then}
+
+    def _in_order(self) -> list[tuple[Appearance, int]]:
+        """Each appearance with its bit, oldest first."""
+        return sorted((each, 1 << place) for place, each in enumerate(self.appearances))
 
     def as_group(self, appearance: Appearance) -> Group:
         return Group(id=self.id, members=sorted(self.roster(appearance)), keywords=self.keywords, rooms=[], score=0)
@@ -91,32 +100,40 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         """With each member under the name that a result has for that person."""
         if not (doubtful := {*people.doubtful(self.members), *self.notes}):
             return self
-        members = dict(self.members)
+        members, ordered = dict(self.members), self._in_order()
+        ends, before = [each.end for each, _ in ordered], [0, *accumulate(bit for _, bit in ordered)]
         for name, bits in [(name, members.pop(name)) for name in doubtful]:
-            for place, appearance in enumerate(self.appearances):
-                if bit := bits & 1 << place:
-                    now = people.name_now(name, appearance.end, self.notes.get(name, NameNote()))
-                    members[now] = members.get(now, 0) | bit
+            note = self.notes.get(name, NO_NOTE)
+            cuts = sorted({0, len(ends), *(bisect_right(ends, turn) for turn in people.turns(name, note))})
+            for first, stop in pairwise(cuts):
+                if some := bits & before[stop] - before[first]:
+                    now = people.name_now(name, ends[first], note)
+                    members[now] = members.get(now, 0) | some
         return self if members == self.members else replace(self, members=members, notes={})
 
     def without_strangers(self, people: Continuity) -> "Known":
         """Without the appearances from the first that only shared names with those before it, as is known by now."""
         if (called := self.as_called(people)) is self:
             return self
-        ordered, ever, by_name = sorted(self.appearances), set[str](), set[str]()
-        for count, each in enumerate(ordered):
-            roster, names = called.roster(each), self.roster(each)
-            enough = min(len(roster), len(self.roster(ordered[count - 1]))) / 2
-            if count and len(roster & ever) < enough <= len(names & by_name):
-                return self.only(ordered[:count])
-            ever, by_name = ever | roster, by_name | names
+        persons, names = Counter(called.members.values()), Counter(self.members.values())
+        ordered, ever = self._in_order(), 0
+        for count, ((_, last), (_, bit)) in enumerate(pairwise(ordered), 1):
+            ever |= last
+            enough = min(_count(persons, bit), _count(names, last)) / 2
+            if _count(persons, bit, ever) < enough <= _count(names, bit, ever):
+                return self.only(each for each, _ in ordered[:count])
         return self
 
     def only(self, appearances: Iterable[Appearance]) -> "Known":
-        known = Known(self.id, self.first_seen, ruled_at=self.ruled_at)
-        for each in appearances:
-            known = known.seen(self.as_group(each), each, self.notes)
-        return known
+        kept = list(appearances)
+        places = [self.appearances.index(each) for each in kept]
+        moved = {
+            bits: sum((bits >> old & 1) << new for new, old in enumerate(places)) for bits in {*self.members.values()}
+        }
+        members = {name: moved[bits] for name, bits in self.members.items() if moved[bits]}
+        notes = {name: note for name, note in self.notes.items() if name in members}
+        first_seen = min([self.first_seen, *(each.end for each in kept)])
+        return Known(self.id, first_seen, self.keywords, kept, members, notes=notes, ruled_at=self.ruled_at)
 
     def recalling(self, then: "Known", end: int) -> "Known":
         """With the appearances at and before this range that an earlier version knew, if they have been dropped."""
@@ -151,6 +168,11 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
             notes={name: noted[name] for name in sorted(noted) if name in members},
             ruled_at=self.ruled_at,
         )
+
+
+def _count(alike: Mapping[int, int], one: int, other: int = -1) -> int:
+    """How many were in one of each set of appearances. `alike` counts the members who have the same bits."""
+    return sum(count for bits, count in alike.items() if bits & one and bits & other)
 
 
 def recognise(known: Sequence[Known], groups: Sequence[Group], end: int, least_likeness: float = 0) -> None:

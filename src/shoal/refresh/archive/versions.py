@@ -19,7 +19,7 @@ from shoal.refresh.archive.ruled import RuledGroups
 from shoal.refresh.archive.tracking import Known, published_meanwhile
 from shoal.refresh.result import Result
 from shoal.runtime.network import Messenger, RetryLater
-from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
+from shoal.runtime.tasks import Once, Signal, in_thread_if_large, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar, Outage
 from shoal.windows.erasures import Erased
 from shoal.windows.seal.second_opinion import CanFetch, SecondOpinion
@@ -161,11 +161,11 @@ class Archive:
                 if found is None:
                     unreadable.add(earlier)
                 else:
-                    memory, ids = memory.joined_by(found, earlier)
+                    memory, ids = await asyncio.to_thread(memory.joined_by, found, earlier)
                     restored |= ids
-        restored |= published_meanwhile(
-            [each for each in ruled if each.id not in restored], memory.groups, max(version - FEW_VERSIONS, 0)
-        )
+        if unrestored := [each for each in ruled if each.id not in restored]:
+            since_version = max(version - FEW_VERSIONS, 0)
+            restored |= await asyncio.to_thread(published_meanwhile, unrestored, memory.groups, since_version)
         await self.restored.note(head.version, restored)
         passed_over = [each for each in head.versions if each > version] if version < head.version else []
         unread = [each for each in (*memory.unread, *passed_over) if each >= head.oldest]
@@ -244,7 +244,10 @@ class Archive:
 
     async def _memory_in(self, version: int) -> Memory | None:
         published = await or_none(self.read(version))
-        return msgspec.json.decode(published.memory, type=Memory) if published else None
+        if published is None:
+            return None
+        stored = published.memory
+        return await in_thread_if_large(len(stored), lambda: msgspec.json.decode(stored, type=Memory))
 
     def _accept(self, entry: Entry) -> None:
         if entry.revision > self._revision:

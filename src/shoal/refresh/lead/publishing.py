@@ -1,5 +1,7 @@
 """The lead's changes to the archive: adding a version, and expiring old ones."""
 
+import asyncio
+
 import msgspec
 import zstandard
 from msgspec.structs import replace
@@ -21,6 +23,11 @@ from shoal.windows.store.objects import Objects
 LAST_COPY_WAIT_S = 0.1  # readers are waiting, and repair lists a third holder that comes later
 
 
+def _encoded(result: Result, memory: Memory) -> bytes:
+    published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(msgspec.json.encode(memory)))
+    return zstandard.compress(msgspec.json.encode(published), 1)
+
+
 class Publisher:
     def __init__(self, name: str, calendar: Calendar, ledger: Ledger, objects: Objects, archive: Archive) -> None:
         self._name, self._calendar, self._ledger = name, calendar, ledger
@@ -35,8 +42,7 @@ class Publisher:
         settings, version, end = self._calendar.settings, head.number_after(head.version), result.end
         result.version = version
         memory = await self._passed_on(head, result, memory)
-        published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(msgspec.json.encode(memory)))
-        blob = zstandard.compress(msgspec.json.encode(published), 1)
+        blob = await asyncio.to_thread(_encoded, result, memory)
         missing = result.coverage.unread_windows(settings)
         pointer = Pointer(
             lane=version % settings.founding_lanes,
@@ -101,7 +107,7 @@ class Publisher:
     async def _passed_on(self, head: Head, result: Result, memory: Memory) -> Memory:
         """Gives the result its ids. A ruled group that the new memory drops has its last members put in the ledger."""
         memory, ruled = await self._archive.with_ruled(await self._archive.memory_around(memory, head, result.end))
-        after = memory.after(result, self._calendar.settings)
+        after = await asyncio.to_thread(memory.after, result, self._calendar.settings)
         kept, noted = {each.id for each in after.groups}, {each.id: each.last_seen for each in ruled}
         for each in memory.groups:
             if each.id not in kept and each.last_seen > noted.get(each.id, each.last_seen):
