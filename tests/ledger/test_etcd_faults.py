@@ -101,3 +101,24 @@ async def test_a_watching_node_notices_that_every_disk_was_wiped(etcd):
         etcd.start(0, 1, 2)
         with pytest.raises(LedgerWentBack):
             await asyncio.wait_for(ledger.watch("k", entry.revision), 60)
+
+
+async def test_a_compaction_between_two_pages_fails_neither_the_scan_nor_a_read_beside_it(etcd, monkeypatch):
+    monkeypatch.setattr("shoal.ledger.etcd.ledger.PAGE", 2)
+    async with etcd.ledger(first=0) as ledger, etcd.ledger(first=0) as other:
+        for key in ("k1", "k2", "k3", "z"):
+            await set_value(ledger, key, b"old")
+        ask, beside = ledger._reads.ask, []
+
+        async def compacting_first(keys):
+            if keys.revision and not beside:
+                await set_value(other, "k1", b"new")
+                compaction = {"revision": (await set_value(other, "k3", b"new")).revision, "physical": True}
+                for member in await other.members():
+                    await other._gateway.maintain(member, "kv/compaction", compaction)
+                beside.append(asyncio.create_task(ledger.get("z")))
+            return await ask(keys)
+
+        monkeypatch.setattr(ledger._reads, "ask", compacting_first)
+        assert [entry.value for entry in (await ledger.scan("k", "l")).values()] == [b"new", b"old", b"new"]
+        assert (await beside[0]).value == b"old"

@@ -21,6 +21,8 @@ QUOTA_BYTES = 8 << 30
 """The most that etcd recommends. Two days of seals from 1,000 lanes take about a twentieth of it."""
 OLDEST_ETCD = (3, 4, 23)
 """Before it, the JSON gateway refuses an answer of over 4 MB."""
+UNSAFE_ETCD = (3, 5, 0), (3, 5, 6)
+"""From the first and before the second, etcd's makers advise against production use. Some of those can lose writes."""
 
 
 class EtcdMember(msgspec.Struct, frozen=True):
@@ -64,13 +66,17 @@ def read_etcd_config(path: Path) -> EtcdConfig:
 
 
 def etcd_program() -> str:
-    advice = f"install etcd {'.'.join(map(str, OLDEST_ETCD))} or later (on Debian 12: apt install etcd-server)"
+    advice = "install etcd 3.4.23 or a later 3.4, or 3.5.6 or later (on Debian 12: apt install etcd-server)"
     program = shutil.which("etcd") or shutil.which("etcd", path=CHECKOUT_TOOLS)
     if program is None:
         raise CommandError(f"there is no etcd on PATH; {advice}")
     said = subprocess.run([program, "--version"], stdout=subprocess.PIPE, text=True).stdout
-    if (version := re.search(r"(\d+)\.(\d+)\.(\d+)", said)) and tuple(map(int, version.groups())) < OLDEST_ETCD:
-        raise CommandError(f"{program} is etcd {version[0]}, which fails on large answers; {advice}")
+    if version := re.search(r"(\d+)\.(\d+)\.(\d+)", said):
+        numbers = tuple(map(int, version.groups()))
+        if numbers < OLDEST_ETCD:
+            raise CommandError(f"{program} is etcd {version[0]}, which fails on large answers; {advice}")
+        if UNSAFE_ETCD[0] <= numbers < UNSAFE_ETCD[1]:
+            raise CommandError(f"{program} is etcd {version[0]}, which its makers call unsafe for production; {advice}")
     return program
 
 

@@ -34,6 +34,7 @@ KEEP_ALIVE_S = 600.0
 SILENT_S = 60.0  # a firewall may drop an idle connection without a word
 # Without this header, a member that has lost its quorum holds calls and watches in silence.
 HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+COMPACTED = b"has been compacted"
 
 Json = dict[str, Any]
 PROOF: Json = {"key": b"/", "count_only": True}  # the cheapest read that needs a quorum
@@ -70,6 +71,10 @@ class Answer(RangeAnswer, kw_only=True):
 
 
 ANSWER = msgspec.json.Decoder(Answer, strict=False)
+
+
+class Compacted(LedgerUnavailable):
+    """A read asked for a revision that etcd no longer keeps."""
 
 
 class Gateway:
@@ -117,7 +122,7 @@ class Gateway:
                     for task in done:
                         try:
                             return self._answered(asked.pop(task), task.result())
-                        except LedgerFull:
+                        except (LedgerFull, Compacted):
                             raise
                         except LedgerUnavailable as error:
                             trouble = str(error)
@@ -170,7 +175,7 @@ class Gateway:
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise LedgerUnavailable(f"{member}: {str(error) or 'no answer in time'}") from error
-        if response.status != 200 and b"has been compacted" not in body:
+        if response.status != 200 and COMPACTED not in body:
             raise LedgerUnavailable(f"{member} answered {response.status}: {body[:200].decode(errors='replace')}")
         return body
 
@@ -243,6 +248,8 @@ class Gateway:
                 body = await response.read()
             if response.status != 200 and b"database space exceeded" in body:
                 raise LedgerFull("etcd is full")
+            if response.status != 200 and COMPACTED in body:
+                raise Compacted(f"{member} has compacted that revision")
             if response.status != 200:
                 raise LedgerUnavailable(f"{member} answered {response.status}: {body[:200].decode(errors='replace')}")
             answer = ANSWER.decode(body)

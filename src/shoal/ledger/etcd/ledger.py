@@ -21,6 +21,7 @@ from shoal.ledger.etcd.gateway import (
     RETRY_S,
     SURVEY_LASTS_S,
     Answer,
+    Compacted,
     Gateway,
     Json,
     KeyValue,
@@ -72,10 +73,18 @@ class EtcdLedger:
         return (await self.scan(key, key + "\0")).get(key)
 
     async def scan(self, start: str, stop: str) -> dict[str, Entry]:
+        """All pages are of one revision. If that is compacted meanwhile, the scan starts again."""
+        while (entries := await self._scan_once(start, stop)) is None:
+            pass
+        return entries
+
+    async def _scan_once(self, start: str, stop: str) -> dict[str, Entry] | None:
         entries: dict[str, Entry] = {}
         revision = 0
         while keys := _range(start, stop, revision):
-            page, read_at = await self._reads.ask(keys)
+            if (answer := await self._reads.ask(keys)) is None:
+                return None
+            page, read_at = answer
             entries.update((pair.key.decode(), _entry(pair)) for pair in page.kvs)
             if not page.more:
                 break
@@ -159,19 +168,26 @@ class EtcdLedger:
         await asyncio.gather(*(follower.task for follower in self._followers.values()), return_exceptions=True)
         await self._gateway.close()
 
-    async def _read(self, ranges: list[_KeyRange]) -> list[tuple[RangeAnswer, int]]:
-        """Each range's first page, and the ledger's revision. A full etcd refuses transactions, but no plain read."""
+    async def _read(self, ranges: list[_KeyRange]) -> list[tuple[RangeAnswer, int] | None]:
+        """Each range's first page and the ledger's revision, or None if the range's own has been compacted.
+
+        A full etcd refuses transactions, but no plain read.
+        """
         distinct = list(dict.fromkeys(ranges))
         limit = max(PAGE // max(sum(not each.is_one_key for each in distinct), 1), 1)
         requests = {each: each.request | {"limit": limit, "revision": each.revision} for each in distinct}
         if distinct[1:]:
-            with suppress(LedgerFull):
+            with suppress(LedgerFull, Compacted):
                 transaction = {"success": [{"request_range": request} for request in requests.values()]}
                 answer = await self._gateway.read(transaction, "kv/txn")
                 responses = dict(zip(distinct, answer.responses, strict=True))
                 return [(responses[each].response_range, answer.header.revision) for each in ranges]
-        answers = {each: await self._gateway.read(request) for each, request in requests.items()}
-        return [(answers[each], answers[each].header.revision) for each in ranges]
+        pages = dict[_KeyRange, tuple[RangeAnswer, int]]()
+        for each, request in requests.items():
+            with suppress(Compacted):
+                answer = await self._gateway.read(request)
+                pages[each] = answer, answer.header.revision
+        return [pages.get(each) for each in ranges]
 
     async def _delete(self, ranges: list[_KeyRange]) -> list[None]:
         """A full etcd refuses transactions, but no plain delete."""
