@@ -183,3 +183,12 @@ def test_a_gzipped_pipe_yields_what_has_arrived_in_each_member():
         pipe.write(bytes(100))
     assert list(arriving) == []
     os.close(reading)
+
+
+@pytest.mark.parametrize(
+    "table",
+    ["ts,user,text\n,u,columns: id | time | user | text\n", 'ts\tuser\ttext\n1\tu\t"look" here,time,user,text\n'],
+)
+def test_a_text_that_names_columns_is_no_header(read, table):
+    records, _ = read(table + table[2].join(["2", "u", "next"]))
+    assert records[3].text == "next"

@@ -196,7 +196,9 @@ def _later_header(converter: Converter, lines: _Lines, header: _Header) -> _Head
     """Files that are joined end to end each bring their own."""
     if len(taken := lines.of_row()) != 1 or not taken[0].strip():
         return None
-    later = _Header.best_reading(taken[0].decode("utf-8-sig", "replace"), converter.layout)
+    later = _Header.best_reading(line := taken[0].decode("utf-8-sig", "replace"), converter.layout)
+    if later.delimiter != header.delimiter and header.delimiter in line:
+        return None  # it is a row, whose text names columns
     if not converter.layout.lacking(later.places):
         converter.tell(later.places)
         return later.checked(converter.source, converter.layout)
