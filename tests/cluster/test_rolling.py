@@ -1,4 +1,4 @@
-"""Upgrades: one node at a time to a release with a newer format, and all at once from release 0.2.0."""
+"""Upgrades: one node at a time to a release with a newer format, and all at once from release 0.3.0 or earlier."""
 
 import itertools
 import os
@@ -11,7 +11,14 @@ import pytest
 
 from shoal.windows.levels import NEWEST_LEVEL
 from tests.support.cluster import SHOAL, call, json_lines, rig, shoal, shoal_json, up, wait_for
-from tests.support.release import NEXT_RELEASE, RELEASE_0_2, release_environment, require_release
+from tests.support.release import (
+    NEXT_RELEASE,
+    RELEASE_0_2,
+    RELEASE_0_3,
+    RELEASE_0_4,
+    release_environment,
+    require_release,
+)
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 
 
@@ -54,13 +61,18 @@ def test_nodes_go_forward_and_back_one_at_a_time_until_the_upgrade_is_finished(m
 
 
 @pytest.fixture(scope="module")
-def released(tmp_path_factory):
-    require_release(RELEASE_0_2)
-    return release_environment(tmp_path_factory.mktemp("released"), RELEASE_0_2)
+def releases(tmp_path_factory):
+    """The environment of the release at each format level."""
+    commits = {2: RELEASE_0_2, 3: RELEASE_0_3, 4: RELEASE_0_4}
+    for commit in commits.values():
+        require_release(commit)
+    return {level: release_environment(tmp_path_factory.mktemp("release"), each) for level, each in commits.items()}
 
 
-@pytest.mark.parametrize("flags", [[], ["--etcd"]], ids=["sqlite", "etcd"])
-def test_a_cluster_of_release_0_2_can_go_back_until_the_upgrade_is_finished(tmp_path, released, flags):
+@pytest.mark.parametrize(("level", "flags"), [(2, []), (3, ["--etcd"])], ids=["0.2-sqlite", "0.3-etcd"])
+def test_an_old_cluster_is_migrated_once_it_has_stopped_and_can_go_back_to_0_4_until_the_upgrade_is_finished(
+    tmp_path, releases, level, flags
+):
     folder, counts = tmp_path / "site", {}
 
     def ask(method, path, body=None):
@@ -92,27 +104,27 @@ def test_a_cluster_of_release_0_2_can_go_back_until_the_upgrade_is_finished(tmp_
         results = (ask("GET", f"/v1/results/{each['version']}") for each in ask("GET", "/v1/results")["versions"][::-1])
         return {result["to"]: result["messages"] for result in results}
 
-    with up(folder, "--nodes", 3, "--clock", START, *flags, env=released) as (_, manifest):
+    with up(folder, "--nodes", 3, "--clock", START, *flags, env=releases[level]) as (_, manifest):
         run_period(0)
         last = manifest["nodes"][2]
         os.kill(last["pid"], signal.SIGKILL)
         with subprocess.Popen([*SHOAL, *last["argv"][-3:]], stderr=subprocess.PIPE, text=True) as newer:
             try:
-                assert "runs release 0.2.0 or earlier" in newer.stderr.readline()
-                assert "0.2.0 or earlier" in call(last["url"], "GET", "/healthz").json()["error"]
+                assert "runs release 0.3.0 or earlier" in newer.stderr.readline()
+                assert "0.3.0 or earlier" in call(last["url"], "GET", "/healthz").json()["error"]
                 run_period(1)
             finally:
                 newer.terminate()
     with up(folder) as (_, manifest):
         run_period(2)
-        assert (ask("GET", "/v1/upgrade")["state"], ask("GET", "/v1/upgrade")["level"]) == ("unfinished", 2)
-        assert "shoal upgrade --finish" in shoal("erase", "user7", "--cluster", folder, status=1).stderr
-    with up(folder, env=released) as (_, manifest):
+        assert (ask("GET", "/v1/upgrade")["state"], ask("GET", "/v1/upgrade")["level"]) == ("unfinished", 4)
+    assert "release" in shoal("up", "--dir", folder, env=releases[level], status=1).stderr
+    with up(folder, env=releases[4]) as (_, manifest):
         run_period(3)
     with up(folder) as (_, manifest):
         assert shoal_json("upgrade", "--finish", "--cluster", folder)["state"] == "finished"
         run_period(4)
         assert shoal_json("verify", "--cluster", folder)["ok"]
-    assert "which a later release wrote" in shoal("up", "--dir", folder, env=released, status=1).stderr
+    assert "at format level 5" in shoal("up", "--dir", folder, env=releases[4], status=1).stderr
     with up(folder) as (_, manifest):
         run_period(5)

@@ -10,7 +10,7 @@ from shoal.client.cluster import Refused
 from shoal.deploy.local.ports import Ports
 from tests.support import site as sites
 from tests.support.cluster import call, json_lines, shoal, shoal_json, up, wait_for
-from tests.support.release import RELEASE_0_2, RELEASE_0_3, release_environment, require_release
+from tests.support.release import RELEASE_0_2, RELEASE_0_4, release_environment, require_release
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 
 
@@ -181,7 +181,7 @@ def test_late_records_of_the_second_release_count_once_beside_newer_ones(tmp_pat
         send(new, 2, [*late[1], *late[2]])
         reissued(new, 2, len(punctual) + 27)
         seals = f"/v1/seals?from={START}&to={ends[3]}"
-        assert not any(seal["parts"] for seal in answer(new, "GET", seals).json()), "the release can still read them"
+        assert any(seal["late"] and not seal["parts"] for seal in answer(new, "GET", seals).json())
         shoal("upgrade", "--finish", "--cluster", folder)
         send(new, 3, [record for some in late for record in some])
         last = reissued(new, 3, len(punctual) + 36)
@@ -195,35 +195,27 @@ def test_late_records_of_the_second_release_count_once_beside_newer_ones(tmp_pat
 
 
 def test_a_backup_from_before_the_upgrade_is_finished_restores_a_cluster_that_can_go_back(tmp_path, second_release):
+    require_release(RELEASE_0_4)
+    last_release = release_environment(tmp_path / "last", RELEASE_0_4)
     with up(tmp_path / "old", "--nodes", 1, "--clock", START, env=second_release) as (_, old):
         answer(old, "POST", "/v1/records", json_lines(chatter(20)).encode())
         answer(old, "POST", "/v1/clock", {"now": END + 2})
         first = answer(old, "GET", "/v1/results/1").json()
 
-    def publish(cluster, period):
-        end = END + 900 * period
-        answer(cluster, "POST", "/v1/records", json_lines(chatter(20, end - 100, end)).encode())
-        answer(cluster, "POST", "/v1/clock", {"now": end + 2})
-        wait_for(lambda: answer(cluster, "GET", "/v1/results/latest").json()["to"] == end, "the period's result")
-        return sorted(each["version"] for each in answer(cluster, "GET", "/v1/results").json()["versions"])
-
-    with up(tmp_path / "old") as (_, old):
-        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", tmp_path / "old")
-        used = publish(old, 1)
-
     def serves(folder, period, **release):
         """The numbers of its versions, once it has published that period."""
+        end = END + 900 * period
         with up(tmp_path / folder, **release) as (_, new):
             assert holds(answer(new, "GET", "/v1/results/1").json(), first)
-            assert release or answer(new, "GET", "/v1/upgrade").json()["state"] == "finished"
-            return publish(new, period)
+            assert answer(new, "GET", "/v1/upgrade").json()["level"] == 4
+            if folder == "old":
+                shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", tmp_path / "old")
+            answer(new, "POST", "/v1/records", json_lines(chatter(20, end - 100, end)).encode())
+            answer(new, "POST", "/v1/clock", {"now": end + 2})
+            wait_for(lambda: answer(new, "GET", "/v1/results/latest").json()["to"] == end, "the period's result")
+            return {each["version"] for each in answer(new, "GET", "/v1/results").json()["versions"]}
 
-    for folder in ("onward", "back"):
-        assert "delete `seed`" in shoal("restore", tmp_path / "backup", "--dir", tmp_path / folder).stderr
-    assert set(serves("onward", 1)).intersection(used) == {1}
-    require_release(RELEASE_0_3)
-    serves("back", 1, env=release_environment(tmp_path / "third", RELEASE_0_3))
-    config = json.loads((file := tmp_path / "back" / "config" / "n0.json").read_text())
-    file.write_text(json.dumps({key: value for key, value in config.items() if key != "seed"}))
-    numbers = serves("back", 2, env=second_release)
-    assert len(numbers) >= 3 and numbers == list(range(1, len(numbers) + 1))
+    used = serves("old", 1)
+    assert "0.4.0 can start it too" in shoal("restore", tmp_path / "backup", "--dir", tmp_path / "new").stderr
+    onward = serves("new", 1)
+    assert onward & used == {1} and serves("new", 2, env=last_release) > onward

@@ -60,10 +60,10 @@ def test_no_webhook_and_no_earlier_release_gets_ahead_of_the_erasures(tmp_path):
             shoal("backup", "--out", tmp_path / "backup", *where)
             shoal("erase", "bot0x3", *where)
         backup = (folder := BackupFolder(tmp_path / "backup")).read()
-        backup.snapshot.entries[KEY] = encode_page(replace(backup.page, level=3))
+        backup.snapshot.entries[KEY] = encode_page(replace(backup.page, level=4))
         folder.finish(backup)
         assert "Only this release" in shoal("restore", folder.path, "--dir", tmp_path / "new").stderr
-        assert decode_page(_read_entries(tmp_path / "new" / "restore" / "n0" / ENTRIES_FILE)[KEY]).level > 3
+        assert decode_page(_read_entries(tmp_path / "new" / "restore" / "n0" / ENTRIES_FILE)[KEY]).level > 4
         server.status = 200
         with local.running(tmp_path / "new", None, {}):
             wait_for(lambda: len(server.calls) == 2, "the calls")

@@ -1,6 +1,5 @@
 """Whom an erasure finds, where only the versions and cases still know them, or know them wrongly."""
 
-import asyncio
 import json
 import re
 
@@ -11,13 +10,11 @@ from shoal.erasure.holders import NameHolders, Utterance
 from shoal.erasure.mentions import Mention, Mentioned, Mentions, Place
 from shoal.erasure.people import People
 from shoal.ledger.sqlite.database import entries_at_rest
-from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hash
 from shoal.refresh.archive.freed import FREED
 from shoal.windows.seal.contents import digest_of
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
-from tests.support.etcd import closing
 from tests.support.scripted import END, START, bots, chatter, sighting
 from tests.support.traces import files_with
 
@@ -378,21 +375,13 @@ def test_no_time_is_listed_for_a_nick_if_it_would_mean_the_account_of_that_name(
         assert "(troll; bot0x1 at " in shoal("erase", "bot0x1", "--cluster", cluster.directory, status=1).stderr
 
 
-@pytest.mark.parametrize(("level", "saved"), [(3, 1), (4, 2)])
-def test_a_freed_name_is_given_up_only_once_no_node_would_drop_its_next_holders_records(level, saved):
-    async def set_level():
-        async with closing(SqliteLedger(cluster.directory / "ledger.db")) as ledger:
-            entry = await ledger.get("calendar")
-            page = json.dumps(json.loads(entry.value) | {"format": level}).encode()
-            return await ledger.swap("calendar", entry.revision, page)
-
+def test_a_freed_name_is_given_up_to_its_next_holder():
     with rig(1, clock=START, lanes=3) as cluster:
-        wait_for(lambda: asyncio.run(set_level()), "the level")
         cluster.save([*rename(START + 10, "guest", "ann"), sighting("hers", START + 500, "ann") | {"nick": "QuizBot"}])
         cluster.request("POST", "/v1/clock", json={"now": START + 500})
         cluster.request("PATCH", "/v1/allowlist", json={"add": ["quizbot"], "reason": "ours"})
         assert "allowlist has lost 1 nick" in shoal("erase", "ann", "--cluster", cluster.directory).stdout
-        assert cluster.save([sighting("a", START + 99, "guest"), sighting("b", START + 99, "bob")])["saved"] == saved
+        assert cluster.save([sighting("a", START + 99, "guest"), sighting("b", START + 99, "bob")])["saved"] == 2
 
 
 def test_a_member_whose_other_name_a_stranger_also_used_is_told_by_the_label():

@@ -55,13 +55,11 @@ def test_a_stopped_members_segments_are_all_unlocked_and_none_is_removed(tmp_pat
     assert len(list(tmp_path.glob("member/wal/*"))) == 2
 
 
-async def test_a_member_that_cannot_clear_its_log_is_passed_over_only_if_it_may_be_older(tmp_path, monkeypatch):
-    monkeypatch.setattr(etcd_ledger, "OLDER_PATIENCE_S", 1)
+async def test_a_member_that_cannot_clear_its_log_is_never_passed_over(tmp_path, monkeypatch):
     monkeypatch.setattr(etcd_ledger, "DROP_HISTORY_S", 2)
     with etcd_cluster(tmp_path, size=1) as cluster:
         await cluster.serving(0)
         cluster.supervisors[0].send_signal(signal.SIGSTOP)  # etcd goes on, as under a supervisor of release 0.3.0
         async with cluster.ledger() as ledger:
-            await patiently(ledger.drop_history, True)
             with pytest.raises(LedgerUnavailable, match="has not cleared its log"):
                 await ledger.drop_history()

@@ -55,14 +55,9 @@ def test_a_window_is_missing_if_two_of_its_disks_were_emptied(restarts_again):
     perform_with_loss(script)
 
 
-@pytest.mark.parametrize(
-    ("level", "has_batches", "state"), [(3, True, "sealed"), (3, False, "missing"), (4, True, "missing")]
-)
-def test_disks_that_a_release_without_lives_has_filled_are_not_taken_for_emptied(level, has_batches, state):
-    """From level 4 no such release has run, so they are old disks."""
-
+@pytest.mark.parametrize("has_batches", [True, False])
+def test_disks_with_no_count_of_their_lives_are_taken_for_emptied(has_batches):
     async def script(stage):
-        await stage.on(stage.a, lambda node: node.calendar.update(lambda page: replace(page, level=level)))
         assert await stage.save(stage.record())
         await asyncio.sleep(1)
         stage.blame(stage.a, stage.b, spoiled=True)
@@ -74,7 +69,7 @@ def test_disks_that_a_release_without_lives_has_filled_are_not_taken_for_emptied
         await asyncio.sleep(5)
         await stage.close()
         await asyncio.sleep(30)
-        assert [window.state for window in stage.history.results[1].coverage.windows] == [state]
+        assert [window.state for window in stage.history.results[1].coverage.windows] == ["missing"]
 
     perform_with_loss(script)
 
@@ -323,12 +318,12 @@ def test_a_status_notices_an_object_that_has_just_rotted():
     perform(script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like disks that 0.3.0 has filled since")
-def test_two_disks_from_before_an_unfinished_upgrade_seal_no_window_without_what_they_confirmed():
+@pytest.mark.parametrize("level", [3, 4])
+def test_two_disks_from_before_an_unfinished_upgrade_seal_no_window_without_what_they_confirmed(level):
     states = []
 
     async def script(stage):
-        await stage.on(stage.a, lambda node: node.calendar.update(lambda page: replace(page, level=3)))
+        await stage.on(stage.a, lambda node: node.calendar.update(lambda page: replace(page, level=level)))
         assert await stage.save(stage.record())
         await asyncio.sleep(1)
         copies = [(machine, Platter(machine.platter.batches)) for machine in (stage.a, stage.b)]

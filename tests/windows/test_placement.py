@@ -4,8 +4,7 @@ import pytest
 from hypothesis import assume, given
 from hypothesis import strategies as st
 
-from shoal.node.health import zones_caution
-from shoal.windows.placement import ZONES_LEVEL, Placement, Roster, too_few_zones
+from shoal.windows.placement import Placement, Roster, too_few_zones
 from shoal.windows.settings import Member, Window
 
 
@@ -37,9 +36,9 @@ def test_a_crew_spans_as_many_zones_as_the_present_nodes_do_after_any_change(zon
     members = [Member(f"n{n}", f"url{n}", zone) for n, zone in enumerate(zones)]
     zone_of, names = {each.name: each.zone or each.name for each in members}, [each.name for each in members]
     founders = data.draw(st.integers(3, len(members)))
-    roster = Roster.founded(members[:founders], 12).at_level(ZONES_LEVEL)
+    roster = Roster.founded(members[:founders], 12).spanning_zones()
     for member in members[founders:]:
-        roster = roster.joined_by(member).at_level(ZONES_LEVEL)
+        roster = roster.joined_by(member).spanning_zones()
     roster = roster.drained_of(drained := data.draw(st.sampled_from(names)))
     roster = roster.left_by(drained) if data.draw(st.booleans()) else roster
     away = data.draw(st.sets(st.sampled_from(names)))
@@ -53,16 +52,9 @@ def test_a_crew_spans_as_many_zones_as_the_present_nodes_do_after_any_change(zon
 @pytest.mark.parametrize("zones", [[*"ababab", ""], [*"ab" * 50, "c"], [*"a" * 50, "b", "c"]])
 def test_a_stray_node_is_not_given_a_copy_of_everything(zones):
     members = [Member(f"n{n}", f"url{n}", zone) for n, zone in enumerate(zones)]
-    crews = Placement(Roster.founded(members, len(members)).at_level(ZONES_LEVEL), ()).crews
+    crews = Placement(Roster.founded(members, len(members)).spanning_zones(), ()).crews
     assert max(Counter(name for crew in crews for name in crew).values()) <= 4
     assert "nearly all" in too_few_zones(members)
-
-
-def test_crews_are_those_of_the_last_release_until_the_upgrade_is_finished():
-    roster = Roster.founded([Member(f"n{n}", f"url{n}", zone) for n, zone in enumerate("aaabcde")], 7)
-    assert roster.at_level(ZONES_LEVEL - 1) == roster
-    assert "upgrade --finish" in zones_caution(roster)
-    assert zones_caution(roster.at_level(ZONES_LEVEL)) is None
 
 
 @pytest.mark.parametrize(("zones", "is_too_few"), [("aab", True), ("aaa", True), ("aabc", False), ([""] * 3, False)])

@@ -1,12 +1,11 @@
 import math
 
 import pytest
-from msgspec.structs import replace
 
 from shoal.records.lifetime import Lifetime
 from shoal.refresh.lead.schedule import due
 from shoal.windows.calendar import Page, decode_page, encode_page
-from shoal.windows.retuning import MOST_EARLIER, NewTiming, ShownSettings, UpgradeUnfinished, retuned
+from shoal.windows.retuning import MOST_EARLIER, NewTiming, ShownSettings, retuned
 from shoal.windows.settings import Settings, Timing
 
 
@@ -81,11 +80,6 @@ def test_the_setting_that_is_left_out_follows_so_that_every_slot_is_in_a_range()
 def test_bad_values_are_refused_with_the_reason(asked, reason):
     with pytest.raises(ValueError, match=reason):
         retuned(page_at(1000), NewTiming(**asked))
-
-
-def test_nothing_changes_until_an_upgrade_is_finished():
-    with pytest.raises(UpgradeUnfinished):
-        retuned(replace(page_at(1000), level=2), NewTiming(retain_s=600))
 
 
 def test_earlier_settings_are_forgotten_with_their_data_and_bounded_until_then():

@@ -36,9 +36,10 @@ def said(slot, names, each=1, size=100, tag=""):
 def owner(monkeypatch):
     """Saves records on a node with so much memory, and gives how many were new and the limits that were met."""
 
-    def start(memory, known=(), now=(0,), stored=(0,), nodes_here=1, level=3, batches=()):
+    def start(memory, known=(), now=(0,), stored=(0,), nodes_here=1, batches=(), reserve=tallies.RESERVE_SHARE):
+        monkeypatch.setattr(tallies, "RESERVE_SHARE", reserve)
         monkeypatch.setattr(tallies, "memory_limit", lambda: memory)
-        page = replace(Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None), level=level)
+        page = Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None)
         calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""})
 
         async def read(_, after):
@@ -67,7 +68,7 @@ def owner(monkeypatch):
 
 
 async def test_many_loud_names_leave_half_of_the_lane_to_ordinary_users(owner):
-    save = owner(600 << 20)  # 100 MiB for a slot, and a paste of 100 kB counts four times
+    save = owner(600 << 20, reserve=0)  # 100 MiB for a slot, and a paste of 100 kB counts four times
     pasted = [await save(FIRST, said(600, [f"guest{n}"], 10, 100_000)) for n in range(40)]
     assert pasted == [(10, set())] * 13 + [(0, {"crowded"})] * 27
     crowds = [await save(FIRST, said(600, [f"user{turn}-{n}" for n in range(1000)], 10)) for turn in range(8)]
@@ -155,7 +156,7 @@ async def test_a_name_pays_once_for_a_message_however_far_apart_its_copies_are(o
 
 
 async def test_endless_copies_of_one_name_leave_half_of_the_lane_to_others(owner):
-    save = owner(600 << 20)
+    save = owner(600 << 20, reserve=0)
     answers = [await save(FIRST, restamped(["ann"], 100, 90_000 + n / 1000, 100_000)) for n in range(8)]
     assert answers[-1] == (0, {"crowded"})
     assert await save(FIRST, said(600, ["bob"], 10)) == (10, set())
@@ -167,7 +168,7 @@ def test_a_names_limit_follows_the_horizon_of_its_slot():
 
 
 async def test_each_token_that_floods_a_full_lane_leaves_room_for_the_next(owner):
-    save, taken = owner(64 << 20, level=4), Counter()
+    save, taken = owner(64 << 20), Counter()
     for token in ("", "first", "second"):
         for turn in range(200):
             new, limits = await save(FIRST, said(600, [f"{token}{turn}-{n}" for n in range(100)]), token=token)
@@ -191,7 +192,7 @@ async def test_a_new_owner_of_a_full_lane_refuses_nothing_that_the_last_one_took
 
 
 async def test_twenty_relays_whose_stamps_are_seconds_apart_do_not_fill_the_lane(owner):
-    save, names = owner(64 << 20), [f"u{n}" for n in range(100)]
+    save, names = owner(64 << 20, reserve=0), [f"u{n}" for n in range(100)]
     assert [await save(FIRST, restamped(names, 10, 90_000.0 + relay)) for relay in range(20)] == [(1000, set())] * 20
 
 

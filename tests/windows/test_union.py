@@ -37,7 +37,7 @@ def test_a_large_window_of_copies_in_any_order_is_sealed_in_little_memory(tmp_pa
     records = [encode(alias), *(record for some in by_slot.values() for record in some)] * 5
     random.Random(0).shuffle(records)
     batches = [blobs.listed(b"".join(records[first : first + 500])) for first in range(0, len(records), 500)]
-    union = Union(WINDOW, SETTINGS, lambda: (tmp_path / "scratch").open("w+b"), late_apart=True)
+    union = Union(WINDOW, SETTINGS, lambda: (tmp_path / "scratch").open("w+b"))
     tracemalloc.start()
     for batch in batches:
         union.add([batch], frozenset())
@@ -53,7 +53,7 @@ def test_a_large_window_of_copies_in_any_order_is_sealed_in_little_memory(tmp_pa
 
 @pytest.mark.parametrize(("slots", "parts"), [(600, 100), (9000, 750)])
 def test_a_trickle_over_many_slots_makes_a_part_for_each_period_and_a_small_seal(slots, parts):
-    union = Union(WINDOW, SETTINGS, io.BytesIO, late_apart=True)
+    union = Union(WINDOW, SETTINGS, io.BytesIO)
     union.add([blobs.listed(b"".join(messages(slot, 1)[0] for slot in range(slots)))], frozenset())
     stretches = union.late_stretches()
     assert (len(stretches), [slot for some in stretches for slot in some]) == (parts, list(range(slots)))

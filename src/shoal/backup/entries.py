@@ -12,24 +12,30 @@ from shoal.ledger.etcd.dropping import HISTORY_KEY
 from shoal.refresh.archive.entries import HEAD, Head
 from shoal.windows.calendar import KEY, Outage, Page, Span, encode_page, roster_key
 from shoal.windows.erasures import DUE, Erasure, number_at
-from shoal.windows.levels import NEWEST_LEVEL
+from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.settings import Member
 from shoal.windows.store.lost import LOST
 
-UNKEPT_LEVEL = 4  # release 0.3.0 knows only outages
 NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
 
 
 def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
     roster = Roster.founded(nodes, backup.page.settings.lanes).with_a_lane_each()
-    return Placement(roster.at_level(backup.page.level), ())
+    return Placement(roster.spanning_zones(), ())
 
 
-def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
-    """As the backup's own release can read them."""
-    old, page = backup.snapshot.entries, _page(backup, placement, backup.page.level)
+def restored_level(backup: Backup, erasures: Sequence[Erasure]) -> int:
+    """The backup's own, so that its upgrade can still go back. But the last release may misread later erasures."""
+    return NEWEST_LEVEL if erasures else max(backup.page.level, LEAST_LEVEL)
+
+
+def restored_entries(
+    backup: Backup, placement: Placement, erasures: Sequence[Erasure], wall: float
+) -> dict[str, bytes]:
+    """`erasures` are from after the backup. The new cluster makes them before it shows anything."""
+    old, page = backup.snapshot.entries, _page(backup, placement, restored_level(backup, erasures))
     of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES
     entries = {key: value for key, value in old.items() if not key.startswith(of_old_hosts)}
     lacking = set(backup.lacking)
@@ -41,19 +47,14 @@ def restored_entries(backup: Backup, placement: Placement) -> dict[str, bytes]:
         if "erasure" in fields:  # release 0.3.0 could copy a seal from after an erasure that its calendar lacks
             fields["erasure"] = min(fields["erasure"], number_at(page.erasure_step))
         entries[holding.key] = msgspec.json.encode(fields)
+    entries |= {each.key: each.encoded for each in erasures}
+    if erasures:
+        entries[DUE] = b"%d" % erasures[-1].last_step
     return entries | {
         KEY: encode_page(page),
         roster_key(0): msgspec.json.encode(placement.roster),
-        HEAD: msgspec.json.encode(_head(backup)),
+        HEAD: msgspec.json.encode(_skipping(_head(backup), wall)),
     }
-
-
-def newest_entries(backup: Backup, placement: Placement, erasures: Sequence[Erasure], wall: float) -> dict[str, bytes]:
-    """What this release writes over the restored entries. No earlier one can read a gap in the versions' numbers."""
-    page, head = _page(backup, placement, NEWEST_LEVEL), _skipping(_head(backup), wall)
-    newest = {KEY: encode_page(page), HEAD: msgspec.json.encode(head)}
-    due = {DUE: b"%d" % erasures[-1].last_step} if erasures else {}
-    return newest | due | {each.key: each.encoded for each in erasures}
 
 
 def _skipping(head: Head, wall: float) -> Head:
@@ -91,7 +92,7 @@ def _page(backup: Backup, placement: Placement, level: int) -> Page:
     outages, lost = page.outages, list(page.opened_in(max(kept_through + 1, page.floor), sys.maxsize))
     if lost:
         start, end = lost[0] * settings.window_s, max(int(backup.snapshot.now) + 1, (lost[-1] + 1) * settings.window_s)
-        if start < head.done and page.level >= UNKEPT_LEVEL:
+        if start < head.done:
             page, start = (
                 replace(page, unkept=Outage(min(start, page.unkept.start if page.unkept else start), head.done)),
                 head.done,

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from shoal.backup.catching_up import CaughtUp
-from shoal.backup.entries import newest_entries, placement_of, restored_entries
+from shoal.backup.entries import placement_of, restored_entries
 from shoal.backup.folder import Backup, BackupFolder
 from shoal.backup.records import keep_in
 from shoal.backup.withdrawals import Withdrawals
@@ -100,11 +100,7 @@ def _write_seeds(
         write_private(file, replace(read_config(file, NodeConfig, "a node's configuration"), seed=relative))
         folders[name] = (file.parent / relative).resolve()
         (folders[name] / seed.OBJECTS).mkdir(mode=0o700, parents=True)
-    entries = restored_entries(backup, placement)
-    newest = newest_entries(backup, placement, latest.erasures, time.time())
-    if latest.erasures:  # an earlier release must refuse the cluster, since it would not make them
-        entries, newest = entries | newest, {}
-    seed.write_entries(folders[nodes[0].name], entries, newest)
+    seed.write_entries(folders[nodes[0].name], restored_entries(backup, placement, latest.erasures, time.time()))
     copies = sorted(backup.copies - backup.lacked)
     with progress("checking", len(copies), " objects") as bar:
         for copy in copies:

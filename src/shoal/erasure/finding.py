@@ -18,7 +18,7 @@ from shoal.identity.names import as_shown, founding_name, held_until
 from shoal.records.record import Alias, stable_hash, stable_hashes
 from shoal.refresh.archive.versions import Archive
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import FAR, LEFT_LEVEL, Erasure, Stretch, is_stand_in
+from shoal.windows.erasures import FAR, Erasure, Stretch, is_stand_in
 
 MOST_SIGHTED = 50_000  # of their newest records; 530 kB of the ledger's entry
 MOST_NAMED = 50
@@ -105,7 +105,6 @@ class Finder:
         times = np.array([each.saved_at for each in newest], np.float64)
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
         erasure = replace(erasure, sightings=sightings, asked=asked.hashed)
-        erasure = erasure if self._calendar.page.level >= LEFT_LEVEL else replace(erasure, left={}, gaps={})
         counter = VersionCounter(self._archive, self._casework.excerpts, erasure, names, said)
         erasure = replace(erasure, counted=await counter.by_version(search.survey.since))
         unlisted = erasure.unlisted.intersection(map(stable_hash, allowlist.users)).difference(

@@ -21,7 +21,7 @@ from shoal.records.parse import Parsed
 from shoal.records.record import Alias, Message, decode_message, encode, stable_hash
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import LEFT_LEVEL, Erased, Erasure, aliases_in
+from shoal.windows.erasures import Erased, Erasure, aliases_in
 from shoal.windows.rows import rows_of
 
 LATE_NAMES = "late-names/"
@@ -44,7 +44,7 @@ class LateNames:
 
         While it cannot be read whose a message is, it is saved, since a relay that waited would hold up everybody's.
         """
-        if not (self._calendar.erased and len(parsed.rows) and self._calendar.page.level >= LEFT_LEVEL):
+        if not (self._calendar.erased and len(parsed.rows)):
             return []
         if not (erased := self._calendar.erased.after(float(parsed.ts.min()))):
             return []

@@ -20,7 +20,7 @@ from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers, RetryLater
 from shoal.runtime.tasks import Once, or_none, spawn
-from shoal.windows.erasures import ERASURE_LEVEL, PURGE_LEVEL, STEPS, Erased, due_step, number_at
+from shoal.windows.erasures import STEPS, Erased, due_step, number_at
 from shoal.windows.keeper import Keeper
 from shoal.windows.store.disk import Store
 
@@ -40,7 +40,7 @@ class ErasedPerson(msgspec.Struct):
     If the name had been erased already, `spared` counts the people who show it as a nick, and were left alone.
     `nicks_unlisted` counts the nicks of theirs that have left the allowlist, where one may have meant a silent account.
     `still_listed` counts their names and nicks that stay there, because they were listed before they were theirs.
-    If it `awaits_upgrade`, etcd's write-ahead log may keep a name until the upgrade is finished.
+    `awaits_upgrade` is always false.
     """
 
     erasure: int
@@ -52,7 +52,7 @@ class ErasedPerson(msgspec.Struct):
     spared: int = 0
     nicks_unlisted: int = 0
     still_listed: int = 0
-    awaits_upgrade: bool = True  # a node of release 0.3.0 does not say
+    awaits_upgrade: bool = False  # the command of release 0.4.0 takes its absence for true
 
 
 class Eraser:
@@ -99,9 +99,8 @@ class Eraser:
         if left := await self._finder.what_is_left(found):
             raise CannotErase(f"erasure {erasure.number} has left {left}; see `shoal upgrade`, then erase them again")
         counts = erasure.messages, len(erasure.names), len(erasure.shared)
-        awaits_upgrade = self._calendar.page.level < PURGE_LEVEL and bool(await self._keeper.ledger.members())
         others = found.spared, found.nicks_unlisted, found.still_listed
-        return ErasedPerson(erasure.number, erasure.until, *counts, away, *others, awaits_upgrade)
+        return ErasedPerson(erasure.number, erasure.until, *counts, away, *others)
 
     async def until_purged(self) -> None:
         """Raises RetryLater if it takes long. It goes on all the same."""
@@ -120,8 +119,6 @@ class Eraser:
         ended = (await self._calendar.refresh()).erasure_step // STEPS
         while True:
             page = await self._calendar.refresh()
-            if page.level < ERASURE_LEVEL:
-                return CannotErase("nothing was erased: the last release cannot follow; run `shoal upgrade --finish`")
             if erasure := self._finder.earlier_erasure(asked, ended):
                 return Subject(erasure, {asked.name})
             last = number_at(page.erasure_step)
@@ -176,4 +173,4 @@ class Eraser:
         for erasure in erased.each:
             await self._casework.sightings.erase(erasure.sightings)
         if await self._audit.erase(erased, only_own=True):  # it was cut off, and wrote them before it knew
-            await self._keeper.ledger.drop_history(may_be_older=self._calendar.page.level < PURGE_LEVEL)
+            await self._keeper.ledger.drop_history()

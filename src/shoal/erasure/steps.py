@@ -17,7 +17,7 @@ from shoal.refresh.everyone import Route
 from shoal.runtime.network import Call, Messenger
 from shoal.runtime.tasks import PASSING, first_answer, together
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import PURGE_LEVEL, STEPS, Erased, Erasure, erasure_key, number_at
+from shoal.windows.erasures import STEPS, Erased, Erasure, erasure_key, number_at
 
 LANE = 3  # its crew's first member does this; the audit log, the webhooks and the cases have the lanes before it
 PURGED = "purged"  # is there once no erasure of release 0.3.0 has names left in etcd's write-ahead log
@@ -91,18 +91,16 @@ class Steps:
         log.info("Erasure %d has %s.", number_at(step), "left the windows" if step % STEPS == 1 else "ended")
 
     async def is_unpurged(self) -> bool:
-        """Whether an erasure from before the upgrade was finished is still to leave the ledger's log."""
-        if self._is_purged or not (page := self._calendar.page).erasure_step or page.level < PURGE_LEVEL:
+        """Whether an erasure from before format level 4 is still to leave the ledger's log."""
+        if self._is_purged or not self._calendar.page.erasure_step:
             return False
         self._is_purged = await self._ledger.get(PURGED) is not None
         return not self._is_purged
 
     async def _purge(self) -> None:
         await self._until_between_refreshes()
-        is_upgraded = self._calendar.page.level >= PURGE_LEVEL
-        await self._ledger.drop_history(may_be_older=not is_upgraded)
-        if is_upgraded:
-            await self._ledger.swap(PURGED, 0, b"1")
+        await self._ledger.drop_history()
+        await self._ledger.swap(PURGED, 0, b"1")
 
     async def _begin_next(self) -> None:
         if entry := await self._ledger.get(erasure_key(number_at(self._calendar.page.erasure_step) + 1)):

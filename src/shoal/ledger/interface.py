@@ -36,10 +36,7 @@ class Ledger(Protocol):
     async def members(self) -> dict[str, bool]:
         """Whether each of the ledger's servers can answer now, by address. A ledger on one machine lists none."""
 
-    async def drop_history(self, may_be_older: bool = False) -> None:
-        """Takes the values that have been replaced or deleted out of every file that it has.
-
-        If its servers `may_be_older` than release 0.4.0, one that does not clear its log soon is passed over.
-        """
+    async def drop_history(self) -> None:
+        """Takes the values that have been replaced or deleted out of every file that it has."""
 
     async def close(self) -> None: ...

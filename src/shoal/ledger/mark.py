@@ -91,8 +91,8 @@ class MarkedLedger:
     async def members(self) -> dict[str, bool]:
         return await self._ledger.members()
 
-    async def drop_history(self, may_be_older: bool = False) -> None:
-        await self._ledger.drop_history(may_be_older)
+    async def drop_history(self) -> None:
+        await self._ledger.drop_history()
 
     async def close(self) -> None:
         await self._ledger.close()

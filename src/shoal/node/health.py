@@ -11,7 +11,7 @@ from shoal.refresh.archive.entries import FarClock
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page
-from shoal.windows.placement import ZONES_LEVEL, Placement, Roster, too_few_zones
+from shoal.windows.placement import Roster, too_few_zones
 
 MOST_NAMED = 5
 LONG_BACKLOG = 500_000  # records; a queue of batches refuses more at about twice as many
@@ -148,11 +148,7 @@ def summary(
 
 def zones_caution(roster: Roster) -> str | None:
     """What no waiting mends, so it leaves the cluster healthy."""
-    if reason := too_few_zones([member for member in roster.members if member.name not in roster.draining]):
-        return reason
-    if roster.at_level(ZONES_LEVEL) != roster and any(map(Placement(roster, ()).is_crowded, range(len(roster.homes)))):
-        return "some copies share a zone until `shoal upgrade --finish` is run"
-    return None
+    return too_few_zones([member for member in roster.members if member.name not in roster.draining])
 
 
 def _untimely(nodes: list[NodeStatus]) -> Counter[str]:

@@ -13,7 +13,6 @@ from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import first_done, keep_trying, or_none
 from shoal.windows.calendar import Calendar
 
-REBUILDS_LEVEL = 4  # an earlier release neither answers the call nor stops for a successor
 PEERS_ASKED = 4
 POLL_S = 1.0
 

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import signal
-import ssl
 import time
 from functools import partial
 from pathlib import Path
@@ -23,7 +22,7 @@ from shoal.erasure.service import Eraser
 from shoal.ledger.interface import Ledger
 from shoal.ledger.mark import MarkedLedger
 from shoal.ledger.opening import open_ledger
-from shoal.node import metrics, namesake, seed, survey, upgrade
+from shoal.node import metrics, migration, namesake, seed, survey, upgrade
 from shoal.node.config import NodeConfig
 from shoal.node.disk_watch import DiskWatch
 from shoal.node.gauges import Gauges
@@ -55,13 +54,11 @@ from shoal.refresh.service import Refresher
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.syncing import make_folder
 from shoal.runtime.tasks import first_done, keep_trying, together
-from shoal.windows.calendar import KEY, Calendar
+from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
 from shoal.windows.save import lineage
 from shoal.windows.settings import Member
 from shoal.windows.store.disk import Store
-
-OLDER_NODES_POLL_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -131,9 +128,8 @@ async def _live(
     if config.seed:
         readiness.waiting_for = f"{config.founders[0].name} to restore the ledger"
         await seed.plant(Path(config.seed), ledger, store)
-    if await keep_trying(lambda: ledger.get(KEY), "read the ledger"):
-        await _outwait_older_nodes(calendar, tls, readiness)
     await keep_trying(lambda: calendar.join(config.settings, config.founders, time.time()), "read the ledger")
+    await keep_trying(lambda: migration.migrate(calendar, tls, partial(_wait_for, readiness)), "migrate the ledger")
     while calendar.urls.get(me.name) != me.url:
         readiness.waiting_for = f"the roster to list {me.name} at {me.url}"
         await asyncio.sleep(0.5)
@@ -142,7 +138,7 @@ async def _live(
     dialler, dispatcher = Dialler(me.name, config.peer_token, tls, gate), Dispatcher()
     last_holder = LastHolder(Path(config.dir, "lock"))
     may_run_elsewhere = partial(lineage.may_run_elsewhere, me.name, ledger, store, last_holder.was_elsewhere())
-    if await keep_trying(may_run_elsewhere, "read the ledger") and calendar.page.level >= namesake.REBUILDS_LEVEL:
+    if await keep_trying(may_run_elsewhere, "read the ledger"):
         asking = Links(lambda name: calendar.urls.get(name), dispatcher, dialler)
         await namesake.until_reached(me.name, calendar, asking, partial(_wait_for, readiness))
         await lineage.supersede(me.name, calendar)
@@ -197,14 +193,6 @@ async def _live(
     if keeper.is_superseded:  # an error, so that it is started again, and its peers say which machine is the node
         last_holder.give_way()
         raise OSError(f"another machine has started as {me.name} at {me.url}")
-
-
-async def _outwait_older_nodes(calendar: Calendar, tls: ssl.SSLContext | None, readiness: Readiness) -> None:
-    while (await keep_trying(calendar.refresh, "read the ledger")).level < upgrade.FIRST_ROLLING_LEVEL:
-        if (name := await upgrade.older_node(calendar.urls, tls)) is None:
-            return
-        _wait_for(readiness, f"{name} to stop, since it runs release 0.2.0 or earlier")
-        await asyncio.sleep(OLDER_NODES_POLL_S)
 
 
 def _wait_for(readiness: Readiness, reason: str) -> None:

@@ -19,7 +19,7 @@ from shoal.windows.calendar import KEY
 from shoal.windows.store.interface import Copy, Disk
 
 ENTRIES_FILE = "ledger.zst"
-NEWEST_FILE = "newest.zst"  # entries that take the place of those; release 0.3.0 knows nothing of it
+NEWEST_FILE = "newest.zst"  # only a restore by release 0.4.0 leaves it, with entries that take the place of those
 OBJECTS = "objects"
 POLL_S = 0.5
 
@@ -28,9 +28,8 @@ def file_name(copy: Copy) -> str:
     return "-".join(map(str, copy))
 
 
-def write_entries(folder: Path, entries: dict[str, bytes], newest: dict[str, bytes]) -> None:
-    for name, some in ((ENTRIES_FILE, entries), (NEWEST_FILE, newest)):
-        (folder / name).write_bytes(zstandard.compress(msgspec.msgpack.encode(some)))
+def write_entries(folder: Path, entries: dict[str, bytes]) -> None:
+    (folder / ENTRIES_FILE).write_bytes(zstandard.compress(msgspec.msgpack.encode(entries)))
 
 
 def _read_entries(file: Path) -> dict[str, bytes]:

@@ -23,7 +23,6 @@ from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.settings import Window
 
 MOST_SLOTS = 24
-CATCHING_UP_LEVEL = 4  # release 0.3.0 neither reads that field nor passes it on, so it is told of a copy that is short
 
 
 class _Answer(msgspec.Struct, array_like=True):
@@ -55,7 +54,6 @@ async def own_lack(parts: Parts, marks: Marks) -> Lack:
 
 def own_status(parts: Parts, lack: Lack) -> NodeStatus:
     keeper, gauges = parts.keeper, parts.gauges
-    least_short = 1 if lack.doing and keeper.calendar.page.level < CATCHING_UP_LEVEL else 0
     return NodeStatus(
         name=keeper.name,
         url=keeper.me.url,
@@ -66,7 +64,7 @@ def own_status(parts: Parts, lack: Lack) -> NodeStatus:
         disk_full=keeper.disk.is_full(),
         shedding=keeper.is_shedding or keeper.backlog_queue.is_slowing,
         slow=parts.self_check.reason if parts.self_check.is_set_aside else None,
-        copies_short=max(lack.copies, least_short),
+        copies_short=lack.copies,
         catching_up=lack.doing,
         backlog=keeper.backlog,
         saved=gauges.saved,

@@ -1,6 +1,5 @@
-"""A cluster in the middle of an upgrade: which release each node runs, and when a newer node may take part."""
+"""A cluster in the middle of an upgrade: which release each node runs, and when the upgrade can be finished."""
 
-import asyncio
 import contextlib
 import secrets
 import ssl
@@ -16,8 +15,6 @@ from shoal.runtime.terminal import some
 from shoal.windows.levels import NEWEST_LEVEL
 
 LEVEL_HEADER = "Shoal-Level"
-FIRST_ROLLING_LEVEL = 3  # nodes from before it cannot link with later ones
-PROBES_AT_ONCE = 16
 RUN_HEADER, RUN = "Shoal-Run", secrets.token_hex(8)  # tells this process from another of its name
 PROBE_S = 3.0
 MOST_NAMED = 5
@@ -69,23 +66,6 @@ def described(level: int, nodes: Sequence[NodeStatus]) -> Upgrade:
 async def tell_level(request: web.Request, response: web.StreamResponse) -> None:
     if request.path == "/healthz":
         response.headers.update({LEVEL_HEADER: str(NEWEST_LEVEL), RUN_HEADER: RUN})
-
-
-async def older_node(urls: dict[str, str], tls: ssl.SSLContext | None) -> str | None:
-    """The name of a running node that this one could not link with, unless it first finds a newer one at work.
-
-    Each side would take the other for dead. So the newer nodes wait, and write nothing, until the older have stopped.
-    """
-    names = list(urls)
-    for first in range(0, len(names), PROBES_AT_ONCE):
-        asked = names[first : first + PROBES_AT_ONCE]
-        answers = zip(asked, await asyncio.gather(*(probe(urls[name], tls) for name in asked)), strict=True)
-        found = {name: answer for name, answer in answers if answer is not None}
-        if any(answer.ok and LEVEL_HEADER in answer.headers for answer in found.values()):
-            return None
-        if older := [name for name, answer in found.items() if LEVEL_HEADER not in answer.headers]:
-            return older[0]
-    return None
 
 
 async def probe(url: str, tls: ssl.SSLContext | None) -> aiohttp.ClientResponse | None:

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from shoal.records.record import MARKED_PREFIX, Message, decode_message, stable_hash
 
-MARKED_LEVEL = 4  # release 0.3.0 cannot read the field
 MARK_BYTES = 5  # with its type, as in native/record.h
 NO_RELAY = 2**32 - 1  # the greatest, since the least is kept when copies are put in order
 _LEAST = 2**16  # so that every mark is encoded in as many bytes

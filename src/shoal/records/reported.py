@@ -14,7 +14,6 @@ from shoal.native import blobs
 from shoal.records.parse import Parsed
 from shoal.records.record import ALIAS_PREFIX, Alias, encode
 
-REPORTED_LEVEL = 4  # release 0.3.0 would take a note for a message
 _END = "\0"
 
 

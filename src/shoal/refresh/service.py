@@ -81,7 +81,6 @@ class Refresher(Results):
             self.tables,
             self.pool,
             precedence,
-            releases,
         ).handlers
 
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:

@@ -22,7 +22,7 @@ from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
 from shoal.windows.erasures import STEPS, Erased, Erasure, erasure_key, number_at
-from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL, ReleaseTooOld
+from shoal.windows.levels import NEWEST_LEVEL, ReleaseTooOld
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import CREW_SIZE, MOST_SKIPPED, Member, Settings, Timing, Window
 from shoal.windows.standing import Standing
@@ -286,16 +286,11 @@ def decode_page(value: bytes) -> Page:
     stored = msgspec.json.decode(value)
     if stored["format"] > NEWEST_LEVEL:
         raise ReleaseTooOld(stored["format"])
-    if stored["format"] >= LEAST_LEVEL:
+    if stored["format"] > 1:  # release 0.1.0 stored the names
         masks = {mask for *_, mask in stored["opened"]}
         aways = {mask: tuple(compress(stored["ever_away"], map(int, f"{int(mask, 16):b}"[::-1]))) for mask in masks}
         stored["opened"] = [(*span, aways[mask]) for *span, mask in stored["opened"]]
-    return msgspec.convert(stored | {"level": max(stored["format"], LEAST_LEVEL)}, Page)
-
-
-def _is_from_second_release(value: bytes) -> bool:
-    """Nodes of 0.2.0 that start late cannot link with newer ones, and mark those as away. They drop newer fields."""
-    return b'"erasure_step":' not in value
+    return msgspec.convert(stored | {"level": stored["format"]}, Page)
 
 
 def _encode_roster(roster: Roster, before: Roster | None = None) -> bytes:
@@ -332,13 +327,9 @@ class Calendar:
             first = settings.slot(now)
             floor = settings.floor_at(first * settings.window_s)
             page = Page(settings=settings, first=first, closed=first - 1, floor=floor, clock=settings.clock)
-            roster = _encode_roster(Roster.founded(founders, settings.lanes).at_level(page.level))
+            roster = _encode_roster(Roster.founded(founders, settings.lanes).spanning_zones())
             await self._ledger.swap(KEY, 0, encode_page(page), {roster_key(0): roster})
         await self.refresh()
-        if self.roster.arrivals and self.roster.with_a_lane_each() != self.roster:
-            await self.update_roster(Roster.with_a_lane_each)  # release 0.1.0 added nodes, but no lanes
-        if self.roster.at_level(self.page.level) != self.roster:
-            await self.update_roster(lambda roster: roster)  # after a restore, or an upgrade that was cut short
 
     @property
     def settings(self) -> Settings:
@@ -446,7 +437,7 @@ class Calendar:
     async def update_roster(self, change: Callable[[Roster], Roster]) -> None:
         while True:
             page = await self.refresh()
-            if (roster := change(self._rosters[page.roster]).at_level(page.level)) == self._rosters[page.roster]:
+            if (roster := change(self._rosters[page.roster]).spanning_zones()) == self._rosters[page.roster]:
                 return
             names = {member.name for member in roster.members}
             away, slow = (tuple(name for name in some if name in names) for some in (page.away, page.slow))
@@ -472,8 +463,6 @@ class Calendar:
         if entry.revision <= self._revision:
             return
         page = decode_page(entry.value)
-        if self._revision and _is_from_second_release(entry.value):
-            page = replace(page, away=self.page.away, slow=self.page.slow)
         in_use = {(page.roster, page.away), *((span.roster, span.away) for span in page.opened)}
         for number in sorted({number for number, _ in in_use} - self._rosters.keys()):
             roster = await self._ledger.get(roster_key(number))

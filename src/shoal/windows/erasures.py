@@ -35,9 +35,6 @@ from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 
 ERASURES = "erasure/"
 DUE = "due"  # the step that ends the erasures which a restore has brought along; nothing is shown before it
-ERASURE_LEVEL = 3
-LEFT_LEVEL = 4  # a node of 0.3.0 ignores `left` and `gaps`, and would drop a stranger's saved records
-PURGE_LEVEL = 4  # from which every etcd member can clear its write-ahead log
 STEPS = 3
 FAR = 1e18  # seconds; JSON has no infinity
 MASK = "[erased]"

@@ -4,13 +4,11 @@ A release writes nothing that the one before it cannot read, until `shoal upgrad
 that writes a new format first checks the calendar's `level`. The level is stored as the calendar's `format`, which
 every release checks before it reads or writes anything else.
 
-    level 2: release 0.2.0
-    level 3: release 0.3.0
     level 4: release 0.4.0
     level 5: release 0.5.0
 """
 
-LEAST_LEVEL = 2  # a cluster of release 0.1.0 rises to this when it is opened
+LEAST_LEVEL = 4  # no node serves below it; see node/migration.py
 NEWEST_LEVEL = 5
 
 

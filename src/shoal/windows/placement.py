@@ -13,7 +13,6 @@ from shoal.runtime.grid import Grid
 from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import CREW_SIZE, QUORUM, Member, Window
 
-ZONES_LEVEL = 4
 MOST_SHARES = 4  # times an even share of the copies, that a small zone's nodes may be given
 MOST_SHARES_UNNAMED = 2  # where they name no zone beside two named ones, and so may well be in one of those
 
@@ -36,10 +35,10 @@ class Roster(msgspec.Struct, frozen=True):
         ring = tuple(zones_in_turn(founders))
         return cls(ring, tuple(ring[lane % len(ring)].name for lane in range(lanes)))
 
-    def at_level(self, level: int) -> "Roster":
-        """With crews chosen by zone, if that matters and no node of an earlier release could find other crews."""
+    def spanning_zones(self) -> "Roster":
+        """With crews chosen by zone, if any nodes share one."""
         zones = {zone_key(member) for member in self.members}
-        return replace(self, spans_zones=True) if level >= ZONES_LEVEL and len(zones) < len(self.members) else self
+        return replace(self, spans_zones=True) if len(zones) < len(self.members) else self
 
     def joined_by(self, member: Member) -> "Roster":
         """A known name moves to its new address. A new one takes a share of the lanes, or gets a lane of its own."""

@@ -6,13 +6,8 @@ from msgspec.structs import asdict, replace
 from shoal.windows.calendar import Page
 from shoal.windows.settings import EarlierTiming, Settings, Timing
 
-RETUNING_LEVEL = 3
 MOST_EARLIER = 64
 LONGEST_S = 10 * 366 * 86_400
-
-
-class UpgradeUnfinished(Exception):
-    """The release before would go on with the newest settings for every range."""
 
 
 class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -92,8 +87,6 @@ def retuned(page: Page, asked: NewTiming) -> Page:
     A slot beyond a change may be open already. That stands in the way only if it could hold a late record which is too
     old under the settings that would replace the change.
     """
-    if page.level < RETUNING_LEVEL:
-        raise UpgradeUnfinished("the settings cannot change until `shoal upgrade --finish` has been run")
     old, open_slots = page.settings, page.open_to_late_records()
     final_through = (page.closed + 2) * old.window_s
     wanted, follower = asked.applied_to(old, in_force := old.at(final_through))

@@ -52,6 +52,4 @@ def _text(erased: ErasedPerson) -> str:
         lines.append(f"The allowlist keeps {names}, which it may have had first. Take off any that meant this person.")
     if erased.away:
         lines.append(harmless(f"Still to erase its disk, when it is back: {some(erased.away, MOST_NAMED)}."))
-    if erased.awaits_upgrade:
-        lines.append("With etcd, its write-ahead log may keep their names until you run `shoal upgrade --finish`.")
     return "\n".join([*lines, WHAT_STAYS])

@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from shoal.backup.catching_up import CaughtUp, caught_up
+from shoal.backup.entries import restored_level
 from shoal.backup.folder import Backup, BackupFolder
 from shoal.backup.records import surviving
 from shoal.backup.restoring import old_hosts, restore_here, restore_on_hosts
@@ -12,7 +13,7 @@ from shoal.cli.commands.init import require_hosts, say_next_steps
 from shoal.deploy.hosts import parse_host, read_hosts
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, moment, note
-from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL
+from shoal.windows.levels import NEWEST_LEVEL
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -52,12 +53,10 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
         nodes = arguments.nodes or len(backup.roster.members)
         restore_here(latest, folder, arguments.dir, nodes, backup.is_on_etcd and not old_hosts(backup))
         note(f"{restored}, with {counted(nodes, 'node')}. Start it with: shoal up --dir {arguments.dir}")
-    if backup.page.level < NEWEST_LEVEL and latest.erasures:
-        note("Only this release can start it. To go back, restore with 0.3.0, and erase those people again.")
+    if restored_level(backup, latest.erasures) < NEWEST_LEVEL:
+        note("Release 0.4.0 can start it too, until you run `shoal upgrade --finish`.")
     elif backup.page.level < NEWEST_LEVEL:
-        note("Starting it with this release finishes its upgrade. To go back, start it with 0.3.0 instead.")
-        if backup.page.level == LEAST_LEVEL:
-            note("To go on back to 0.2.0, stop it once it serves, and delete `seed` from each node's configuration.")
+        note("Only this release can start it. To go back, restore with the old one, and erase those people again.")
     _say_what_came_along(latest, arguments.dir)
     if backup.lacking:
         note(f"The backup lacks {counted(len(backup.lacking), 'object')}, which the cluster will show as missing.")

@@ -30,14 +30,12 @@ from shoal.ledger.etcd.gateway import (
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Entry
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
-from shoal.runtime.tasks import first_done
 
 PAGE = 5_000  # entries in one answer, however many reads share it
 READS_AT_ONCE = 2
 QUIET_S = 2.5  # a node's check of its tokens comes sooner, and serves for this too
 UNWANTED_S = 60.0
 DROP_POLL_S = 0.25
-OLDER_PATIENCE_S = 30.0  # a member takes 5 to 12 s to clear its log
 
 
 class _KeyRange(NamedTuple):
@@ -108,7 +106,7 @@ class EtcdLedger:
             self._followers[key] = Follower(key, self._gateway, self._guard)
         return await self._followers[key].above(seen)
 
-    async def drop_history(self, may_be_older: bool = False) -> None:
+    async def drop_history(self) -> None:
         """Waits for each member that is serving. Any other drops its own when it is back."""
         revision = (await self._gateway.read({"key": b"\0"})).header.revision
         compaction = {"revision": revision, "physical": True}
@@ -116,8 +114,7 @@ class EtcdLedger:
         index, serving = (await self.status(first)).index, await self._serving_ids()
         for member in serving:  # one at a time, since a member answers nothing meanwhile
             await self.defragment(member)
-        dropping = self._until_dropped(HistoryDrop(index, frozenset(serving.values())))
-        await first_done(dropping, timeout_s=OLDER_PATIENCE_S if may_be_older else None)
+        await self._until_dropped(HistoryDrop(index, frozenset(serving.values())))
 
     async def _until_dropped(self, asked: HistoryDrop) -> None:
         """A later request, from another node, serves for this one too."""

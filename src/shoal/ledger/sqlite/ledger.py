@@ -58,7 +58,7 @@ class SqliteLedger:
             if entry and entry.revision > seen:
                 return entry
 
-    async def drop_history(self, may_be_older: bool = False) -> None:
+    async def drop_history(self) -> None:
         await self._call(DropHistory(), DROP_HISTORY_S)
 
     async def members(self) -> dict[str, bool]:

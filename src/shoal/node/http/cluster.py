@@ -78,7 +78,6 @@ async def finish_upgrade(request: web.Request) -> web.Response:
     except ValueError as error:
         raise Refusal(409, f"the upgrade cannot be finished: {error}") from error
     page = await parts.keeper.calendar.update(lambda page: replace(page, level=max(page.level, level)))
-    await parts.keeper.calendar.update_roster(lambda roster: roster)  # the new level may choose crews differently
     await parts.eraser.until_purged()
     return json(upgrade.described(page.level, nodes))
 

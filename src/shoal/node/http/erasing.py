@@ -9,8 +9,6 @@ from shoal.node.http.auditing import BODY, NOTED, note_call
 from shoal.node.http.records import Epoch
 from shoal.node.http.web import Refusal, allow, json, read_json
 from shoal.node.parts import parts_of
-from shoal.node.survey import cluster_status
-from shoal.windows.erasures import LEFT_LEVEL
 
 BEGUN = 202
 
@@ -40,10 +38,6 @@ async def erase(request: web.Request) -> web.Response:
         request[NOTED] = False
         await parts.access.audit.flush()
 
-    if parts.keeper.calendar.page.level < LEFT_LEVEL:
-        nodes = (await cluster_status(parts)).nodes
-        if older := [node.name for node in nodes if node.level is not None and node.level < LEFT_LEVEL]:
-            raise Refusal(409, f"nothing was erased: {older[0]} runs release 0.3.0; first upgrade every node")
     try:
         return json(await parts.eraser.erase(asked.name, asked.at, note_begun))
     except CannotErase as error:

@@ -4,7 +4,7 @@ from aiohttp import web
 
 from shoal.node.http.web import Refusal, allow, json, read_json
 from shoal.node.parts import parts_of
-from shoal.windows.retuning import NewTiming, ShownSettings, UpgradeUnfinished, retuned
+from shoal.windows.retuning import NewTiming, ShownSettings, retuned
 
 routes = web.RouteTableDef()
 
@@ -21,8 +21,6 @@ async def change_settings(request: web.Request) -> web.Response:
     asked = await read_json(request, NewTiming)
     try:
         page = await parts_of(request).keeper.calendar.update(lambda page: retuned(page, asked))
-    except UpgradeUnfinished as error:
-        raise Refusal(409, str(error)) from error
     except ValueError as error:
         raise Refusal(400, str(error)) from error
     return json(ShownSettings.of(page))

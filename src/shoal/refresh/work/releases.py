@@ -5,21 +5,15 @@ takes a seat only in a plan for its own release. The lead then asks who runs wha
 that agree, whether or not it is one of them. See journal/releases-shared-an-analysis.md.
 """
 
-import asyncio
 from collections import Counter
 from collections.abc import Mapping
 
 from shoal import __version__
 from shoal.detector.judge.model import weights_digest
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.refresh.work.plan import Plan
 from shoal.runtime.network import Call, Handlers, Messenger
-from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.levels import NEWEST_LEVEL
-
-UNNAMED_RELEASE = "0.3.0"
-"""Its nodes answer a roll call, but not the question of their release."""
 
 
 def own_release() -> str:
@@ -27,14 +21,8 @@ def own_release() -> str:
     return f"{__version__}+{weights_digest()}"
 
 
-class RollCall(Call[list[str]]):
-    """The route's nodes of release 0.3.0 that answer. Later ones only pass it on, so its leads plan without them."""
-
-    route: Route
-
-
 class WhichRelease(Call[list[tuple[str, str]]]):
-    """The route's nodes of later releases that answer, each with its release."""
+    """The route's nodes that answer, each with its release."""
 
     route: Route
 
@@ -43,7 +31,7 @@ class Releases:
     def __init__(self, name: str, calendar: Calendar, network: Messenger) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._last_found = set[str]()
-        self.handlers: Handlers = {RollCall: self._roll_call, WhichRelease: self._which_release}
+        self.handlers: Handlers = {WhichRelease: self._which_release}
 
     @property
     def may_differ(self) -> bool:
@@ -52,22 +40,9 @@ class Releases:
 
     async def of_those_present(self) -> dict[str, str]:
         route = Route.from_node(self._name, self._calendar)
-        asking = asyncio.ensure_future(self._which_release(WhichRelease(route)))
-        calling = asyncio.ensure_future(self._roll_call(RollCall(route)))
-        await together([asking, calling])
-        present = dict.fromkeys(calling.result(), UNNAMED_RELEASE) | dict(asking.result())
+        present = dict(await self._which_release(WhichRelease(route)))
         self._last_found = set(present.values())
         return present
-
-    async def outnumber_unnamed(self, plan: Plan) -> bool:
-        """Whether most of the plan's hosts run a later release. On a grid, this node's column is a sample of them."""
-        column = plan.grid.column(plan.hosts.index(self._name))
-        names = sorted({plan.hosts[seat] for seat in column} if len(column) > 1 else set(plan.hosts))
-        later = await self._which_release(WhichRelease(Route.from_root(names, names.index(self._name), len(names))))
-        return 2 * len(later) > len(names)
-
-    async def _roll_call(self, call: RollCall) -> list[str]:
-        return await ask_the_rest(self._network, call.route, RollCall, self._calendar.page.away)
 
     async def _which_release(self, call: WhichRelease) -> list[tuple[str, str]]:
         rest = await ask_the_rest(self._network, call.route, WhichRelease, self._calendar.page.away)

@@ -21,7 +21,7 @@ from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.reading import Reader, Scope
-from shoal.refresh.work.releases import UNNAMED_RELEASE, Releases, own_release
+from shoal.refresh.work.releases import own_release
 from shoal.refresh.work.seat import sit
 from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
@@ -65,10 +65,6 @@ class TakeSeat(Call[Outcome]):
     seats: list[int]
 
 
-class Work(TakeSeat):
-    """The same, as release 0.3.0 names it. That takes a seat in any plan, so it must not understand another's."""
-
-
 class Worker:
     def __init__(
         self,
@@ -82,22 +78,13 @@ class Worker:
         tables: Tables,
         pool: Pool,
         precedence: Precedence,
-        releases: Releases,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
         self._reader, self._tables, self._pool = reader, tables, pool
         self._mail, self._sweeper = Mail(self._network), Sweeper()
-        self._precedence, self._releases = precedence, releases
-        self.handlers: Handlers = {TakeSeat: self._take_seat, Work: self._decline}
-
-    async def _decline(self, call: Work) -> Outcome:
-        """A lead of release 0.3.0 goes on among its own release. Once that is the smaller part, it must stand back."""
-        return (
-            Outcome(busy=self._name)
-            if await self._releases.outnumber_unnamed(call.plan)
-            else Outcome(dropped=self._name)
-        )
+        self._precedence = precedence
+        self.handlers: Handlers = {TakeSeat: self._take_seat}
 
     async def _take_seat(self, call: TakeSeat) -> Outcome:
         plan, seat = call.plan, call.seats[0]
@@ -221,8 +208,8 @@ class Worker:
 
 async def delegate(network: Messenger, plan: Plan, seats: list[int]) -> Outcome:
     """Passes the plan to the first of these seats."""
-    host, call = plan.hosts[seats[0]], Work if plan.release == UNNAMED_RELEASE else TakeSeat
-    return await or_none(network.call(host, call(plan, seats))) or Outcome(dropped=host)
+    host = plan.hosts[seats[0]]
+    return await or_none(network.call(host, TakeSeat(plan, seats))) or Outcome(dropped=host)
 
 
 def overran(plan: Plan) -> str:

@@ -13,7 +13,6 @@ from shoal.runtime.tasks import Once, first_done, keep_trying, or_none
 from shoal.windows.calendar import Absence, Calendar, Page
 from shoal.windows.settings import Window
 
-ABSENCES_LEVEL = 4  # an earlier release would confirm batches regardless
 SETTLE_S = 2.0  # a node that was wrongly marked away has removed the mark by then
 
 
@@ -36,7 +35,6 @@ class Absences:
             await self._returning.run(None, lambda: self._calendar.update(lambda page: page.with_return(self._name)))
 
     async def run(self) -> None:
-        await self._calendar.until(lambda page: page.level >= ABSENCES_LEVEL)
         while True:
             await self._calendar.until(lambda page: page.away or self._name in page.absences)
             await keep_trying(self.end_own, "note this node's return")

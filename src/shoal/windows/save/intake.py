@@ -11,11 +11,10 @@ import numpy as np
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
-from shoal.records.marks import MARKED_LEVEL
 from shoal.records.parse import Parsed
 from shoal.records.receipt import Receipt, RejectedLine
 from shoal.records.record import Heard, encode
-from shoal.records.reported import REPORTED_LEVEL, notes_on
+from shoal.records.reported import notes_on
 from shoal.records.stamps import Sampler
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
@@ -23,7 +22,7 @@ from shoal.windows.clock import MachineClock
 from shoal.windows.save.batching import Limit, Parcels, Unsaved
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
-from shoal.windows.save.quota import RESERVE_LEVEL, accounts_of, exemption, reason_for
+from shoal.windows.save.quota import accounts_of, exemption, reason_for
 from shoal.windows.save.routing import Router
 from shoal.windows.settings import MOST_SKIPPED, Window
 
@@ -64,7 +63,7 @@ class Intake:
             parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), [*untimely, *erased]))
         late, over = await self._save_rows(parsed, self._router.entering.submit)
         full = sorted(row for row, limit in over.items() if limit == "lane")
-        if full and token and self._calendar.page.level >= RESERVE_LEVEL:
+        if full and token:
             to_reserves = partial(self._router.to_reserves, token=token)
             more_late, still = await self._save_rows(parsed.only(np.array(full, np.intp)), to_reserves)
             late, over = late + more_late, {row: limit for row, limit in over.items() if limit != "lane"}
@@ -86,7 +85,7 @@ class Intake:
         settings = self._calendar.settings
         pieces = Pieces(parsed.name_hash, settings, self._calendar.page.closed + 1)
         lanes, slots = pieces.of_rows, parsed.spans(settings.window_s)
-        hands, sighted = parsed.deal(lanes, slots, is_marked=self._calendar.page.level >= MARKED_LEVEL)
+        hands, sighted = parsed.deal(lanes, slots, is_marked=True)
 
         def count_lines() -> dict[str | None, int]:
             return {parsed.relay_names[place]: lines for place, lines in counts_of(parsed.rows["relay"]).items()}
@@ -97,7 +96,7 @@ class Intake:
         for row, stamp in self._sampler.stamps(parsed):
             if self._heard.is_recorded(slots.item(row), stamp.relay):
                 notes[lanes.item(row), slots.item(row)].append(encode(stamp))
-        for row, note in notes_on(parsed) if self._calendar.page.level >= REPORTED_LEVEL else ():
+        for row, note in notes_on(parsed):
             notes[lanes.item(row), slots.item(row)].append(note)
 
         parcels = {Window._make(at): b"".join((blob, *notes[at])) if at in notes else blob for at, blob in hands}

@@ -2,7 +2,6 @@
 
 The ledger and the disk both count a node's lives. A disk that is behind the ledger is not the one that the last life
 wrote to, so it says nothing about what that life confirmed. A node with no entry has never confirmed anything.
-Release 0.3.0 counts no lives. So until the upgrade is finished, a disk with batches and no count is taken for its own.
 
 The machine with the last life's disk may still be running, with links that its peers opened before the address moved.
 So the new one first counts its rebuild in the calendar, and the old one sees that before any later epoch or slot.
@@ -22,7 +21,6 @@ from shoal.windows.seal.seals import as_runs
 from shoal.windows.store.interface import Disk
 
 LIVES = "life/"
-LIVES_LEVEL = 4  # an earlier release may have run on a new disk since the ledger's count
 
 
 class Life(msgspec.Struct, frozen=True):
@@ -61,7 +59,6 @@ class Lineage:
     def __init__(self, name: str, ledger: Ledger, disk: Disk) -> None:
         self._key, self._ledger, self._disk = LIVES + name, ledger, disk
         self._life, self._is_emptied, self.is_first = Life(), False, False
-        self._had_batches = bool(disk.windows())
 
     @property
     def has_blanks(self) -> bool:
@@ -74,8 +71,7 @@ class Lineage:
         """`start` is a page from this life, so it has every slot that an earlier one may have confirmed batches for."""
         entry, on_disk = await self._ledger.get(self._key), await self._disk.life()
         last = msgspec.json.decode(entry.value, type=Life) if entry else Life()
-        is_uncounted = not on_disk and self._had_batches and start.level < LIVES_LEVEL
-        self._is_emptied, self.is_first = on_disk < last.number and not is_uncounted, entry is None
+        self._is_emptied, self.is_first = on_disk < last.number, entry is None
         blank = as_runs(list(start.opened_in(start.alias_floor, 1 << 62))) if self._is_emptied else last.blank
         self._life = Life(max(last.number, on_disk) + 1, blank)
 

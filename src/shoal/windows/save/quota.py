@@ -46,7 +46,6 @@ COPY_BYTES = 128  # a copy's columns and keys, until counting drops it
 TIMES_HELD = 4  # a record's bytes are in memory for three horizons, and once more in the analysis
 SLOT_SHARE = 1 / 6  # of a node's memory, since a horizon usually has six slots
 RESERVE_SHARE = 1 / 4  # of a lane's limit, half of it within the limit: so one token alone can save just that
-RESERVE_LEVEL = 4  # an earlier release does not know the call
 ALIAS_SHARE = 1 / 8  # of a node's memory
 LEAST_ALIAS_BYTES = 256 << 10  # a window takes about 800 aliases, however little room is left
 MOST_COST_A_BYTE = TIMES_HELD + ROW_BYTES // 15 + 1  # no record that is charged is shorter

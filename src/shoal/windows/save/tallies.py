@@ -22,7 +22,6 @@ from shoal.windows.save.batching import Limit
 from shoal.windows.save.quota import (
     ALIAS_SHARE,
     LEAST_ALIAS_BYTES,
-    RESERVE_LEVEL,
     RESERVE_SHARE,
     SLOT_SHARE,
     UNLIMITED,
@@ -33,7 +32,7 @@ from shoal.windows.save.quota import (
 )
 from shoal.windows.seal.contents import records_in
 from shoal.windows.seal.sealing import STORED_BYTES_A_SECOND
-from shoal.windows.seal.seals import LATE_PARTS_LEVEL, Seals
+from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.sources import Source, sources_in
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import START, Disk
@@ -177,7 +176,7 @@ class SlotTallies:
         if slot not in state.tallies:
             settings, most_of_lane = self._calendar.settings, int(self._memory * SLOT_SHARE / self._lanes_a_node())
             limits = (UNLIMITED, UNLIMITED) if settings.single_use else (name_bytes(settings, slot), most_of_lane)
-            reserve = int(most_of_lane * RESERVE_SHARE) if self._calendar.page.level >= RESERVE_LEVEL else 0
+            reserve = int(most_of_lane * RESERVE_SHARE)
             state.tallies[slot] = SlotTally(slot, Quota(slot, *limits, reserve))
         return state.tallies[slot]
 
@@ -194,17 +193,15 @@ class SlotTallies:
         """A result waits for its period's last window to be sealed, so that window takes only so much backlog.
 
         It must be able to store it before the close, and a mate must be able to seal it all if the owner fails.
-        The second holds for every window in the format of 0.2.0 too, which is sealed whole.
         """
         settings = self._calendar.settings
-        is_last = settings.ends_period(window.slot)
-        is_limited = settings.clock is None and (is_last or self._calendar.page.level < LATE_PARTS_LEVEL)
+        is_limited = settings.clock is None and settings.ends_period(window.slot)
         most = max(LAST_WINDOW_BYTES_A_SECOND * settings.window_s // self._lanes_a_node(), LEAST_LAST_WINDOW_BYTES)
         if not is_limited or state.backlog_bytes >= most:
             return is_limited
         unstored = state.late_bytes - self._late_bytes_stored(window) - LEFT_TO_THE_CLOSE_BYTES
         in_time = STORED_BYTES_A_SECOND * max((window.slot + 1) * settings.window_s - self._now(), 0)
-        return self._calendar.page.level >= LATE_PARTS_LEVEL and unstored > in_time
+        return unstored > in_time
 
     def _forget(self) -> None:
         """Closed windows go. Then the oldest slots do, so that a backlog which is sent again still finds the rest."""

@@ -15,7 +15,7 @@ from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Once, Signal, first_answer, first_done, keep_trying
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.sealing import Sealing
-from shoal.windows.seal.seals import LATE_PARTS_LEVEL, Seal, Seals
+from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.union import Union
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Disk
@@ -147,7 +147,7 @@ class Sealer:
 
     def _begin(self, window: Window) -> Sealing:
         page = self._calendar.page
-        union = Union(window, page.settings, self._disk.scratch, late_apart=page.level >= LATE_PARTS_LEVEL)
+        union = Union(window, page.settings, self._disk.scratch)
         return Sealing(self._name, window, union, self._calendar, self._network, self._objects)
 
     async def work_ahead(self, now: Callable[[], float]) -> None:

@@ -17,7 +17,6 @@ from shoal.windows.store.interface import Copy
 SEALS = "seal/"
 MOST_LATE_RUNS = 64
 MOST_SMALL_RECORDS = 500  # so few that fetching them is all waiting
-LATE_PARTS_LEVEL = 3  # the format level from which a seal may have parts
 
 
 class Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -52,10 +52,10 @@ class Distinct:
 
 
 class Union:
-    """Its methods may run in a thread, one at a time. Without `late_apart` it packs as release 0.2.0 did."""
+    """Its methods may run in a thread, one at a time."""
 
-    def __init__(self, window: Window, settings: Settings, scratch: Callable[[], IO[bytes]], late_apart: bool) -> None:
-        self._window, self._settings, self._scratch, self._late_apart = window, settings, scratch, late_apart
+    def __init__(self, window: Window, settings: Settings, scratch: Callable[[], IO[bytes]]) -> None:
+        self._window, self._settings, self._scratch = window, settings, scratch
         self._own, self._late_bytes = Distinct(), Counter[int]()
         self._held, self._held_bytes = defaultdict[int, list[bytes]](list), 0
         self._spilled = defaultdict[int, list[tuple[int, int]]](list)  # places and sizes in the file
@@ -66,7 +66,7 @@ class Union:
         """Takes the batches whose digests are not `known`, and returns those digests."""
         new = {key: batch for batch in batches if (key := digest_of(batch)) not in known}
         for slot, blob in by_slot(b"".join(map(blobs.unlisted, new.values())), self._settings.window_s).items():
-            if slot >= self._window.slot or not self._late_apart:
+            if slot >= self._window.slot:
                 self._own.add(blob)
             else:
                 self._held[slot].append(blob)
