@@ -1,0 +1,92 @@
+"""The manual's configuration for syslog-ng, on the real program and a cluster of three hosts with TLS."""
+
+import asyncio
+import json
+import re
+from pathlib import Path
+
+import psutil
+
+from tests.support.cluster import json_lines
+from tests.support.programs import running
+from tests.support.scripted import sighting
+from tests.support.site import START, Site, all_up, eventually, shoal
+
+EXAMPLE = Path(__file__).parents[2] / "docs" / "syslog-ng.conf"
+
+
+def shipping(site, log):
+    folder, client = site.root, site.operator / "clients" / "relay"
+    values = {
+        "log": log,
+        "buffer": folder,
+        "authority": client / "ca.pem",
+        "token": json.loads((client / "cluster.json").read_text())["token"],
+        "nodes": " ".join(f"'https://{site.address(number)}/v1/records'" for number in (1, 2, 3)),
+    }
+    config = re.sub(
+        r"(?m)^@define (\w+) .*$", lambda line: f'@define {line[1]} "{values[line[1]]}"', EXAMPLE.read_text()
+    )
+    (folder / "syslog-ng.conf").write_text(config)
+    files = {"cfgfile": "syslog-ng.conf", "persist-file": "persist", "pidfile": "pid", "control": "control"}
+    flags = [f"--{flag}={folder / name}" for flag, name in files.items()]
+    return running("syslog-ng", "--foreground", "--stderr", "--no-caps", *flags, log=folder / "syslog-ng.log")
+
+
+async def test_every_record_arrives_through_bad_lines_a_dead_host_an_outage_and_a_restart(tmp_path):
+    log, written = tmp_path / "relay.jsonl", []
+
+    def write(count, text="see you at nine"):
+        numbers = range(len(written), len(written) + count)
+        written.extend(numbers)
+        with log.open("a") as file:
+            file.write(json_lines(sighting(number, START + 1, f"u{number % 50}", text) for number in numbers))
+
+    async def total(of):
+        return sum(node[of] for node in json.loads(await site.request("admin", "GET", "/v1/status"))["nodes"])
+
+    async def arrives():
+        """Nodes forget their counts when they stop, so this waits for a bad line that follows the records."""
+        before = await total("rejected")
+        with log.open("a") as file:
+            file.write("not a record\n")
+        await eventually(lambda: has_grown(before), True)
+
+    async def has_grown(before):
+        return await total("rejected") > before
+
+    with Site.at(tmp_path) as site:
+        settings = ["--clock", START, "--window", 10, "--every", 60]
+        assert (await shoal("init", *map(site.address, (1, 2, 3)), "--dir", site.operator, *settings))[0] == 0
+        for number in (1, 2, 3):
+            site.start(number)
+        await all_up(site)
+        with shipping(site, log) as shipper:
+            write(500, 'naïve $HOST `token` "quoted" \\ ${MESSAGE}')
+            write(1, "long " * 20_000)
+            await eventually(lambda: total("saved"), 501)
+            for _ in range(3):  # each is a batch of its own, which gets 422
+                await arrives()
+            assert await total("rejected") == 3
+
+            host = psutil.Process(site.hosts[1].pid)
+            for process in (host, *host.children(recursive=True)):
+                process.kill()
+            write(500)
+            await arrives()
+
+            await asyncio.gather(site.stop(2), site.stop(3))
+            write(500)
+            shipper.terminate()
+            await asyncio.to_thread(shipper.wait)
+        write(500)
+        with shipping(site, log):
+            for number in (1, 2, 3):
+                site.start(number, copy=False)
+            await all_up(site)
+            await arrives()
+        await site.request("admin", "POST", "/v1/clock", json={"now": START + 13})
+        await eventually(site.saved_ids, written)
+        listing = await site.request("admin", "GET", "/v1/messages", params={"from": START, "to": START + 10})
+        sent = {json.loads(line)["text"] for line in log.read_text().splitlines() if line.startswith("{")}
+        assert {json.loads(line)["text"] for line in listing.splitlines()} == sent
