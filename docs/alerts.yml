@@ -41,6 +41,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Lines from relay {{ $labels.relay }} are refused as too old or too far ahead."
+      - alert: ShoalLinesRejected
+        expr: max by (sender) (shoal_sender_rejected_lines) >= 100
+        labels: {severity: critical}
+        annotations:
+          summary: "Many lines from {{ $labels.sender }} are rejected. Run shoal status for the reasons."
+      - alert: ShoalUnhealthy
+        expr: max by (cause) (shoal_trouble) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Status has shown {{ $labels.cause }} for a quarter of an hour."
       - alert: ShoalListenerDeaf
         expr: max(shoal_listeners_deaf) > 0
         for: 2m

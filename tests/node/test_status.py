@@ -114,7 +114,7 @@ def test_status_and_metrics_follow_what_happens():
 def test_a_dead_etcd_member_shows_in_status_and_metrics_that_the_example_alerts_can_use():
     require_etcd()
     with rig(1, etcd=True) as cluster:
-        cluster.save([sighting("a", time.time(), relay="r1"), sighting("old", 1, relay="r1")])
+        cluster.save([sighting("a", time.time(), relay="r1"), sighting("old", 1, relay="r1"), {}])
         wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
         url = cluster.local.etcd["etcd1"].url
         cluster.local.processes["etcd1"].terminate()

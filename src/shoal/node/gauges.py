@@ -7,6 +7,7 @@ from collections.abc import Iterable
 
 from prometheus_client import Histogram
 
+from shoal.node.rejecting import Rejecting
 from shoal.records.receipt import Receipt
 
 ACKNOWLEDGEMENT_BUCKETS_S = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10)
@@ -26,6 +27,7 @@ class Gauges:
         self.saved = self.late = 0
         self.rejections = Counter[str]()
         self._untimely: dict[str, tuple[int, float]] = {}  # each relay's lines, and when the last came
+        self.rejecting = Rejecting()
         self.lag_s: float | None = None
         self.acknowledgements = Histogram(
             "shoal_acknowledgement_seconds",

@@ -21,6 +21,8 @@ SILENT_IS_TROUBLE_FOR_S = 3_600
 """After that a relay may have been retired, so it is only named."""
 MANY_UNTIMELY = 10
 """Lines from one relay. Fewer are strays, such as an old message that was edited, and the relay is only named."""
+MANY_REJECTED = 100
+"""Other rejected lines from one sender, while they are a good part of all that it sends."""
 
 
 class Signs(NamedTuple):
@@ -98,6 +100,9 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
         yield Trouble("relays_untimely", f"{refused} (from {relays})")
     if far := [f"relay {harmless(each.relay)} is {_clock_error(each.error)}" for each in signs.far_clocks]:
         yield Trouble("relays_untimely", f"{_count(len(far), 'clock', 'clocks')} far off ({_some(far)})")
+    rejected = by_sender(node.rejected_senders for node in nodes)
+    if losing := {harmless(sender): lines for sender, lines in rejected.most_common() if lines >= MANY_REJECTED}:
+        yield Trouble("lines_rejected", f"{sum(losing.values()):,} lines are rejected (from {_some([*losing])})")
     if unheard := deaf(node.listeners for node in nodes):
         why = _some([f"{harmless(relay)}: {harmless(trouble)}" for relay, trouble in unheard.items()])
         yield Trouble("listeners_deaf", f"{_count(len(unheard), 'listener', 'listeners')} unable to hear ({why})")
@@ -151,8 +156,15 @@ def zones_caution(roster: Roster) -> str | None:
     return too_few_zones([member for member in roster.members if member.name not in roster.draining])
 
 
+def by_sender(of_each_node: Iterable[Mapping[str, int]]) -> Counter[str]:
+    lines = Counter[str]()
+    for each in of_each_node:
+        lines.update(each)
+    return lines
+
+
 def _untimely(nodes: list[NodeStatus]) -> Counter[str]:
-    return sum((Counter(node.untimely_relays) for node in nodes), Counter[str]())
+    return by_sender(node.untimely_relays for node in nodes)
 
 
 def _relays(names: Iterable[str]) -> list[str]:

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Awaitable, Iterator, Mapping
 from dataclasses import dataclass
+from typing import TypeVar
 
 from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
+from shoal.node.cluster_metrics import cluster_figures, labelled
 from shoal.node.comparisons import Marks
 from shoal.node.listeners import deaf
 from shoal.node.parts import Parts
@@ -16,6 +18,9 @@ from shoal.node.survey import missing_windows, own_lack, own_status
 from shoal.runtime.tasks import PASSING
 
 LEDGER_PATIENCE_S = 1.0
+CLUSTER_PATIENCE_S = 8.0  # Prometheus gives a scrape 10 s
+
+T = TypeVar("T")
 
 
 async def time_refreshes(parts: Parts) -> None:
@@ -29,13 +34,21 @@ async def time_refreshes(parts: Parts) -> None:
 
 
 async def scrape(parts: Parts) -> bytes:
-    """Does not wait long for a ledger that is slow."""
-    missing = None
+    """Does not wait long for a ledger that is slow, nor for other nodes."""
+    missing, of_cluster, lack, members = await asyncio.gather(
+        _within(LEDGER_PATIENCE_S, missing_windows(parts)),
+        _within(CLUSTER_PATIENCE_S, cluster_figures(parts)),
+        own_lack(parts, Marks()),
+        parts.keeper.ledger.members(),
+    )
+    return generate_latest(_Figures(parts, own_status(parts, lack), missing, members, of_cluster or []))
+
+
+async def _within(seconds: float, work: Awaitable[T]) -> T | None:
     with contextlib.suppress(TimeoutError, *PASSING):
-        async with asyncio.timeout(LEDGER_PATIENCE_S):
-            missing = await missing_windows(parts)
-    node = own_status(parts, await own_lack(parts, Marks()))
-    return generate_latest(_Figures(parts, node, missing, await parts.keeper.ledger.members()))
+        async with asyncio.timeout(seconds):
+            return await work
+    return None
 
 
 @dataclass(frozen=True)
@@ -44,6 +57,7 @@ class _Figures:
     node: NodeStatus
     missing: int | None
     ledger_members: Mapping[str, bool]
+    of_cluster: list[Metric]
 
     def collect(self) -> Iterator[Metric]:
         keeper, node, head = self.parts.keeper, self.node, self.parts.refresher.archive.head
@@ -72,7 +86,8 @@ class _Figures:
         ):
             if value is not None:
                 yield GaugeMetricFamily(f"shoal_{name}", meaning, value)
-        yield from self._labelled(node.untimely_relays)
+        yield labelled("ledger_member_up", "1 while the etcd member answers this node", "member", self.ledger_members)
+        yield from self.of_cluster
         yield from self.parts.gauges.acknowledgements.collect()
         for name, meaning, value in (
             ("records_saved", "Lines that this node acknowledged", node.saved),
@@ -85,17 +100,3 @@ class _Figures:
         for kind, count in sorted(node.bytes_received.items()):
             received.add_metric([kind], count)
         yield received
-
-    def _labelled(self, untimely: Mapping[str, int]) -> Iterator[Metric]:
-        heard, now = self.parts.relays.heard, self.parts.keeper.liveness.now()
-        silent_s = {relay: now - last.at for relay, last in heard.items()}
-        families: list[tuple[str, str, str, Mapping[str, float]]] = [
-            ("ledger_member_up", "1 while the etcd member answers this node", "member", self.ledger_members),
-            ("relay_silent_seconds", "Since this node last heard the relay", "relay", silent_s),
-            ("relay_untimely_lines", "Lines lately refused as too old or too far ahead", "relay", untimely),
-        ]
-        for name, meaning, label, values in families:
-            family = GaugeMetricFamily(f"shoal_{name}", meaning, labels=[label])
-            for key, value in sorted(values.items()):
-                family.add_metric([key], value)
-            yield family

@@ -19,6 +19,7 @@ Cause = Literal[
     "windows_not_closing",
     "relays_silent",
     "relays_untimely",
+    "lines_rejected",
     "listeners_deaf",
     "refresh_failing",
     "refresh_overdue",
@@ -44,6 +45,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     `catching_up` says what the node is still doing before its disk counts as a copy.
     `slow` says why the node is set aside: it keeps its copies, but has no seat or turn until it recovers.
     `untimely_relays` counts each relay's lines that were refused for their time, until five minutes pass with none.
+    `rejected_senders` counts in the same way the other rejected lines of each sender that loses a tenth or more.
     """
 
     name: str
@@ -63,6 +65,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     rejected: int = 0
     rejections: dict[str, int] = {}
     untimely_relays: dict[str, int] = {}
+    rejected_senders: dict[str, int] = {}
     listeners: dict[str, Hearing] = {}
     failing_webhooks: list[str] = []
     bytes_received: dict[str, int] = {}

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from typing import NamedTuple
 
 import msgspec
 
@@ -72,6 +73,7 @@ def own_status(parts: Parts, lack: Lack) -> NodeStatus:
         rejected=gauges.rejections.total(),
         rejections=dict(gauges.rejections),
         untimely_relays=gauges.untimely_relays(),
+        rejected_senders=gauges.rejecting.lines_by_sender(),
         listeners=parts.listeners.recent(),
         failing_webhooks=sorted(parts.webhooks.failing),
         bytes_received=dict(parts.dispatcher.received),
@@ -124,7 +126,16 @@ async def _is_full(ledger: Ledger) -> bool:
     return False
 
 
+class Surveyed(NamedTuple):
+    status: Status
+    heard: dict[str, LastHeard]
+
+
 async def cluster_status(parts: Parts) -> Status:
+    return (await survey(parts)).status
+
+
+async def survey(parts: Parts) -> Surveyed:
     keeper = parts.keeper
     page, head, last_case, ledger_full, ledger_members = await asyncio.gather(
         keeper.calendar.refresh(),
@@ -167,7 +178,7 @@ async def cluster_status(parts: Parts) -> Status:
         silent_since=silent_since(page, now),
     )
     wrong = troubles(nodes, keeper.calendar.placement().crews, signs)
-    return Status(
+    status = Status(
         healthy=not wrong,
         summary=summary(nodes, wrong, silent_relays, caution),
         troubles=wrong,
@@ -184,3 +195,4 @@ async def cluster_status(parts: Parts) -> Status:
         settings=settings,
         nodes=nodes,
     )
+    return Surveyed(status, answers[0].relays)

@@ -18,6 +18,7 @@ from shoal.native.lines import count_line_feeds
 from shoal.node.http.rooms import MOST_REJECTED, ROOMS
 from shoal.node.http.web import Refusal, allow, caller, hang_up, json, next_piece, read_body, read_json, write
 from shoal.node.parts import Parts, parts_of
+from shoal.node.rejecting import sender_of
 from shoal.records.parse import LONGEST_LINE_BYTES, Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
 from shoal.records.readers.jsontext import NotJson, elements_of
@@ -175,7 +176,7 @@ async def _save_body(parts: Parts, body: bytes, token: str, hold_bad_lines: Call
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
                 hold_bad_lines(min(len(parsed.rejected), max(rejected - FEW_REJECTED, 0)))
-                saving.append(spawn(_save(parts, parsed, token)))
+                saving.append(spawn(_save(parts, parsed, token, sender_of(parsed, lines, first_line, token))))
             receipts = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
     except TimeoutError:
         raise RetryLater("saving took too long; send the records again") from None
@@ -191,12 +192,13 @@ async def _save_body(parts: Parts, body: bytes, token: str, hold_bad_lines: Call
     )
 
 
-async def _save(parts: Parts, parsed: Parsed, token: str) -> Receipt:
+async def _save(parts: Parts, parsed: Parsed, token: str, sender: str) -> Receipt:
     parts.keeper.live_relays.note(parsed)
     if parts.keeper.calendar.settings.clock is None:
         parts.relays.note(parsed)
     receipt = await parts.keeper.intake.take(parsed, token)
     parts.casework.sightings.note(parsed, receipt.rejected)
+    parts.gauges.rejecting.note(sender, len(parsed.rejected), receipt)
     if receipt.untimely:
         untimely = [each.line for each in receipt.rejected if each.reason.startswith(UNTIMELY)]
         refused = np.isin(parsed.rows["line"], untimely)
