@@ -46,7 +46,7 @@ SAMPLE_S = 0.2
 
 def without_nick(record: bytes) -> bytes:
     """In the layout of release 0.1.0, which every release reads. Generated messages end in an empty nick."""
-    old, new, _ = MESSAGE_PREFIXES
+    old, new, *_ = MESSAGE_PREFIXES
     return old + record[len(new) : -1] if record.startswith(new) else record
 
 

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from shoal.access.audit import Event, _cut
-from shoal.casework.sightings import Sightings, _frames
+from shoal.casework.sightings import SightingLog, _frames
 from shoal.collectives.team import Team
 from shoal.erasure.holders import NameHolders, Utterance
 from shoal.identity.people import counted
@@ -185,7 +185,7 @@ async def test_only_their_sightings_leave_the_files(tmp_path):
         class settings:
             window_s = 150
 
-    sightings = Sightings("n0", Calendar, None, tmp_path)
+    sightings = SightingLog("n0", Calendar, None, tmp_path)
     parsed = parse(
         json_lines(sighting(n, 1_767_225_600 + 50 * n, "ann" if n % 2 else "bob") for n in range(8)).encode()
     )

@@ -48,7 +48,7 @@ def share_out(seed, chat, names_relays, stamped=1.0):
     """The vote sees every stamp, as it has plenty in heavy traffic. Counting sees the share that is `stamped`."""
     parsed = parse(json_lines(record for _, record in chat.reports).encode())
     one_window = np.zeros(len(parsed.rows), np.int64)
-    [(_, blob)], _ = parsed.deal(one_window, one_window, is_marked=names_relays)
+    [(_, blob)], _ = parsed.deal(one_window, one_window, level=4 * names_relays)
     saved = blobs.split(first_in_each_second(blobs.ordered(distinct(blob))))
     records = [decode_with_mark(each) if each.startswith(MESSAGE_PREFIXES) else decode(each) for each in saved]
     if names_relays:

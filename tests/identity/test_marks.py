@@ -29,7 +29,7 @@ SLOW, FAST = WrongClock("slow", -40, -40, alters=True), WrongClock("fast", 40, 4
 def saved(lines, is_marked=True):
     parsed = parse(json_lines(lines).encode())
     one_window = np.zeros(len(parsed.rows), np.int64)
-    [(_, blob)], _ = parsed.deal(one_window, one_window, is_marked=is_marked)
+    [(_, blob)], _ = parsed.deal(one_window, one_window, level=4 * is_marked)
     return blob
 
 

@@ -22,6 +22,7 @@ from shoal.windows.rows import rows_of, times_of
 from tests.native import reference
 from tests.native.counting import check_counting
 from tests.native.scanning import check_table, some_chat
+from tests.native.uniting import check_uniting
 
 ALPHABETS = [
     "abcXYZ 019",
@@ -174,6 +175,7 @@ def main():
         check_nicks(rng, parsed.records)
         check_rows(rng, parsed.records)
         check_tables(rng, parsed.records)
+        check_uniting(rng, parsed.records, damaged)
         if rng.random() < 0.1:
             check_counting(rng.randrange(2**32))
         accepted, rejected = accepted + len(parsed.rows), rejected + len(parsed.rejected)

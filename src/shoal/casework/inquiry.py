@@ -19,7 +19,7 @@ from shoal.casework.evidence import (
     marks_in,
 )
 from shoal.casework.excerpts import Excerpts
-from shoal.casework.sightings import Sightings
+from shoal.casework.sightings import SightingLog
 from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
 from shoal.records.record import stable_hashes
@@ -35,7 +35,7 @@ _IN_ORDER = attrgetter("ts", "user", "id")
 
 
 class Inquiry:
-    def __init__(self, excerpts: Excerpts, sightings: Sightings, calendar: Calendar) -> None:
+    def __init__(self, excerpts: Excerpts, sightings: SightingLog, calendar: Calendar) -> None:
         self._excerpts, self._sightings, self._calendar = excerpts, sightings, calendar
         self._cache = OrderedDict[Hashable, Table]()
         self._fetching = Once[Hashable, Table]()

@@ -23,7 +23,7 @@ from shoal.casework.names import Names
 from shoal.casework.nicks import Nicks
 from shoal.casework.report import Report, report_of
 from shoal.casework.search import Search, Term
-from shoal.casework.sightings import Sightings
+from shoal.casework.sightings import SightingLog
 from shoal.identity.names import as_shown, former_holder, founding_name, held_until
 from shoal.records.record import stable_hash
 from shoal.refresh.queries import NotRetained
@@ -42,7 +42,7 @@ class Casework:
         storage = keeper.name, keeper.calendar, keeper.network, keeper.objects, keeper.seals, keeper.sealer
         self.excerpts = excerpts = Excerpts(*storage, refresher.reader, refresher.tables)
         self._search = Search(keeper.name, keeper.calendar, keeper.network, keeper.disk, refresher.archive)
-        self.sightings = Sightings(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
+        self.sightings = SightingLog(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar)
         self.nicks = Nicks(*storage, keeper.member, lambda: keeper.is_refreshing)
         self._names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)

@@ -58,7 +58,7 @@ def _keys(name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> NDArray[np.
     return mixed(name_hash + ts.view(np.uint64)) >> np.uint64(RELAY_BITS)
 
 
-class Sightings:
+class SightingLog:
     """A file is named SPAN-RUN. Each run of the node has its own, so a torn frame is always a file's last."""
 
     def __init__(self, name: str, calendar: Calendar, network: Messenger, folder: Path) -> None:

@@ -123,7 +123,10 @@ def _read_lane(files: list[Path], scope: RecountScope, seat: int) -> _Lane:
     table, stubs = Table.of_blob(blobs.ordered(b"".join(inside))), Stubs.of_blob(b"".join(outside))
     shelf = scope.folder / f"{seat}.shelf"
     # Only the table's stores outlive the counting, so they are not in the parcel.
-    stores = [RecordStore(data, mapped(starts, scope.folder)) for data, starts in shelved(table.stores, shelf)]
+    stores = [
+        RecordStore(data, mapped(starts, scope.folder), mapped(digests, scope.folder))
+        for data, starts, digests in shelved(table.stores, shelf)
+    ]
     parts = replace(table, stores=[]), stubs._replace(stores=shelved(stubs.stores, shelf))
     table, stubs = Mapped.of(parts, scope.folder / f"{seat}.table").open()
     return _Lane(replace(table, stores=stores), stubs._replace(stamps=stamps), aliases)

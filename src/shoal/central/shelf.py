@@ -28,11 +28,11 @@ def shelved(stores: list[RecordStore], path: Path) -> list[RecordStore]:
     """The same stores, whose data can then only be measured and sliced."""
     compress, kept = zstandard.ZstdCompressor(level=1).compress, []
     with path.open("ab") as file:
-        for data, starts in stores:
+        for data, starts, digests in stores:
             blocks = [compress(data[first : first + BLOCK_BYTES]) for first in range(0, len(data), BLOCK_BYTES)]
             shelf = _Shelf(path, list(accumulate(map(len, blocks), initial=file.tell())), len(data))
             file.writelines(blocks)
-            kept.append(RecordStore(cast(bytes, shelf), starts))
+            kept.append(RecordStore(cast(bytes, shelf), starts, digests))
     return kept
 
 

@@ -2,24 +2,7 @@
 #include "record.h"
 #include "row.h"
 
-enum { BIN8 = 0xC4, BIN16, BIN32, ARRAY16 = 0xDC, ARRAY32 };
-
-#define LONG_BYTES (1 << 18) /* less is done sooner than a busy process would give the GIL back */
-
-static PyThreadState *release_gil(size_t bytes) { return bytes >= LONG_BYTES ? PyEval_SaveThread() : NULL; }
-
-static void take_gil(PyThreadState *state) {
-    if (state) PyEval_RestoreThread(state);
-}
-
-static PyObject *not_a_blob(void) { return PyErr_Format(PyExc_ValueError, NOT_A_BLOB); }
-
-static bool span_of(PyObject *bytes, Span *span) {
-    Py_ssize_t size = 0;
-    bool is_bytes = PyBytes_AsStringAndSize(bytes, (char **)&span->at, &size) == 0;
-    span->size = size;
-    return is_bytes;
-}
+enum { ARRAY16 = 0xDC, ARRAY32 };
 
 /* Takes the next record off the front of `rest`. False at its end, and where it is wrong, which leaves it not empty. */
 static inline bool next_record(Span *rest, Span *record, double *ts) {
@@ -29,8 +12,6 @@ static inline bool next_record(Span *rest, Span *record, double *ts) {
     *rest = (Span){next, rest->size - record->size};
     return true;
 }
-
-static inline int wider(size_t size) { return (size > UINT8_MAX) + (size > UINT16_MAX); }
 
 typedef struct {
     size_t records, framing;
@@ -122,12 +103,6 @@ static PyObject *starting_with(PyObject *module, PyObject *args) {
 
 /* ---- As stored ---- */
 
-static inline uint8_t *put_size(uint8_t *out, uint8_t type, size_t size, int width) {
-    *out++ = type;
-    while (width--) *out++ = size >> 8 * width;
-    return out;
-}
-
 static PyObject *listed(PyObject *module, PyObject *bytes) {
     Span blob, record;
     Extent extent = {0};
@@ -140,7 +115,7 @@ static PyObject *listed(PyObject *module, PyObject *bytes) {
     uint8_t type = width == 4 ? ARRAY32 : width ? ARRAY16 : FIXARRAY + extent.records;
     uint8_t *out = put_size((uint8_t *)PyBytes_AS_STRING(list), type, extent.records, width);
     while (next_record(&blob, &record, &ts)) {
-        out = put_size(out, BIN8 + wider(record.size), record.size, 1 << wider(record.size));
+        out = put_bin_size(out, record.size);
         memcpy(out, record.at, record.size);
         out += record.size;
     }

@@ -1,7 +1,19 @@
 /* A blob's messages as columns. */
-#include "record.h"
+#include "sightings.h"
 
-enum { BLOB, STARTS, NUMBERS, USER, ID, TS, ROOM, BUFFERS };
+enum { BLOB, STARTS, NUMBERS, USER, ID, TS, ROOM, DIGESTS, BUFFERS };
+
+/* What a message's sightings come to. It is DIGEST in records/sightings.py. */
+typedef struct {
+    double last;
+    int32_t count;
+    bool is_old, is_unnamed;
+} Digest;
+
+static inline Digest digest_of(const Packed *packed, bool is_old) {
+    bool is_unnamed = mark_at(packed, packed->count - 1) == NO_RELAY; /* the greatest mark */
+    return (Digest){as_time(last_time(packed)), packed->count, is_old, is_unnamed};
+}
 
 /* Returns how many messages there are, or -1. `user` gets whether a row's name differs from that of the row before. */
 static Py_ssize_t fill(const Py_buffer *given, size_t records) {
@@ -12,9 +24,11 @@ static Py_ssize_t fill(const Py_buffer *given, size_t records) {
     for (size_t number = 0; number < records; number++) {
         Message message;
         starts[number] = at - blob;
-        bool is_row = is_message(at, end);
-        if (!(at = is_row ? read_message(at, end, &message) : read_record(at, end, &message.ts))) return -1;
+        Packed packed;
+        bool is_row = is_message(at, end), is_old = !is_sighted(at, end);
+        if (!(at = is_row ? read_sightings(at, end, &message, &packed) : read_record(at, end, &message.ts))) return -1;
         if (!is_row) continue;
+        ((Digest *)given[DIGESTS].buf)[number] = digest_of(&packed, is_old);
         ((int64_t *)given[NUMBERS].buf)[row] = number;
         ((int32_t *)given[USER].buf)[row] = !row || !are_equal(user, message.user);
         ((uint64_t *)given[ID].buf)[row] = xxh3(message.id.at, message.id.size);
@@ -56,12 +70,13 @@ static PyObject *number_names(const Py_buffer *given, Py_ssize_t rows) {
 
 static PyObject *of_blob(PyObject *module, PyObject *args) {
     Py_buffer given[BUFFERS];
-    if (!PyArg_ParseTuple(args, "y*w*w*w*w*w*w*", given + BLOB, given + STARTS, given + NUMBERS, given + USER, given + ID,
-                          given + TS, given + ROOM))
+    if (!PyArg_ParseTuple(args, "y*w*w*w*w*w*w*w*", given + BLOB, given + STARTS, given + NUMBERS, given + USER, given + ID,
+                          given + TS, given + ROOM, given + DIGESTS))
         return NULL;
     size_t records = ITEMS(given[USER], int32_t);
     for (int column = STARTS; column < BUFFERS; column++)
-        if (column != USER && ITEMS(given[column], int64_t) != records + (column == STARTS))
+        if (column != USER && (column == DIGESTS ? ITEMS(given[column], Digest) : ITEMS(given[column], int64_t)) !=
+                                  records + (column == STARTS))
             return released(given, BUFFERS, NULL, "the arrays differ in size");
     Py_ssize_t rows;
     Py_BEGIN_ALLOW_THREADS

@@ -1,8 +1,6 @@
 /* Deals parsed records to their windows. */
-#include "record.h"
 #include "row.h"
-
-#define GOLDEN 0x9E3779B97F4A7C15ULL /* 2**64 over the golden ratio, which scatters neighbouring numbers */
+#include "sightings.h"
 
 /* Numbers the distinct pairs of integers, in the order that they come. */
 typedef struct {
@@ -40,6 +38,7 @@ typedef struct {
 typedef struct {
     Py_buffer blob, rows, lanes, slots, marks;
     PyObject *relays;
+    int is_sighted;
     Numbering windows, sightings;
     uint32_t *hand_of_row;
     Hand *hands;
@@ -55,8 +54,10 @@ static inline Row row_at(const Deal *deal, size_t number) {
     return row;
 }
 
-static inline bool gets_mark(const Deal *deal, Row row) {
-    return deal->marks.len && row.size && ((const uint8_t *)deal->blob.buf)[row.start] == FIXARRAY + MESSAGE_FIELDS;
+/* How many bytes the row gains for its relay. */
+static inline size_t gain_of(const Deal *deal, Row row) {
+    if (!deal->marks.len || !row.size || ((const uint8_t *)deal->blob.buf)[row.start] != FIXARRAY + MESSAGE_FIELDS) return 0;
+    return deal->is_sighted ? LONE_SIGHTING_BYTES : MARK_BYTES;
 }
 
 static bool measure_hands(Deal *deal, size_t count) {
@@ -69,7 +70,7 @@ static bool measure_hands(Deal *deal, size_t count) {
                number = number_of(&deal->windows, integer_at(&deal->lanes, i), integer_at(&deal->slots, i));
         Hand *hand = &deal->hands[deal->hand_of_row[i] = number];
         if (number == known) *hand = (Hand){0};
-        hand->size += row.size + MARK_BYTES * gets_mark(deal, row);
+        hand->size += row.size + gain_of(deal, row);
         if (row.relay && row.relay != hand->last_relay)
             number_of(&deal->sightings, number, hand->last_relay = row.relay);
     }
@@ -90,12 +91,16 @@ static PyObject *fill_hands(Deal *deal, size_t count) {
         Row row = row_at(deal, i);
         Hand *hand = &deal->hands[deal->hand_of_row[i]];
         memcpy(hand->out, (const char *)deal->blob.buf + row.start, row.size);
-        if (gets_mark(deal, row)) {
-            *(uint8_t *)hand->out = FIXARRAY + MARKED_FIELDS;
-            memcpy(hand->out + row.size, (const char *)deal->marks.buf + MARK_BYTES * row.relay, MARK_BYTES);
-            hand->out += MARK_BYTES;
+        size_t gain = gain_of(deal, row);
+        if (gain) {
+            uint8_t *after = (uint8_t *)hand->out + row.size;
+            uint32_t mark;
+            memcpy(&mark, (const char *)deal->marks.buf + sizeof mark * row.relay, sizeof mark);
+            *(uint8_t *)hand->out = FIXARRAY + (deal->is_sighted ? SIGHTED_FIELDS : MARKED_FIELDS);
+            if (deal->is_sighted) put_lone_sighting(after, mark);
+            else put_size(after, UINT32, mark, sizeof mark);
         }
-        hand->out += row.size;
+        hand->out += row.size + gain;
     }
     return hands;
 }
@@ -115,13 +120,13 @@ static PyObject *list_sightings(Deal *deal) {
 static PyObject *deal(PyObject *module, PyObject *args) {
     Deal deal = {0};
     PyObject *hands, *dealt = NULL;
-    if (!PyArg_ParseTuple(args, "y*y*O!y*y*|y*", &deal.blob, &deal.rows, &PyList_Type, &deal.relays, &deal.lanes,
-                          &deal.slots, &deal.marks))
+    if (!PyArg_ParseTuple(args, "y*y*O!y*y*|y*p", &deal.blob, &deal.rows, &PyList_Type, &deal.relays, &deal.lanes,
+                          &deal.slots, &deal.marks, &deal.is_sighted))
         return NULL;
     size_t count = deal.rows.len / sizeof(Row);
     if ((size_t)deal.lanes.len != count * sizeof(int64_t) || deal.slots.len != deal.lanes.len || count >= UINT32_MAX)
         PyErr_SetString(PyExc_ValueError, "each row needs a lane and a slot, of 64 bits");
-    else if (deal.marks.len && deal.marks.len != MARK_BYTES * PyList_GET_SIZE(deal.relays))
+    else if (deal.marks.len && deal.marks.len != (Py_ssize_t)sizeof(uint32_t) * PyList_GET_SIZE(deal.relays))
         PyErr_SetString(PyExc_ValueError, "each relay needs a mark");
     else if (!start_numbering(&deal.windows, count) || !start_numbering(&deal.sightings, count) ||
              !(deal.hand_of_row = PyMem_New(uint32_t, count)) || !(deal.hands = PyMem_New(Hand, count)))

@@ -40,6 +40,14 @@ static inline uint64_t load64(const uint8_t *at) {
     return value;
 }
 
+#define LONG_BYTES (1 << 18) /* less is done sooner than a busy process would give the GIL back */
+
+static inline PyThreadState *release_gil(size_t bytes) { return bytes >= LONG_BYTES ? PyEval_SaveThread() : NULL; }
+
+static inline void take_gil(PyThreadState *state) {
+    if (state) PyEval_RestoreThread(state);
+}
+
 /* Releases the buffers and passes `result` on. If that is NULL, the error is `complaint` unless one is set. */
 static inline PyObject *released(Py_buffer *buffers, size_t count, PyObject *result, const char *complaint) {
     while (count--) PyBuffer_Release(buffers + count);

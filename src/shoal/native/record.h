@@ -8,21 +8,33 @@
 #define NOT_A_BLOB "the bytes are not whole records"
 
 enum { FIXSTR = 0xA0, FIXARRAY = 0x90, FLOAT64 = 0xCB, UINT8 = 0xCC, UINT32 = 0xCE, UINT64, STR8 = 0xD9, STR16, STR32 };
-enum { MESSAGE_TAG, ALIAS_TAG, HEARD_TAG, STAMP_TAG };
+enum { BIN8 = 0xC4, BIN16, BIN32 };
+enum { MESSAGE_TAG, ALIAS_TAG, HEARD_TAG, STAMP_TAG, NOTES_TAG };
 /* With the tag. Release 0.1.0 stored messages without the nick. */
-enum { ALIAS_FIELDS = 4, OLD_MESSAGE_FIELDS = 6, MESSAGE_FIELDS = 7, MARKED_FIELDS = 8 };
+enum { NOTES_FIELDS = 3, ALIAS_FIELDS, OLD_MESSAGE_FIELDS = 6, MESSAGE_FIELDS, MARKED_FIELDS, SIGHTED_FIELDS };
 /* A marked message ends in a 32-bit integer, which is passed over when records are compared (records/marks.py). */
-enum { MARK_BYTES = 5 };
+enum { MARK_BYTES = 5, FLOAT_BYTES = 9 };
 
 typedef struct {
     const uint8_t *at;
     size_t size;
 } Span;
 
+/* `after` is where the fields that follow the nick start. sightings.h reads those. */
 typedef struct {
     Span user, id, room, text, nick;
     double ts;
+    const uint8_t *after;
 } Message;
+
+static inline PyObject *not_a_blob(void) { return PyErr_Format(PyExc_ValueError, NOT_A_BLOB); }
+
+static inline bool span_of(PyObject *bytes, Span *span) {
+    Py_ssize_t size = 0;
+    bool is_bytes = PyBytes_AsStringAndSize(bytes, (char **)&span->at, &size) == 0;
+    span->size = size;
+    return is_bytes;
+}
 
 static inline bool are_equal(Span a, Span b) { return a.size == b.size && !memcmp(a.at, b.at, a.size); }
 
@@ -48,6 +60,27 @@ static inline const uint8_t *read_string(const uint8_t *at, const uint8_t *end, 
     return at + size;
 }
 
+static inline const uint8_t *read_bin(const uint8_t *at, const uint8_t *end, Span *bin) {
+    if (!at || at >= end || *at < BIN8 || *at > BIN32) return NULL;
+    ptrdiff_t width = 1 << (*at++ - BIN8);
+    if (end - at < width) return NULL;
+    *bin = (Span){at + width, big_endian(at, width)};
+    return (size_t)(end - bin->at) < bin->size ? NULL : bin->at + bin->size;
+}
+
+/* Writes a type, and then a size or a number in `width` bytes. */
+static inline uint8_t *put_size(uint8_t *out, uint8_t type, size_t size, int width) {
+    *out++ = type;
+    while (width--) *out++ = size >> 8 * width;
+    return out;
+}
+
+static inline int wider(size_t size) { return (size > UINT8_MAX) + (size > UINT16_MAX); }
+
+static inline uint8_t *put_bin_size(uint8_t *out, size_t size) {
+    return put_size(out, BIN8 + wider(size), size, 1 << wider(size));
+}
+
 static inline const uint8_t *read_float(const uint8_t *at, const uint8_t *end, double *number) {
     if (!at || end - at < 9 || *at != FLOAT64) return NULL;
     uint64_t bits = __builtin_bswap64(load64(at + 1));
@@ -57,7 +90,7 @@ static inline const uint8_t *read_float(const uint8_t *at, const uint8_t *end, d
 
 static inline bool is_message(const uint8_t *at, const uint8_t *end) {
     return end - at >= 2 && at[1] == MESSAGE_TAG && at[0] >= FIXARRAY + OLD_MESSAGE_FIELDS &&
-           at[0] <= FIXARRAY + MARKED_FIELDS;
+           at[0] <= FIXARRAY + SIGHTED_FIELDS;
 }
 
 /* Only a marked message has so many fields, and so it is longer than its mark. */
@@ -67,15 +100,16 @@ static inline size_t unmarked_size(Span record) {
 
 static inline const uint8_t *read_message(const uint8_t *at, const uint8_t *end, Message *message) {
     if (!at || !is_message(at, end)) return NULL;
-    bool has_nick = *at >= FIXARRAY + MESSAGE_FIELDS, has_mark = *at == FIXARRAY + MARKED_FIELDS;
+    int fields = *at - FIXARRAY;
     message->nick = (Span){at, 0};
     at = read_string(at + 2, end, &message->user);
     at = read_string(at, end, &message->id);
     at = read_float(at, end, &message->ts);
     at = read_string(at, end, &message->room);
     at = read_string(at, end, &message->text);
-    if (has_nick) at = read_string(at, end, &message->nick);
-    if (!at || !has_mark) return at;
+    if (fields >= MESSAGE_FIELDS) at = read_string(at, end, &message->nick);
+    if (!(message->after = at) || fields <= MESSAGE_FIELDS) return at;
+    if (fields == SIGHTED_FIELDS) return at < end && *at < 0x80 ? read_bin(at + 1, end, &(Span){0}) : NULL;
     return end - at >= MARK_BYTES && *at == UINT32 ? at + MARK_BYTES : NULL;
 }
 
@@ -92,6 +126,8 @@ static inline const uint8_t *read_record(const uint8_t *at, const uint8_t *end, 
         } else if (*at >= UINT8 && *at <= UINT64) {
             ptrdiff_t width = 1 << (*at - UINT8);
             at = end - at > width ? at + 1 + width : NULL;
+        } else if (*at >= BIN8 && *at <= BIN32) {
+            at = read_bin(at, end, &string);
         } else {
             at = *at < 0x80 ? at + 1 : read_string(at, end, &string);
         }

@@ -1,7 +1,7 @@
-"""Which relay sent a saved message. In heavy traffic most have no stamp, so each ends in a mark of its relay.
+"""A relay's mark is 32 bits of its name's hash, by which saved messages say who reported them.
 
-The mark is no part of what makes two records copies. They merge as they would without it, and the one that is left
-keeps its own. So a mark shows one relay that sent these very bytes, and never shows that no other did.
+From level 5 a message has the marks of all its relays (sightings.py). At level 4 it ends in just one. Such copies merge
+as they would without it, so that mark shows one relay that sent these very bytes, and never shows that no other did.
 """
 
 from collections.abc import Iterable
@@ -10,8 +10,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.records.record import MARKED_PREFIX, Message, decode_message, stable_hash
+from shoal.native.sightings import plain
+from shoal.records.record import MARKED_PREFIX, SIGHTED_PREFIX, Message, decode_message, stable_hash
 
+MARKED_LEVEL, SIGHTED_LEVEL = 4, 5
 MARK_BYTES = 5  # with its type, as in native/record.h
 NO_RELAY = 2**32 - 1  # the greatest, since the least is kept when copies are put in order
 _LEAST = 2**16  # so that every mark is encoded in as many bytes
@@ -30,8 +32,8 @@ def mark_for(relay: str | None) -> int:
 
 
 def marks_for(relays: Iterable[str | None]) -> bytes:
-    """Encoded, end to end."""
-    return b"".join(msgspec.msgpack.encode(mark_for(relay)) for relay in relays)
+    """End to end, as native code reads them."""
+    return np.fromiter(map(mark_for, relays), np.uint32).tobytes()
 
 
 def mark_in(record: bytes) -> int:
@@ -45,6 +47,8 @@ def mark_sizes(blob: bytes, starts: NDArray[np.int64]) -> NDArray[np.int64]:
 
 def unmarked(record: bytes) -> bytes:
     """A record of any kind, as it was parsed. Compare records only in this form."""
+    if record[0] == SIGHTED_PREFIX[0]:
+        return plain(record)
     return _UNMARKED_FIRST + record[1:-MARK_BYTES] if record[0] == MARKED_PREFIX[0] else record
 
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from shoal.native import dealing, lines
 from shoal.records.folding import fold, starts_piece
-from shoal.records.marks import marks_for
+from shoal.records.marks import MARKED_LEVEL, SIGHTED_LEVEL, marks_for
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import MESSAGE_PREFIXES
 from shoal.records.times import LATEST_S, epoch_seconds
@@ -61,11 +61,14 @@ class Parsed:
         return replace(self, rows=self.rows[wanted])
 
     def deal(
-        self, lanes: NDArray[np.int64], slots: NDArray[np.int64], *, is_marked: bool = False
+        self, lanes: NDArray[np.int64], slots: NDArray[np.int64], *, level: int = 0
     ) -> tuple[list[tuple[tuple[int, int], bytes]], list[tuple[int, int, str]]]:
-        """Given each row's lane and slot: a blob for each such pair, and each distinct lane, slot and relay."""
-        marks = marks_for(self.relay_names) if is_marked else b""
-        return dealing.deal(self.blob, self.rows, self.relay_names, lanes, slots, marks)
+        """Given each row's lane and slot: a blob for each such pair, and each distinct lane, slot and relay.
+
+        Each message says who reported it, in the format of the `level`.
+        """
+        marks = marks_for(self.relay_names) if level >= MARKED_LEVEL else b""
+        return dealing.deal(self.blob, self.rows, self.relay_names, lanes, slots, marks, level >= SIGHTED_LEVEL)
 
     # The rest make a Python object for each row, so they are for samples and rejections.
 

@@ -14,6 +14,7 @@ import numpy as np
 
 from shoal.native import blobs
 from shoal.native.copies import distinct
+from shoal.records.marks import MARKED_LEVEL
 from shoal.records.parse import parse
 from shoal.records.periods import by_period
 from shoal.records.readers.files import Chunk, Inputs, OnUnread
@@ -124,7 +125,7 @@ def _deal(lanes: int, window_s: int, with_share: tuple[float, Chunk]) -> _Dealt:
     parsed = parse(chunk.body, refuses_padding=chunk.is_sampled)
     hands = [list[bytes]() for _ in range(lanes)]
     of_rows = (parsed.name_hash % np.uint64(lanes)).view(np.int64)
-    dealt, sighted = parsed.deal(of_rows, parsed.spans(window_s), is_marked=True)
+    dealt, sighted = parsed.deal(of_rows, parsed.spans(window_s), level=MARKED_LEVEL)
     for (lane, _), blob in dealt:
         hands[lane].append(blob)
     for row, note in notes_on(parsed):

@@ -1,7 +1,7 @@
 """The four things that a window holds, and their one canonical encoding.
 
 Equal records encode to equal bytes, so a window is a set of byte strings and copies merge by equality.
-A saved message may also end in a mark (marks.py), which is left out of that.
+A saved message also says who reported it (sightings.py and marks.py), which is left out of that.
 In byte order, all records of one kind are adjacent, and so are all messages of one name and layout.
 """
 
@@ -67,10 +67,12 @@ decode_stub = msgspec.msgpack.Decoder(Stub).decode
 
 # An encoding starts with its array's length and its tag. Release 0.1.0 stored messages without the `nick`.
 MARKED_PREFIX = b"\x98\x00"  # of a message with one more field (marks.py)
-MESSAGE_PREFIXES = b"\x96\x00", encode(Message("", "", 0.0, "", ""))[:2], MARKED_PREFIX
+SIGHTED_PREFIX = b"\x99\x00"  # of one with two more (sightings.py)
+MESSAGE_PREFIXES = b"\x96\x00", encode(Message("", "", 0.0, "", ""))[:2], MARKED_PREFIX, SIGHTED_PREFIX
 ALIAS_PREFIX = encode(Alias("", 0.0, ""))[:2]
 HEARD_PREFIX = encode(Heard("", 0.0))[:2]
 STAMP_PREFIX = encode(Stamp(0, "", 0.0))[:2]
+NOTES_PREFIX = b"\x93\x04"  # of further sightings of saved messages, which only an open window's batches have
 
 _MIXING = (np.uint64(30), np.uint64(0xBF58476D1CE4E5B9)), (np.uint64(27), np.uint64(0x94D049BB133111EB))
 _LAST_SHIFT = np.uint64(31)

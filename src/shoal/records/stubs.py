@@ -7,7 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.records.record import Stamp
-from shoal.records.table import Columns, RecordStore, Table, records_at
+from shoal.records.sightings import RowSummary, Sightings, relay_counts
+from shoal.records.table import Columns, RecordStore, Table, blob_at, digests_at, records_at
 
 
 class Stubs(NamedTuple):
@@ -37,3 +38,12 @@ class Stubs(NamedTuple):
 
     def records(self, rows: NDArray[np.intp]) -> list[bytes]:
         return records_at(self.stores, self.places[rows])
+
+    def summary(self, rows: NDArray[np.intp] | None = None) -> RowSummary:
+        return RowSummary.of(digests_at(self.stores, self.places if rows is None else self.places[rows]))
+
+    def sightings(self, rows: NDArray[np.intp]) -> Sightings:
+        return Sightings.of_blob(blob_at(self.stores, self.places[rows]))
+
+    def relay_counts(self, rows: NDArray[np.intp]) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
+        return relay_counts([blob_at(self.stores, self.places[rows])])

@@ -14,6 +14,7 @@ from shoal.native import blobs, columns, spans
 from shoal.records.caps import beyond_rate, beyond_share
 from shoal.records.keywords import keyword_hashes
 from shoal.records.record import Message, decode_message
+from shoal.records.sightings import DIGEST, RowSummary, Sightings, relay_counts
 
 UNREAD = np.uint64(1)
 _NAME_BYTES = 72  # a short string and its place in a list
@@ -22,10 +23,11 @@ _STORE = 1 << 32  # a row's place is its store's number times this, plus its rec
 
 
 class RecordStore(NamedTuple):
-    """Record i is `data[starts[i] : starts[i + 1]]`."""
+    """Record i is `data[starts[i] : starts[i + 1]]`, and if it is a message, `digests[i]` sums up its sightings."""
 
     data: bytes
     starts: NDArray[np.int64]
+    digests: NDArray[np.void]
 
     def record(self, number: int) -> bytes:
         return self.data[self.starts[number] : self.starts[number + 1]]
@@ -47,20 +49,37 @@ class Columns(NamedTuple):
         size = blobs.count([blob])
         starts, places, user = np.empty(size + 1, np.int64), np.empty(size, np.int64), np.empty(size, np.int32)
         id_, ts, room = np.empty(size, np.uint64), np.empty(size, np.float64), np.empty(size, np.uint64)
-        rows, names = columns.of_blob(blob, starts, places, user, id_, ts, room)
-        return cls(names, user[:rows], id_[:rows], ts[:rows], room[:rows], places[:rows], RecordStore(blob, starts))
+        store = RecordStore(blob, starts, np.zeros(size, DIGEST))
+        rows, names = columns.of_blob(blob, starts, places, user, id_, ts, room, store.digests)
+        return cls(names, user[:rows], id_[:rows], ts[:rows], room[:rows], places[:rows], store)
 
 
 def records_at(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> list[bytes]:
     return list(_each_record(stores, places))
 
 
-def _each_record(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> Iterator[bytes]:
+def digests_at(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> NDArray[np.void]:
+    if len(stores) == 1:
+        return stores[0].digests.take(places)
+    firsts = _offsets([len(store.digests) for store in stores])
+    return np.concatenate([store.digests for store in stores]).take(firsts[places // _STORE] + places % _STORE)
+
+
+def blob_at(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> bytes:
+    """The records end to end. Those that are neighbours in their store are copied together."""
+    begins = np.flatnonzero(np.diff(places, prepend=-2) != 1)
+    return b"".join(_each_record(stores, places[begins], np.diff(begins, append=len(places))))
+
+
+def _each_record(
+    stores: Sequence[RecordStore], places: NDArray[np.int64], counts: NDArray[np.int64] | int = 1
+) -> Iterator[bytes]:
+    """From each place, so many records as one blob."""
     which, numbers = np.divmod(places, _STORE)
-    first, last = np.empty_like(numbers), np.empty_like(numbers)
+    first, last, after = np.empty_like(numbers), np.empty_like(numbers), numbers + counts
     for store in np.flatnonzero(np.bincount(which)).tolist():
         here, starts = which == store, stores[store].starts
-        first[here], last[here] = starts[numbers[here]], starts[numbers[here] + 1]
+        first[here], last[here] = starts[numbers[here]], starts[after[here]]
     data = [store.data for store in stores]
     return (data[store][a:b] for store, a, b in zip(which.tolist(), first.tolist(), last.tolist(), strict=True))
 
@@ -71,6 +90,7 @@ class Table:
 
     `names` are distinct and each has a row; `user` indexes them. `id`, `room` and `words` are stable hashes.
     Row r's keywords are `words[word_starts[r] : word_starts[r + 1]]`, and `text` hashes their letters (0 if none).
+    A row's `ts` is the earliest of its sightings, which are all in one slot.
     A row beyond its name's rate has no keywords, and its `text` is UNREAD.
     """
 
@@ -163,6 +183,17 @@ class Table:
         """`record` of each row."""
         return records_at(self.stores, self.places[rows])
 
+    def summary(self, rows: NDArray[np.intp] | None = None) -> RowSummary:
+        """Of these rows' sightings, or of every row's. It reads no record."""
+        return RowSummary.of(digests_at(self.stores, self.places if rows is None else self.places[rows]))
+
+    def sightings(self, rows: NDArray[np.intp]) -> Sightings:
+        return Sightings.of_blob(blob_at(self.stores, self.places[rows]))
+
+    def relay_counts(self, rows: NDArray[np.intp]) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
+        """The marks of these rows' relays, and how many sightings each has in them."""
+        return relay_counts([blob_at(self.stores, self.places[rows])])
+
     def message(self, row: int) -> Message:
         """The saved record, under the name that spoke."""
         return decode_message(self.record(row))
@@ -174,7 +205,7 @@ class Table:
     def nbytes(self) -> int:
         """The memory that this table keeps alive."""
         arrays: list[NDArray[Any]] = [self.user, self.id, self.ts, self.room, self.text, self.word_starts, self.words]
-        stored = sum(len(data) + starts.nbytes for data, starts in self.stores)
+        stored = sum(len(data) + starts.nbytes + digests.nbytes for data, starts, digests in self.stores)
         return sum(array.nbytes for array in [*arrays, self.places]) + stored + _NAME_BYTES * len(self.names)
 
 
@@ -215,6 +246,20 @@ class Stack:
     def each_record(self, rows: NDArray[np.intp]) -> Iterator[bytes]:
         """The same, but only one is in memory at a time."""
         return chain.from_iterable(_each_record(table.stores, table.places[own]) for table, own in self._split(rows))
+
+    def summary(self) -> RowSummary:
+        return RowSummary.of(self.each(lambda table: digests_at(table.stores, table.places)))
+
+    def sightings(self, rows: NDArray[np.intp]) -> Sightings:
+        """Of these rows, which must ascend."""
+        return Sightings.of(list(self._blobs(rows)))
+
+    def relay_counts(self, rows: NDArray[np.intp]) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
+        """As a table's, for rows that ascend."""
+        return relay_counts(self._blobs(rows))
+
+    def _blobs(self, rows: NDArray[np.intp]) -> Iterator[bytes]:
+        return (blob_at(table.stores, table.places[own]) for table, own in self._split(rows))
 
     def _split(self, rows: NDArray[np.intp]) -> Iterator[tuple[Table, NDArray[np.intp]]]:
         cuts = pairwise(np.searchsorted(rows, self._bounds).tolist())

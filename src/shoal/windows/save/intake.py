@@ -11,6 +11,7 @@ import numpy as np
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
+from shoal.records.marks import MARKED_LEVEL
 from shoal.records.parse import Parsed
 from shoal.records.receipt import Receipt, RejectedLine
 from shoal.records.record import Heard, encode
@@ -85,7 +86,7 @@ class Intake:
         settings = self._calendar.settings
         pieces = Pieces(parsed.name_hash, settings, self._calendar.page.closed + 1)
         lanes, slots = pieces.of_rows, parsed.spans(settings.window_s)
-        hands, sighted = parsed.deal(lanes, slots, is_marked=True)
+        hands, sighted = parsed.deal(lanes, slots, level=MARKED_LEVEL)
 
         def count_lines() -> dict[str | None, int]:
             return {parsed.relay_names[place]: lines for place, lines in counts_of(parsed.rows["relay"]).items()}

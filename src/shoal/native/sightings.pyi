@@ -1,0 +1,16 @@
+"""Each function goes over a blob's messages. One that was saved before level 5 is one sighting."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+def expanded(blob: bytes, /) -> tuple[bytes, bytes, bytes]:
+    """Where each message's sightings start and the last one's end, and then their marks and their times."""
+
+def tallied(blob: bytes, /) -> bytes:
+    """Each mark and how many sightings have it, as pairs of 64-bit integers in no order."""
+
+def only(blob: bytes, keep: NDArray[np.bool_], /) -> bytes:
+    """The blob with just these sightings. A message that is left with none goes, and other records stay."""
+
+def plain(blob: bytes, /) -> bytes:
+    """The blob with each message as it was parsed, at its earliest time. Other records stay."""

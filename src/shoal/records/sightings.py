@@ -1,0 +1,85 @@
+"""Who reported a saved message: each relay's mark, with the time that the relay gave it.
+
+From level 5, all copies of a message in one slot are one record, which has the set of their sightings and the earliest
+of their times. A set ignores order and repeats, so it does not matter who unites the copies, or how often.
+An older record reads as one sighting, although other relays may have reported it too.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.native import sightings
+from shoal.native.sightings import only as only
+from shoal.native.uniting import united as united
+from shoal.records.marks import mark_for
+from shoal.records.record import Message, encode
+
+# As in native/columns.c.
+DIGEST = np.dtype([("last", "f8"), ("count", "i4"), ("is_old", "?"), ("is_unnamed", "?")], align=True)
+_ONE_SLOT_S = 1 << 60
+
+
+class RowSummary(NamedTuple):
+    """For each row: its latest time, how many sightings it has, and whether any of those names no relay."""
+
+    last: NDArray[np.float64]
+    count: NDArray[np.int32]  # type: ignore[assignment]
+    is_old: NDArray[np.bool_]
+    is_unnamed: NDArray[np.bool_]
+
+    @classmethod
+    def of(cls, digests: NDArray[np.void]) -> "RowSummary":
+        return cls(*(digests[name] for name in cls._fields))
+
+
+class Sightings(NamedTuple):
+    """Message i has those from `starts[i]` to before `starts[i + 1]`, distinct and in order of mark and then time."""
+
+    starts: NDArray[np.int64]
+    mark: NDArray[np.uint32]
+    ts: NDArray[np.float64]
+
+    @classmethod
+    def of(cls, records: Sequence[bytes]) -> "Sightings":
+        return cls.of_blob(b"".join(records))
+
+    @classmethod
+    def of_blob(cls, blob: bytes) -> "Sightings":
+        """Records that are not messages are passed over."""
+        starts, mark, ts = sightings.expanded(blob)
+        return cls(np.frombuffer(starts, np.int64), np.frombuffer(mark, np.uint32), np.frombuffer(ts, np.float64))
+
+    @property
+    def owner(self) -> NDArray[np.intp]:
+        """The number of each sighting's message."""
+        return np.repeat(np.arange(len(self.starts) - 1), np.diff(self.starts))
+
+
+def relay_counts(parts: Iterable[bytes]) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
+    """The marks in these blobs, ascending, and how many sightings have each."""
+    marks, counts = np.frombuffer(b"".join(map(sightings.tallied, parts)), np.int64).reshape(-1, 2).T
+    distinct, places = np.unique(marks, return_inverse=True)
+    return distinct.astype(np.uint32), np.bincount(places, counts, len(distinct)).astype(np.int64)
+
+
+def names_by_mark(relays: Iterable[str]) -> dict[int, list[str]]:
+    """Relays that share a mark cannot be told apart. Two of 400 do so in one network of 54,000."""
+    names = defaultdict[int, list[str]](list)
+    for relay in sorted(set(relays)):
+        names[mark_for(relay)].append(relay)
+    return dict(names)
+
+
+def sighted(message: Message, by: Iterable[tuple[str | None, float]]) -> bytes:
+    """The record of a message that these relays reported at these times, which should be in one slot."""
+
+    def alone(relay: str | None, ts: float) -> bytes:
+        fields = msgspec.structs.astuple(msgspec.structs.replace(message, ts=float(ts)))
+        return encode((0, *fields, 0, mark_for(relay).to_bytes(4, "little")))
+
+    return united(b"".join(alone(*each) for each in by), _ONE_SLOT_S)
