@@ -83,5 +83,5 @@ A node paused or killed at the period's end gave lags of 4.0 and 3.4 s, and a pa
 
 ## What this does not cure
 
-A slow disk and [a slow processor](slow-processor-went-unnoticed.md) are noticed now. Relays that send to the slow node wait for its link. A lone
+A slow disk and [a slow processor](bugs/slow-processor-went-unnoticed.md) are noticed now. Relays that send to the slow node wait for its link. A lone
 far node with no zone of its own is taken for slow. A stall that begins during a refresh now outlasts it.

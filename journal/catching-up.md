@@ -35,4 +35,4 @@ the change. `/healthz` waits for the catch-up, so "start it, wait until it is re
 
 ## What is left
 
-Catching up needs both mates, unless [one has been away for a few seconds](restart-beside-a-dead-mate.md).
+Catching up needs both mates, unless [one has been away for a few seconds](bugs/restart-beside-a-dead-mate.md).

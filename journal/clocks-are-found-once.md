@@ -10,7 +10,7 @@ every error that it found to everybody's records. Most miscounts came from one o
 1. A range's vote only adds **findings**: a relay, its least and most error, and the times for which that holds. The lead stores them in the
    head, in the write that publishes the result. That write also queues every published range that the addition touches.
 2. Which copy counts follows from the message's own copies, their own stamps and the stored findings (`identity/same_message.py`). Every
-   range that holds one of the copies has all three, so all pick the same copy. Queries and listings vote only [until the lead has](queries-missed-a-new-wrong-clock.md). For times
+   range that holds one of the copies has all three, so all pick the same copy. Queries and listings vote only [until the lead has](bugs/queries-missed-a-new-wrong-clock.md). For times
    after the last refresh, they take a clock that was then wrong to be wrong still.
 3. A stamp's key now covers the whole text, so a stamp says which relay sent a given saved record. A copy with a right relay's stamp is never moved.
 
@@ -52,5 +52,5 @@ more exchange. A query reads the head from the ledger. After an upgrade, the lea
 ## What is left
 
 In heavy traffic most copies have no stamp. If one relay was slow and another fast by as much, such a pair took the later time. If a slow relay also cut texts,
-an edit that added words just its error later was taken for its copy. [Marks](copies-named-no-relay.md) later settled both, and
-[two relays](two-relays-cut-copies.md) now have a rule for many messages together.
+an edit that added words just its error later was taken for its copy. [Marks](bugs/copies-named-no-relay.md) later settled both, and
+[two relays](bugs/two-relays-cut-copies.md) now have a rule for many messages together.

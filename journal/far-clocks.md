@@ -17,7 +17,7 @@ reported twice, and nothing named the relay.
 | **Find the error in the lead's review, and tell ranges where else to look** | Built. |
 
 A clock's error belongs to the relay, so a few lanes are enough to find it. Each of twelve, those with very late records first, keeps the 256 lowest stamps of every retained
-object in memory, about 3.5 MB for a day. They are asked [in every review](far-clock-was-not-looked-for.md).
+object in memory, about 3.5 MB for a day. They are asked [in every review](bugs/far-clock-was-not-looked-for.md).
 
 What they find is only a hint, which the head keeps. A range that the error touches also reads the windows that it points to, lists them,
 and takes its own vote over all that it read. Status names a relay only once [such a vote is stored](clocks-are-found-once.md).

@@ -1,4 +1,4 @@
-"""Times this node's disk. A node whose disk hangs stands still with it. See journal/hung-disk-stopped-results.md.
+"""Times this node's disk. A node whose disk hangs stands still with it. See journal/bugs/hung-disk-stopped-results.md.
 
 It could go on answering, but would then keep its seat and its turns, and finish nothing. The others know what to do
 about a node that is silent, and it carries on by itself if the disk comes back.

@@ -1,4 +1,4 @@
-"""Notices a reissue that does not get done, so that it is given room. See journal/reissue-cut-short.md."""
+"""Notices a reissue that does not get done, so that it is given room. See journal/bugs/reissue-cut-short.md."""
 
 from shoal.refresh.archive.entries import Head
 

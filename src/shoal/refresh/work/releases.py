@@ -2,7 +2,7 @@
 
 Their payloads and their judges may differ, so a mixed analysis could give groups that neither release would. A node
 takes a seat only in a plan for its own release. The lead then asks who runs what, and seats the largest set of nodes
-that agree, whether or not it is one of them. See journal/releases-shared-an-analysis.md.
+that agree, whether or not it is one of them. See journal/bugs/releases-shared-an-analysis.md.
 """
 
 from collections import Counter

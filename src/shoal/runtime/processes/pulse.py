@@ -1,4 +1,4 @@
-"""Tells a process that hangs from one that works or waits. See journal/hung-analysis-failed-a-range.md.
+"""Tells a process that hangs from one that works or waits. See journal/bugs/hung-analysis-failed-a-range.md.
 
 One that works uses the processor, however little of it there is. One that waits for its node answers when it is asked.
 """

@@ -3,7 +3,7 @@
 The tester of counting, a model, sent 600 messages through three right relays and one that was 300 s slow and cut texts. As a backlog, or
 just after an upgrade, a query and a listing each gave 1,200 until the next refresh. Release 0.3.0 gave 600.
 
-[Storing the findings once](clocks-are-found-once.md) had taken the vote from queries and listings, so that they would agree with the versions.
+[Storing the findings once](../clocks-are-found-once.md) had taken the vote from queries and listings, so that they would agree with the versions.
 That took "nothing found yet" for "no clock is wrong".
 
 Now the reader notes whether it took any record that the lead has yet to vote on. Those are the records of windows that are not reviewed, and

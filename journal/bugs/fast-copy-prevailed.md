@@ -5,6 +5,6 @@
 **Cause.** The rule went by the gap between two copies, and a gap does not say which of them is wrong.
 
 **Fix.** Stamps say which relay sent each copy, and light traffic is now stamped in full. A copy that a right relay stamped never gives way.
-In heavy traffic a pair without stamps is still ambiguous: see [the design](clocks-are-found-once.md).
+In heavy traffic a pair without stamps is still ambiguous: see [the design](../clocks-are-found-once.md).
 
 **Test.** The drawn networks in `tests/identity/` give their slow and fast relays the same error.

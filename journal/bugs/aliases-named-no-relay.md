@@ -39,7 +39,7 @@ without the notes. The test of there and back now names its relays, since withou
 They [now do](copies-named-no-relay.md). At first this was judged, and not tried. A stamp for every sighting is twenty records a message, each of which a refresh decodes in Python. One relay inside each saved
 message would do, but copies merge because their bytes are equal: in the owner's filter, at hubs, in sealing, in quotas and in the cap on a person's bytes. Each of
 those would have to pass over the new field, and which relay came first would differ between a cluster and a central run. Stamping only outvoted relays in full leaves the first
-period unstamped, and has no bound where one of three relays is wrong. So in heavy traffic [two guesses remain](clocks-are-found-once.md#what-is-left).
+period unstamped, and has no bound where one of three relays is wrong. So in heavy traffic [two guesses remain](../clocks-are-found-once.md#what-is-left).
 
-Relays do not settle [two renames at one instant](quick-renames.md#one-instant) either. One relay reports the same four records whether one person passed through the
+Relays do not settle [two renames at one instant](../quick-renames.md#one-instant) either. One relay reports the same four records whether one person passed through the
 middle name or its holder left as another came. Only that holder's messages differ, and they may be any distance back.

@@ -1,6 +1,6 @@
 # Hundreds of lagging relays stalled a range
 
-**Found by** the tester of counting, a model, in the first version of [stored findings](clocks-are-found-once.md). Each of 400 relays was sometimes a few seconds late, and 1,500 people renamed.
+**Found by** the tester of counting, a model, in the first version of [stored findings](../clocks-are-found-once.md). Each of 400 relays was sometimes a few seconds late, and 1,500 people renamed.
 
 **Cause.** The old limit of 64 errors had also bounded the work. Each alias was now tried against every finding, and for each of those against every finding again.
 

@@ -1,6 +1,6 @@
 # Senders that never slowed down took a node down
 
-This was admitted in 0.3.0: four one-core machines [collapsed](overload.md#senders-need-a-window-too) at 25 times their load, and the cure had been put in our own
+This was admitted in 0.3.0: four one-core machines [collapsed](../overload.md#senders-need-a-window-too) at 25 times their load, and the cure had been put in our own
 senders only. It had not shown on one machine, where nodes have many cores and no TLS. I repeated it with three hosts, TLS, one core for the flooded node,
 and 2,400 connections that each sent a megabyte again as soon as it was answered.
 

@@ -1,7 +1,7 @@
 # A reissue that only learnt more of a clock was published
 
 **Found by** the checker of the record, in runs with a wrong clock. Two versions of one range had the same signature. It came from
-[storing findings](clocks-are-found-once.md), so no release had it.
+[storing findings](../clocks-are-found-once.md), so no release had it.
 
 **Cause.** Only the write that published a version could store a finding. A reissue whose vote added anything was therefore published,
 whether or not it counted anything differently.

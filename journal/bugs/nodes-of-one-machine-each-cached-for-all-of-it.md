@@ -1,6 +1,6 @@
 # The nodes of one machine each sized their caches for all of it
 
-Release 0.3.0 admitted that 24 nodes on one machine [had filled its 125 GB](four-hundred-machines.md), and that nothing bounds the last window's backlog on a replay clock.
+Release 0.3.0 admitted that 24 nodes on one machine [had filled its 125 GB](../four-hundred-machines.md), and that nothing bounds the last window's backlog on a replay clock.
 
 The second is no danger to memory. I sent a day of chat with 20 copies to three nodes that were told they had 2 GiB: 4,320,000 messages in 86 million sightings.
 

@@ -7,7 +7,7 @@ joined any two texts that far apart, of which one started the other.
 
 **Fix.** The vote joins stamps to their saved records, and compares whole texts. It takes two messages to outvote a relay. Cut texts alone outvote only a relay
 that is in time with nobody. A cut text is joined across an error only if that relay stamped it or, without a stamp, if the relay has been seen to cut texts.
-See [the design](clocks-are-found-once.md), also for the costs.
+See [the design](../clocks-are-found-once.md), also for the costs.
 
 My first thought was to key on the whole text and stop there. A slow relay that cuts every text would then never be found.
 

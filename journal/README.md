@@ -1,0 +1,103 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, and why one was chosen. An entry
+says what was true when it was written, and [the manual](../README.md#documents) says what is true now. Entries about single bugs are in
+[bugs/](bugs/README.md).
+
+## The whole design
+
+- [Against the first version](first-version.md)
+- [Users, lanes and seats: sharing a failed node's work, and growing](lanes-and-seats.md)
+- [Aligning users across relays and names](user-alignment.md)
+- [One exact summary, solved block by block](summary.md)
+- [Merging once, or in rounds](merging.md)
+- [Sums across 400 machines](sums.md)
+- [The analysis's hops, bytes and CPU](depth.md)
+- [Which C to keep, and the rules back in Python](native-modules.md)
+
+## Saving, sealing and the ledger
+
+- [Who owns a window](rotation.md)
+- [Routing: two hops on a grid, or straight to the owner](routing.md)
+- [Hubs: a few calls a convoy, however wide the grid](hubs.md)
+- [Records as blobs](blobs.md)
+- [A restart, then another failure](catching-up.md)
+- [A backlog must not cost more memory than the chat that it holds](backlogs.md)
+- [Reading a request's body, and filling a disk](request-bodies.md)
+- [The ledger: one clerk for SQLite, and etcd members that distrust their disks](ledger.md)
+- [Reading hundreds of lanes from a distant ledger](ledger-batches.md)
+- [Settings that change while the cluster runs](changing-settings.md)
+- [Backups while running, and upgrades with a way back](backup-and-upgrade.md)
+- [Two additions were written below format level 4](additions-below-level-4.md)
+
+## Counting
+
+- [Getting every acknowledged message into a result](every-message.md)
+- [When two records are one message, and whose time counts](same-message.md)
+- [Copies: send every one, or offer a hash first](copies.md)
+- [Earlier copies: how far back a range looks](earlier-copies.md)
+- [Texts that are nearly the same, under one id](alike-texts.md)
+- [When to count: as each window seals, or at the period's end](when-to-count.md)
+- [A clock that is wrong by hours](far-clocks.md)
+- [Findings on clocks are stored once](clocks-are-found-once.md)
+- [Freed names, and what to call their former holders](freed-names.md)
+- [Looking up a name that is newer than the group](newer-names.md)
+- [Renames within a second](quick-renames.md)
+- [Five ways in which coverage is not exact](coverage-is-not-exact.md)
+
+## The detector
+
+- [Keywords](keywords.md)
+- [What the screen keeps, and how it is weighed](detection-screen.md)
+- [From a component to its members](detection-confirm.md)
+- [Telling groups from crowds](detection-verdicts.md)
+- [Ranges that slide, and groups with the same words](detection-ranges.md)
+- [Hard groups in large networks](detection-large.md)
+- [Long ranges](long-ranges.md)
+- [Loud senders](loud-senders.md)
+- [A fitted judge in place of the rules](judge.md)
+- [Teaching the judge real floods and busy rooms](judge-history-and-rooms.md)
+
+## Faults and overload
+
+- [Where a failed node's senders go](fail-over.md)
+- [A cluster that stalls must say so](health.md)
+- [A node that is bad but not dead, and a link that fails by itself](bad-nodes.md)
+- [A dead, paused or slow worker: restart, or hedge](slow-workers.md)
+- [A saturated cluster fell to a crawl](overload.md)
+- [From a period's end to a readable result, on one site and across regions](regions.md)
+- [Simulating the protocol](simulator.md)
+- [Checking the promises from outside](fault-trials.md)
+- [Outage drills on real machines](outage-drills.md)
+
+## Speed and size
+
+- [The figures of release 0.1.0](figures-0.1.0.md)
+- [The shorter refresh on 400 machines](four-hundred-machines.md)
+- [From 319 machines to 400 and 1,000](thousand-machines.md)
+- [A third off a seat's CPU](seat-cpu.md)
+- [Seats as child processes, and failure that is seen and not inferred](seat-processes.md)
+- [A shorter path through the index and the screen](screen-speed.md)
+- [The cost of a node with little to do](idle-cost.md)
+- [A central run on every core](central-cores.md)
+- [Analyze on nodes](analyze-on-nodes.md)
+- [The commands on large inputs](large-inputs.md)
+- [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
+
+## Casework, access and erasure
+
+- [Keeping a group's id](group-ids.md)
+- [Evidence on demand](evidence.md)
+- [Verdicts that know what they were given on, and cases that outlast their messages](cases-that-last.md)
+- [Rulings, filters and look-ups that do not mislead](casework-conflicts.md)
+- [Access that can be taken away](access.md)
+- [A host that has left must open nothing](revoked-hosts.md)
+- [Erasing a person](erasing.md)
+- [Who is erased](who-is-erased.md)
+
+## Input and the manual
+
+- [Parsing and files](parsing.md)
+- [Feeds that lose nothing](feeds.md)
+- [A network that any relay can make alone](generator.md)
+- [What was kept from the release that failed its checks](unreleased-work.md)
