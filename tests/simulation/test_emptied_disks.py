@@ -83,6 +83,31 @@ def test_new_records_pass_by_a_window_that_can_never_be_sealed():
     perform_with_loss(script)
 
 
+@pytest.mark.parametrize("is_known", [False, True])
+def test_two_emptied_disks_acknowledge_nothing_into_their_window_while_they_catch_up(is_known):
+    """The third member starts with them. Until it has answered, they cannot know that the window is lost."""
+
+    async def script(stage):
+        with contextlib.nullcontext() if is_known else stage.lost(stage.c, "Recall"):
+            await asyncio.gather(empty_together(stage, stage.a, stage.b), stage.restart(stage.c))
+            assert await stage.clients.send(stage.outsider.node, [stage.clients.line(EPOCH + 1.0)])
+        await stage.close(2)
+        await asyncio.sleep(30)
+        saved_in = [window for window, saved in stage.history.acknowledged.items() if saved]
+        assert saved_in and all(window in stage.history.seals for window in saved_in)
+
+    perform_with_loss(script)
+
+
+def test_an_emptied_disk_confirms_for_its_window_again_once_it_has_caught_up():
+    async def script(stage):
+        await stage.restart(stage.a, wiped=True)
+        await stage.save_without(stage.b, stage.record())
+        await stage.close()
+
+    perform(script)
+
+
 def test_disks_that_were_emptied_in_turn_are_witnesses_again_after_a_power_cut():
     async def script(stage):
         crew = stage.a, stage.b, stage.c

@@ -13,6 +13,7 @@ from shoal.windows.calendar import (
     MOST_SPANS,
     Outage,
     Page,
+    Return,
     Span,
     decode_page,
     encode_page,
@@ -57,6 +58,7 @@ def test_the_calendar_of_1000_nodes_fits_in_the_ledger_however_they_come_and_go(
     spans = tuple(Span(2 * slot, 2 * slot, 0, aways[slot % 7]) for slot in range(176_722_560, 176_724_560))
     page = replace(NEW, opened=spans, away=tuple(names), outages=(Outage(2 * 10**9, 2 * 10**9),) * MOST_OUTAGES)
     page = replace(page.with_absences(names), rebuilds=dict.fromkeys(names, 1000))
+    page = replace(page, returns={name: Return(each, each.last_slot) for name, each in page.absences.items()})
     for step in range(100):
         page = page.opening([page.opened[-1].last + 2])
         assert bool(page.opened[-1].away) == (step < 48)

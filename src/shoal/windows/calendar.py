@@ -12,7 +12,7 @@ import asyncio
 import bisect
 import math
 import sys
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import compress
 
 import msgspec
@@ -35,6 +35,7 @@ MOST_SPANS_WITH_AWAY = 2048
 MOST_OUTAGES = 256
 MOST_ROSTER_BYTES = 400_000
 NODES_FOR_ONE_SLOW = 10
+RETURNS_LEVEL = 5  # a node of release 0.4.0 would confirm batches regardless
 
 LEAST_LEAP_S, MOST_LEAP_S = 60.0, 600.0  # a quarter of the retention between these; a smaller step only delays results
 
@@ -65,6 +66,13 @@ class Absence(msgspec.Struct, array_like=True, frozen=True):
     last_slot: int
 
 
+class Return(msgspec.Struct, array_like=True, frozen=True):
+    """The node is back with an emptied disk. Its absence still holds for the slots up to `through`."""
+
+    absence: Absence
+    through: int
+
+
 class Page(msgspec.Struct, frozen=True, kw_only=True):
     """The calendar at one moment. Slots up to `closed` take no writes; slots below `floor` are forgotten.
 
@@ -89,6 +97,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     rebuilds: dict[str, int] = {}  # see save/lineage.py
     had_one_clock: bool = False  # at the last outage
     absences: dict[str, Absence] = {}  # see save/absences.py
+    returns: dict[str, Return] = {}
 
     @property
     def is_erasing(self) -> bool:
@@ -130,14 +139,32 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, slow=tuple(sorted(others | {name} if is_listed else others)))
 
     def with_absences(self, names: Iterable[str]) -> "Page":
-        """For those that are still away. Any other that is no longer away goes, since it may have left."""
+        """Notes an absence, in a new epoch, for each of these nodes that is still away and has none."""
         new = sorted(set(names).intersection(self.away).difference(self.absences))
-        kept = {name: absence for name, absence in self.absences.items() if name in self.away}
         begun = Absence(self.epoch + 1, self.last_used)
-        return replace(self, epoch=begun.epoch, absences=kept | dict.fromkeys(new, begun)) if new else self
+        return replace(self, epoch=begun.epoch, absences=self.absences | dict.fromkeys(new, begun)) if new else self
 
-    def with_return(self, name: str) -> "Page":
-        return replace(self, absences={other: each for other, each in self.absences.items() if other != name})
+    def with_return(self, name: str, through: int | None) -> "Page":
+        """Ends a node's absence, except for the slots up to `through`. An absence never regains a slot."""
+        absences, returns = dict(self.absences), dict(self.returns)
+        absence, note = absences.pop(name, None), returns.pop(name, None)
+        if through is not None and self.level >= RETURNS_LEVEL:
+            if note and (note.through > self.closed or not absence):
+                returns[name] = Return(note.absence, min(note.through, through))
+            elif absence:
+                returns[name] = Return(absence, through)
+        is_same = (absences, returns) == (self.absences, self.returns)
+        return self if is_same else replace(self, absences=absences, returns=returns)
+
+    def with_absences_of_only(self, names: Collection[str]) -> "Page":
+        absences = {name: each for name, each in self.absences.items() if name in names}
+        returns = {name: each for name, each in self.returns.items() if name in names}
+        return replace(self, absences=absences, returns=returns)
+
+    def absences_in(self, slot: int, name: str) -> list[Absence]:
+        """While a node has any, it confirms nothing for the slot."""
+        absence, note = self.absences.get(name), self.returns.get(name)
+        return [*([absence] if absence else ()), *([note.absence] if note and slot <= note.through else ())]
 
     @property
     def last_used(self) -> int:
@@ -441,7 +468,7 @@ class Calendar:
                 return
             names = {member.name for member in roster.members}
             away, slow = (tuple(name for name in some if name in names) for some in (page.away, page.slow))
-            changed = replace(page, roster=page.roster + 1, away=away, slow=slow)
+            changed = replace(page.with_absences_of_only(names), roster=page.roster + 1, away=away, slow=slow)
             value = _encode_roster(roster, self._rosters[page.roster])
             if await self._swap(changed.with_lanes(len(roster.homes)), {roster_key(changed.roster): value}):
                 return

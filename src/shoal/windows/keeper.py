@@ -145,7 +145,7 @@ class Keeper:
         return [
             self._catch_up(),
             self.member.make_up_for_absences(),
-            self.member.absences.run(),
+            self.member.cover_for_absent_mates(),
             self.calendar.follow(),
             liveness.watch_mates(),
             liveness.mark_absences(),

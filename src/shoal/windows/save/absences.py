@@ -1,9 +1,12 @@
-"""Makes one member enough for a window while a mate is away, so that the third may restart meanwhile.
+"""Makes one member enough for a window while a mate is away, so that the third may restart or be lost meanwhile.
 
 Without the absent mate, a restarted disk cannot be told from an old one that has lost what only those two confirmed.
 So the calendar notes the absence and begins an epoch, and the absent node confirms nothing until it has struck the
 note out. Each of the other two then copies the window from the other. While the note stands, it has every
 acknowledged record: an earlier one was on it or was copied, and a later one needs its confirmation.
+
+A node that returns with an emptied disk may need just that proof. So it leaves the note standing for the slots that
+were open at its start until it has caught up, and for closed ones until they are sealed.
 """
 
 import asyncio
@@ -18,25 +21,42 @@ SETTLE_S = 2.0  # a node that was wrongly marked away has removed the mark by th
 
 class Absences:
     def __init__(
-        self, name: str, calendar: Calendar, copy: Callable[[str, Window, int], Awaitable[bool | None]]
+        self,
+        name: str,
+        calendar: Calendar,
+        copy: Callable[[str, Window, int], Awaitable[bool | None]],
+        is_unsealed: Callable[[Window], bool],
+        absent_through: Callable[[Page], int | None],
     ) -> None:
-        """`copy` takes a window's batches from a mate that has seen an epoch, and says whether that mate vouched."""
+        """`copy` takes a window's batches from a mate that has seen an epoch, and says whether that mate vouched.
+
+        `absent_through` gives the last slot for which this node's own absence is to stand, if there is one.
+        """
         self._name, self._calendar, self._copy = name, calendar, copy
+        self._is_unsealed, self._absent_through = is_unsealed, absent_through
         self._copied: dict[tuple[Window, Absence], bool | None] = {}
+        self._closed_with_all = set[Window]()  # nothing that a mate does later can add to these
         self._returning = Once[None, Page]()
 
     def is_enough(self, window: Window) -> bool:
         """Whether this member, if it vouches, has every record that was acknowledged up to the page that it knows."""
-        return any(window.slot > each.last_slot or self._copied.get((window, each)) for each in self._of(window))
+        has_all = any(window.slot > each.last_slot or self._copied.get((window, each)) for each in self._of(window))
+        if has_all and window.slot <= self._calendar.page.closed:
+            self._closed_with_all.add(window)
+        return has_all or window in self._closed_with_all
 
     async def end_own(self) -> None:
-        """Afterwards this node may confirm in its page's epoch, until it next waits for anything."""
-        while self._name in self._calendar.page.absences:
-            await self._returning.run(None, lambda: self._calendar.update(lambda page: page.with_return(self._name)))
+        """Afterwards this node's page shows what it may confirm in that epoch, until it next waits for anything."""
+        while self._returned(self._calendar.page) is not self._calendar.page:
+            await self._returning.run(None, lambda: self._calendar.update(self._returned))
+
+    def _returned(self, page: Page) -> Page:
+        is_noted = self._name in page.absences or self._name in page.returns
+        return page.with_return(self._name, self._absent_through(page)) if is_noted else page
 
     async def run(self) -> None:
         while True:
-            await self._calendar.until(lambda page: page.away or self._name in page.absences)
+            await self._calendar.until(lambda page: page.away or self._returned(page) is not page)
             await keep_trying(self.end_own, "note this node's return")
             await keep_trying(self._cover, "copy windows for an absent mate")
 
@@ -45,8 +65,12 @@ class Absences:
         windows = calendar.crewed_by(self._name, calendar.page.closed + 1)
         if any(name in away and name not in calendar.page.absences for each in windows for name in self._mates(each)):
             await calendar.update(lambda page: page.with_absences(away))
-        current = {(window, absence) for window in windows for absence in self._of(window)}
-        self._copied = {key: vouched for key, vouched in self._copied.items() if key in current}
+        self._closed_with_all = set(filter(self._is_unsealed, self._closed_with_all))
+        self._copied = {
+            (window, absence): vouched
+            for (window, absence), vouched in self._copied.items()
+            if self._is_unsealed(window) and absence in self._of(window)
+        }
         for window in windows:
             for absence, third in self._of(window).items():
                 is_wanted = window.slot > calendar.page.closed and not self.is_enough(window)
@@ -70,6 +94,6 @@ class Absences:
     def _of(self, window: Window) -> dict[Absence, str]:
         """The absences in a window's crew, each with the third member."""
         page = self._calendar.page
-        if not page.absences or not page.span(window.slot) or len(mates := self._mates(window)) != 2:
+        if not (page.absences or page.returns) or not page.span(window.slot) or len(mates := self._mates(window)) != 2:
             return {}
-        return {page.absences[name]: third for name, third in (mates, mates[::-1]) if name in page.absences}
+        return {each: third for name, third in (mates, mates[::-1]) for each in page.absences_in(window.slot, name)}

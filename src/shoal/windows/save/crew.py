@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import first_done, in_thread_if_large, keep_trying, or_none, together
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.placement import quorum
 from shoal.windows.save.absences import Absences
 from shoal.windows.save.lineage import Lineage
@@ -26,7 +26,7 @@ SEALS_POLL_S = 1.0
 class Append(Call[int | None]):
     """The member's epoch, once the batch is synced. None if the slot is closed, even for records that it holds.
 
-    A window that can never be sealed counts as closed, so that its records move on to the next.
+    A member that has lost batches of the window says so too, so that the records can move on to the next.
     """
 
     traffic = "ingest"
@@ -92,22 +92,40 @@ class CrewMember:
         self._knows_its_past, self._may_confirm, self._has_begun = asyncio.Event(), asyncio.Event(), False
         self._caught_up, self._lost = set[Window](), set[Window]()
         self._doubted, self._missed = set[Window](), set[Window]()  # from before its start, and while it was away
-        self.absences = Absences(name, calendar, self._copy_from)
+        self._is_catching_up, self._has_had_time = True, asyncio.Event()  # for the catch-up, which is usually brief
+        self._absences = Absences(name, calendar, self._copy_from, self._is_unsealed, self._absent_through)
         self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall}
 
     async def append(self, call: Append) -> int | None:
         slot = call.window.slot
         await self._require(self._may_confirm)
+        if self._is_blank(call.window):
+            await self._has_had_time.wait()
         await self._calendar.require(
             lambda page: slot <= page.closed or (page.span(slot) and page.epoch >= call.epoch), "the slot is not open"
         )
-        await self.absences.end_own()
+        await self._absences.end_own()
         page = self._calendar.page
         if slot <= page.closed or call.window in self._lost:
             return None
+        is_barred = self._is_barred(call.window, page)
         await self._append(call.window, call.batch)  # queued with no wait since the check: before any later read
         self.on_append()
-        return page.epoch
+        return None if is_barred else page.epoch
+
+    def _is_barred(self, window: Window, page: Page) -> bool:
+        """Two members that have lost batches could acknowledge records into a window that can never be sealed."""
+        return (
+            self._is_blank(window) or window in self._disk.damaged() or any(page.absences_in(window.slot, self._name))
+        )
+
+    def _is_blank(self, window: Window) -> bool:
+        return window not in self._caught_up and self._lineage.is_blank(window.slot)
+
+    def _absent_through(self, page: Page) -> int | None:
+        if not self._lineage.has_blanks:
+            return None
+        return self._page_at_start.last_used if self._is_catching_up else page.closed
 
     async def _require(self, event: asyncio.Event) -> None:
         if not event.is_set():
@@ -149,7 +167,7 @@ class CrewMember:
 
     async def _testify_to(self, call: Fence | Recall) -> Testimony:
         """Only these calls have this node see the closing or the epoch, and so know that an absence lasted until it."""
-        is_enough = self.absences.is_enough(call.window)
+        is_enough = self._absences.is_enough(call.window)
         testimony = await self.testify(call.window, call.after, partial(_unknown, call.known) if call.known else None)
         return replace(testimony, has_all=is_enough and testimony.vouches)
 
@@ -181,7 +199,10 @@ class CrewMember:
         self._knows_its_past.set()
         if not self._lineage.is_first:  # or else the loss of this disk would go unnoticed
             self._may_confirm.set()
+        asyncio.get_running_loop().call_later(START_PATIENCE_S, self._has_had_time.set)
         await together([self._begin_life(), self._catch_up_on(windows, start.epoch + 1)])
+        self._is_catching_up = False
+        self._has_had_time.set()
 
     async def _begin_life(self) -> None:
         await keep_trying(self._lineage.begin, "note this start")
@@ -202,9 +223,14 @@ class CrewMember:
         while True:
             self.windows_behind()
             await keep_trying(partial(self._lineage.keep_blank, {each.slot for each in self._doubted}), "note a copy")
+            await keep_trying(self._absences.end_own, "note this node's return")
             if not self._lineage.has_blanks:
                 return
             await asyncio.sleep(SEALS_POLL_S)
+
+    async def cover_for_absent_mates(self) -> None:
+        await self._knows_its_past.wait()
+        await self._absences.run()
 
     async def make_up_for_absences(self) -> None:
         """What was acknowledged while this node was paused or cut off is on only two disks."""

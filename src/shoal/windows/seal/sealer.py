@@ -1,8 +1,9 @@
 """Sealing: fence the crew, store the union of what it has, then write the digest to the ledger.
 
 Every acknowledged record is on two members. Any two members that vouch include one of them. If fewer vouch, all three
-are read, and with at most one bad disk among them the record is still there. Rival sealers may get different unions,
-each with every acknowledged record, and the ledger keeps the first.
+are read, and with at most one bad disk among them the record is still there. One member is enough if an absence has
+left it with every record (save/absences.py). Rival sealers may get different unions, each with every acknowledged
+record, and the ledger keeps the first.
 """
 
 import asyncio

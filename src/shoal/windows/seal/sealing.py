@@ -13,6 +13,7 @@ from typing import TypeVar
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import in_thread_if_large, or_none
 from shoal.windows.calendar import Calendar
+from shoal.windows.placement import quorum
 from shoal.windows.save.crew import Fence, Recall, Testimony
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import LatePart, Seal, as_runs
@@ -144,8 +145,14 @@ class Sealing:
         having = [part.digest for part in self._parts]
         return await self._objects.store(sending, holders, having=having) if sending or having else holders
 
+    def _keepers(self) -> tuple[str, ...]:
+        """The crew. If too few of it are left to keep two copies, the lane's present crew stands in."""
+        present = [name for name in self._crew if name not in self._calendar.page.away]
+        stand_ins = self._calendar.placement().crews[self._window.lane] if len(present) < quorum(self._crew) else ()
+        return tuple(dict.fromkeys((*self._crew, *stand_ins)))
+
     async def _store(self) -> Seal:
-        holders = tuple(self._crew)
+        holders = self._keepers()
         for slots in self._union.late_stretches(MOST_PARTS - len(self._parts)):
             await self._pack_late(slots)
             if self._has_much_unsent:

@@ -20,7 +20,7 @@ async def hear_crew(
 ) -> None:
     """Ends once two members that vouch have given their last page, or else all three. `take` gets one page at a time.
 
-    Any two will do if one of them `has_all`.
+    One that `has_all` is enough alone.
 
     It fails if two of the three are blank, since a record that only those two confirmed is gone. The others are
     asked only when `first` has finished, or is slow.
@@ -50,8 +50,7 @@ async def hear_crew(
                 start(name, testimony.more)
             if testimony.batches:
                 await take(testimony.batches)
-        witnesses = len(vouching) if has_all else sum(vouching)
-        if (len(vouching) == len(crew) and blank < quorum(crew)) or witnesses >= quorum(crew):
+        if has_all or sum(vouching) >= quorum(crew) or (len(vouching) == len(crew) and blank < quorum(crew)):
             return
     if blank >= quorum(crew):
         raise RetryLater(f"{blank} of {', '.join(crew)} have lost their batches, so records may be gone")
