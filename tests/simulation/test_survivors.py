@@ -107,9 +107,18 @@ async def the_second_disk_goes_before_the_copy_is_made(stage):
     await asyncio.gather(stage.restart(stage.c), stage.restart(stage.a))
 
 
-async def a_rebuilt_mate_confirms_again_and_then_both_disks_go(stage):
+async def rebuild_c_slowly(stage):
+    """Its return is noted while it still catches up."""
     await lose(stage, stage.c)
-    await stage.restart(stage.c)
+    with stage.lost(None, "Recall"):
+        await stage.restart(stage.c)
+        await asyncio.sleep(8)
+        assert stage.c.name in stage.history.page.returns
+    await asyncio.sleep(8)
+
+
+async def a_rebuilt_mate_confirms_again_and_then_both_disks_go(stage):
+    await rebuild_c_slowly(stage)
     await stage.save_without(stage.b, stage.record())
     await empty_together(stage, stage.a, stage.c)
 
@@ -147,8 +156,7 @@ def restart_that_is_trusted():
 
 
 async def a_rebuilt_mate_confirms_again_and_then_dies_with_the_third(stage):
-    await lose(stage, stage.c)
-    await stage.restart(stage.c)
+    await rebuild_c_slowly(stage)
     await stage.save_without(stage.b, stage.record())
     await asyncio.gather(lose(stage, stage.a), lose(stage, stage.c))
 

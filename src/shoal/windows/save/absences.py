@@ -51,8 +51,10 @@ class Absences:
             await self._returning.run(None, lambda: self._calendar.update(self._returned))
 
     def _returned(self, page: Page) -> Page:
-        is_noted = self._name in page.absences or self._name in page.returns
-        return page.with_return(self._name, self._absent_through(page)) if is_noted else page
+        """While it is marked away, its mates would only note the absence again, each time in a new epoch."""
+        if self._name in page.away or not (self._name in page.absences or self._name in page.returns):
+            return page
+        return page.with_return(self._name, self._absent_through(page))
 
     async def run(self) -> None:
         while True:

@@ -111,13 +111,14 @@ class CrewMember:
         is_barred = self._is_barred(call.window, page)
         await self._append(call.window, call.batch)  # queued with no wait since the check: before any later read
         self.on_append()
+        if self._name in page.absences:
+            raise RetryLater(f"{self._name} is marked away")
         return None if is_barred else page.epoch
 
     def _is_barred(self, window: Window, page: Page) -> bool:
         """Two members that have lost batches could acknowledge records into a window that can never be sealed."""
-        return (
-            self._is_blank(window) or window in self._disk.damaged() or any(page.absences_in(window.slot, self._name))
-        )
+        has_lost_batches = self._is_blank(window) or window in self._disk.damaged()
+        return has_lost_batches or bool(page.absences_in(window.slot, self._name))
 
     def _is_blank(self, window: Window) -> bool:
         return window not in self._caught_up and self._lineage.is_blank(window.slot)
