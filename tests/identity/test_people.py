@@ -19,7 +19,7 @@ from shoal.records.record import Alias, Message, Stamp, encode, fold, stable_has
 from shoal.records.stamps import stamp_key
 from shoal.records.stubs import Stubs
 from shoal.records.table import UNREAD, Table
-from tests.promises.oracle import resolve
+from tests.identity.plain_names import resolve
 
 QUESTION = Question(100, 200)
 GAPS_S = 0.001, 0.3, 0.45, 0.7, 2

@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from tests.promises.history import has_gaps, missing_windows
-from tests.promises.oracle import count_bounds, message_key, parsed
+from tests.promises.oracle import called, count_bounds, message_key, parsed
 
 
 def describe(call):
@@ -39,7 +39,7 @@ def _listings(history, oracle, when_asked=False):
             listed = defaultdict(list)
             for message in call["answer"]:
                 content = message["ts"], message["room"], message["text"]
-                listed[message_key(message["id"], content)].append((message["user"], content))
+                listed[message_key(message["id"], content)].append((called(message["user"]), content))
             asked = call["began"] if when_asked else -math.inf
             yield call, listed, oracle.expect(start, end, call["ended"], read_through, asked=asked)
 
@@ -47,7 +47,7 @@ def _listings(history, oracle, when_asked=False):
 def _omissions(call, listed, expected):
     for id, message in expected.items():
         people = {person for person, _ in listed.get(id, ())}
-        if len(people) < message.least or message.certain_people - people:
+        if len(people) < message.least or set(map(called, message.certain_people)) - people:
             yield f"{describe(call)} lists {listed.get(id, 'nothing')} for {message.copies}"
 
 
@@ -78,7 +78,7 @@ def messages_are_listed_once(history, oracle):
                 yield f"{describe(call)} lists id {id}, which nobody sent for that range: {entries}"
             elif len(entries) > expected[id].most or max(Counter(person for person, _ in entries).values()) > 1:
                 yield f"{describe(call)} lists id {id} too often: {entries} for {expected[id].copies}"
-            elif not expected[id].choices.issuperset(entries):
+            elif not {(called(person), content) for person, content in expected[id].choices}.issuperset(entries):
                 yield f"{describe(call)} lists {entries} for id {id}, not one of {expected[id].choices}"
 
 
@@ -142,6 +142,6 @@ def _miscounts(history, oracle, call, read_through, sizes, asked=-math.inf):
     for name, (least, most) in zip(("messages", "users"), count_bounds(expected, rooms), strict=True):
         if not least - sum(missing) <= result[name] <= most:
             yield f"{describe(call)} counts {result[name]} {name}, not {least - sum(missing)} to {most}"
-    people = {person for message in expected.values() for person, _ in message.choices}
-    if strangers := {member for group in result["groups"] for member in group["members"]} - people:
+    people = {called(person) for message in expected.values() for person, _ in message.choices}
+    if strangers := {called(member) for group in result["groups"] for member in group["members"]} - people:
         yield f"{describe(call)} has members who did not speak: {sorted(strangers)}"

@@ -80,7 +80,7 @@ def seals_never_change(history, oracle):
 def relays_are_listed_truly(history, oracle):
     window_s = history.settings["window_s"]
     renames = defaultdict(set)
-    for alias in itertools.chain.from_iterable(oracle.aliases.values()):
+    for alias in oracle.aliases.values():
         renames[alias.ts // window_s * window_s].add(alias.relay)
     for call in history.results():
         result = call["answer"]

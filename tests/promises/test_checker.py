@@ -14,8 +14,8 @@ PERIOD = {"from": 100, "to": 120}
 FEWER_LANES = {"before": 140, "lanes": 2}
 
 
-def line(id, ts, user, relay="r0", room="#a", text="hi"):
-    return json.dumps({"id": id, "ts": ts, "relay": relay, "room": room, "user": user, "text": text})
+def line(id, ts, user, relay="r0", room="#a", text="hi", **truth):
+    return json.dumps({"id": id, "ts": ts, "relay": relay, "room": room, "user": user, "text": text, "truth": truth})
 
 
 def call(kind, at, request, answer, status=200):
@@ -45,7 +45,8 @@ def listed(id, ts, user):
 def honest():
     """Alice speaks under two names, Bob's copies disagree, Carol is late, and Dan's batch is never answered."""
     alias = json.dumps({"ts": 101, "relay": "r0", "user": "Guest", "same_as": "ALICE", "id": "a"})
-    first = [alias, line(1, 102, "Alice"), line("1", 102, "guest", relay="r1"), "{"]
+    as_guest = line("1", 102, "guest", relay="r1", person="alice", told_by=["a"], perhaps=["guest", "alice"])
+    first = [alias, line(1, 102, "Alice"), as_guest, "{"]
     second = [line(2, 112.5, "bob"), line(2, 112, "Bob"), line(3, 113, "alice")]
     messages = [
         listed("1", 102, "alice"),

@@ -1,8 +1,14 @@
-"""The oracle's names and aliases, against the rules in docs/records.md."""
+"""The oracle's bounds, on histories that are written out by hand."""
+
+import json
+import math
 
 import pytest
 
-from tests.promises.oracle import Sighting, _expected, fold, resolve, standing
+from tests.promises.history import FORMAT, History
+from tests.promises.oracle import Oracle, count_bounds, fold
+
+SETTINGS = {"window_s": 10, "every_s": 20, "horizon_s": 20, "retain_s": 1000}
 
 
 def test_names_compare_after_nfkc_and_case_folding():
@@ -10,53 +16,40 @@ def test_names_compare_after_nfkc_and_case_folding():
     assert fold(41) == "41"
 
 
-@pytest.mark.parametrize(
-    ("aliases", "person"),
-    [
-        pytest.param({}, "g", id="no alias"),
-        pytest.param({"g": [(10, "a")]}, "a", id="from its ts on"),
-        pytest.param({"g": [(11, "a")]}, "g", id="not before"),
-        pytest.param({"g": [(2, "a")]}, "g", id="expired"),
-        pytest.param({"g": [(7, "a"), (9, "b")]}, "b", id="the latest"),
-        pytest.param({"g": [(9, "b"), (9, "a")]}, "a", id="a tie"),
-        pytest.param({"g": [(7, "a"), (9, "g")]}, "g", id="names itself"),
-        pytest.param({"g": [(9, "a")], "a": [(8, "b")]}, "b", id="a chain"),
-        pytest.param({"g": [(8, "a")], "a": [(9, "b")]}, "a", id="a chain is read at the alias's ts"),
-        pytest.param({"g": [(9, "y")], "y": [(9, "x")], "x": [(9, "y")]}, "x", id="into a loop"),
-        pytest.param({"g": [(9, "a")], "a": [(8, "g")]}, "g", id="back to an earlier self"),
-        pytest.param({"g": [(11, "g")]}, "g (until 1970-01-01T00:00:11Z)", id="freed later"),
-        pytest.param({"g": [(9, "a")], "a": [(9, "a")]}, "a (until 1970-01-01T00:00:09Z)", id="freed by the rename"),
-    ],
-)
-def test_resolving_a_name(aliases, person):
-    assert resolve("g", 10, aliases, life_s=8) == person
+def said(ts, relay="r0", user="ann", text="hello there", **truth):
+    return {"id": "m", "ts": ts, "relay": relay, "room": "#a", "user": user, "text": text, "truth": truth}
+
+
+def bounds(saved, in_flight=(), read_through=200):
+    """Of the messages from 100 to 120."""
+    events = [{"kind": "header", "format": FORMAT, "settings": SETTINGS}]
+    for number, (lines, status) in enumerate([(saved, 200), (in_flight, 503)]):
+        call = {"request": number, "began": 1, "ended": 2, "status": status, "answer": {"late": 0, "rejected": []}}
+        events += [{"kind": "batch", "number": number, "lines": [*map(json.dumps, lines)]}, {"kind": "send"} | call]
+    return count_bounds(Oracle(History(events)).expect(100, 120, 300, read_through))[0]
 
 
 @pytest.mark.parametrize(
-    ("people", "certain", "bounds"),
+    ("saved", "in_flight", "expected"),
     [
-        pytest.param({"a"}, True, (0, 0), id="saved"),
-        pytest.param({"a"}, False, (0, 1), id="in flight"),
-        pytest.param({"a", "b"}, True, (0, 1), id="perhaps another's"),
-        pytest.param({"b"}, True, (1, 1), id="another's"),
+        pytest.param([said(99)], [], (0, 0), id="saved"),
+        pytest.param([], [said(99)], (0, 1), id="in flight"),
+        pytest.param([said(99, user="bob")], [], (1, 1), id="another's"),
+        pytest.param([said(99, user="g", person="ann", told_by=["a"], perhaps=["g", "ann"])], [], (0, 1), id="unsure"),
     ],
 )
-def test_a_copy_before_the_range_excuses_only_its_own_persons(people, certain, bounds):
-    earlier, inside = (Sighting("m", ts, "a", "r0", (ts, "#docks", "hello"), None) for ts in (9, 10))
-    expected = _expected([(earlier, people, certain), (inside, {"a"}, True)], start=10)
-    assert (expected.least, expected.most) == bounds
-    assert expected.choices <= {("a", inside.content)}
+def test_a_copy_before_the_range_excuses_only_its_own_persons(saved, in_flight, expected):
+    assert bounds([*saved, said(101, "r1")], in_flight) == expected
 
 
-@pytest.mark.parametrize(
-    ("reports", "times"),
-    [
-        pytest.param([(10, "a", "r0"), (15, "a", "r1")], [10], id="one giving"),
-        pytest.param([(10, "a", "r0"), (15, "a", "r0")], [10, 15], id="one relay twice"),
-        pytest.param([(10, "a", "r0"), (12, "g", "r0"), (15, "a", "r1")], [10, 12, 15], id="freed between"),
-        pytest.param([(10, "g", "r0"), (10.5, "g", "r1")], [10.5], id="a whole second"),
-    ],
-)
-def test_several_relays_reports_of_an_alias(reports, times):
-    known = standing(Sighting("x", ts, "g", relay, None, to) for ts, to, relay in reports)
-    assert [ts for ts, _ in known["g"]] == times
+def test_copies_under_two_names_are_one_message_once_the_alias_is_saved():
+    alias = {"id": "a", "ts": 90, "relay": "r0", "user": "g", "same_as": "ann"}
+    copies = [said(101), said(101, "r1", "g", person="ann", told_by=["a"], perhaps=["g", "ann"])]
+    assert (bounds([alias, *copies]), bounds(copies, [alias])) == ((1, 1), (1, 2))
+
+
+def test_a_slow_relays_cut_copy_counts_nowhere_once_two_right_relays_have_the_message():
+    right, slow = [said(121), said(121, "r1")], said(118, "slow", text="hello th", whole="hello there", is_slow=True)
+    assert bounds([*right, slow], read_through=math.inf) == (0, 0)
+    assert bounds([slow], right) == (0, 2)
+    assert bounds([each | {"ts": each["ts"] - 10} for each in (*right, slow)]) == (1, 1)

@@ -1,16 +1,23 @@
-"""Seeded, uneven traffic. About half of the messages are sighted once, so that no copy can hide their loss."""
+"""Seeded, uneven traffic. About half of the messages are sighted once, so that no copy can hide their loss.
+
+Each line carries the truth about it for the oracle, where its own fields do not tell that.
+"""
 
 import itertools
 import json
 import random
 from collections import defaultdict
 
+from tests.promises.people import NEVER_TOLD, Guests
+
 TICK_S = 0.25
 DRIFT_S = 0.5  # how far two copies may disagree on `ts`
 ECHOES_A_TICK = 2  # messages with a second copy up to 1.3 horizons later, most of them in another period
 RELAYS = ["r0", "r1", "r2", "r3", "r4"]
-RELAY_WEIGHTS = [8, 4, 2, 1, 1]
+RELAY_WEIGHTS = list(zip(RELAYS, [8, 4, 2, 1, 1], strict=True))
 SILENCED = "r4"  # sights nothing in two slots of every five
+SLOW, SLOW_S = "slow", 3  # a relay whose clock is behind, and which cuts texts
+SETTLED_S = 3  # the input contract asks for this much between two aliases of a name
 ROOMS = [f"#room{number}" for number in range(30)]
 FULL_WIDTH = {code: code + 0xFEE0 for code in range(0x21, 0x7F)}
 
@@ -33,9 +40,9 @@ class Traffic:
         self.words = [f"w{number}" for number in range(2000)]
         self.groups, self.planted = {}, itertools.count()
         self.plant_groups()
-        # No edits, no freed names and no copies on both sides of a rename; releases counted those otherwise.
-        self.as_released = False
-        self.guests = []  # (a name with an alias, the name that it points to)
+        self.as_released = False  # then it sends only what every release counts rightly
+        self.guests, self.held = [], Guests()  # the names with an alias, and who holds them
+        self.seen_until = {}  # the latest time of a copy under each guest's name
         self.ids = itertools.count(int(origin) * 10**8)
         self.due = defaultdict(lambda: defaultdict(list))  # tick -> stream -> lines
         self.echoes = defaultdict(list)  # tick -> messages that are sighted again then, with that time
@@ -65,10 +72,10 @@ class Traffic:
     def next_batches(self):
         """What is to be sent one tick after this tick's start."""
         start = self.origin + self.tick * TICK_S
-        for _ in range(int(self.rate * TICK_S * self.random.lognormvariate(-0.3, 0.8))):
-            self._chat(self._moment(start))
         if self.random.random() < 0.4:
             self._rename(self._moment(start))
+        for _ in range(int(self.rate * TICK_S * self.random.lognormvariate(-0.3, 0.8))):
+            self._chat(self._moment(start))
         if self.random.random() < 0.05:
             self._bad_line(start)
         for number, members in self.groups.items():
@@ -76,8 +83,10 @@ class Traffic:
                 self._turn(number, members, start)
         for _ in range(ECHOES_A_TICK):
             self._first_of_two(self._moment(start))
-        for message in self.echoes.pop(self.tick, ()):
-            self._sight(message | {"ts": self._moment(start)})
+        for message, first_relay, guest in self.echoes.pop(self.tick, ()):
+            ts = self._moment(start)
+            name = guest if guest and self.held.holding(guest, ts).person == message["user"] else message["user"]
+            self._sight(message | {"ts": ts, "user": name}, but=first_relay)
         batches = list(self.due.pop(self.tick, {}).values())
         self.tick += 1
         return batches
@@ -99,24 +108,38 @@ class Traffic:
     def _chat(self, ts):
         chance, message = self.random.random, self._message(ts)
         if is_guests := bool(self.guests and chance() < 0.1):
-            guest, known_as = self.random.choice(self.guests[-30:])
-            message["user"] = guest
-            if chance() < 0.5:
+            message["user"] = self.random.choice(self.guests[-30:])
+            if (known_as := self._own_name(message["user"], ts)) and chance() < 0.5:
                 self._sight(message | {"user": known_as})
         self._sight(message)
+        may_differ = not is_guests or not (self.as_released or self.held.last_change(message["user"]) > ts - DRIFT_S)
         for _ in range(self.random.choice([0, 0, 0, 1, 1, 4])):
-            disagrees = chance() < 0.1 and not (is_guests and self.as_released)
-            self._sight(message | (self._disagreement(message) if disagrees else {}))
+            self._sight(message | (self._disagreement(message) if chance() < 0.1 and may_differ else {}))
+
+    def _own_name(self, guest, ts):
+        """The lasting name of whoever has the guest's name then, if they have one."""
+        holding = self.held.holding(guest, ts)
+        return holding.person if holding.person in self.users and NEVER_TOLD not in holding.told_by else None
+
+    def _seen_by_a_slow_relay(self, ts):
+        message = self._message(ts)
+        message["text"] = whole = " ".join(self.random.choices(self.words, k=12))
+        for relay in RELAYS[:3]:
+            self._send(message, relay)
+        altered = {"ts": round(ts - SLOW_S, 3), "text": whole[: self.random.choice([30, len(whole)])]}
+        self._send(message | altered | {"truth": {"whole": whole, "is_slow": True}}, SLOW)
 
     def _first_of_two(self, ts):
-        """Either copy may be under a guest's name, and the first often arrives after the second."""
-        names = [self.random.choice(self.users)] * 2
+        """Another relay stamps it later. Either copy may be under a guest's name, and the first often comes last."""
+        user, first, second = self.random.choice(self.users), None, None
         if self.guests and self.random.random() < 0.3 and not self.as_released:
-            names = self.random.sample(self.random.choice(self.guests[-30:]), 2)
-        message = {"id": next(self.ids), "ts": ts, "room": self.random.choice(ROOMS), "text": "again"}
-        self._sight(message | {"user": names[0]}, 0.3)
+            guest = self.random.choice(self.guests[-30:])
+            if known_as := self._own_name(guest, ts):
+                user, (first, second) = known_as, self.random.sample([guest, None], 2)
+        message = {"id": next(self.ids), "ts": ts, "room": self.random.choice(ROOMS), "user": user, "text": "again"}
+        relay = self._sight(message | {"user": first or user}, 0.3)
         ticks = self.random.randint(1, int(1.3 * self.horizon_s / TICK_S))
-        self.echoes[self.tick + ticks].append(message | {"user": names[1]})
+        self.echoes[self.tick + ticks].append((message, relay, second))
 
     def _disagreement(self, message):
         shifted = max(self.origin, round(message["ts"] + self.random.uniform(-DRIFT_S, 0.4 * DRIFT_S), 3))
@@ -125,21 +148,35 @@ class Traffic:
         return self.random.choice(changes[::3] if self.as_released else changes)
 
     def _rename(self, ts):
-        guest, user = f"Guest{self.tag}x{len(self.guests)}", self.random.choice(self.users)
-        earlier = self.random.choice(self.guests[-30:])[0] if self.guests else user
-        shapes = [
-            *[[(guest, user)]] * 4,
-            [(guest, earlier)],  # a chain
-            [(earlier, user)],  # a name changes hands
-            [(earlier, earlier)],  # a name is given back
-            [(guest, user), (guest, self.random.choice(self.users))],  # a tie
-            [(guest, guest + "b"), (guest + "b", guest)],  # a loop
+        guest, user, other = f"Guest{self.tag}x{len(self.guests)}", *self.random.sample(self.users, 2)
+        settled = [
+            name
+            for name in self.guests[-30:]
+            if self.held.last_change(name) < ts - SETTLED_S and self.seen_until.get(name, 0) < ts
         ]
-        for name, same_as in self.random.choice(shapes):
-            if self.as_released and name == same_as:
-                continue
-            self.guests.append((name, same_as))
-            self._sight({"id": next(self.ids), "ts": ts, "user": name, "same_as": self._spelling(same_as)}, 0.15)
+        shape = self.random.choice([*["new"] * 4, "chain", "changes hands", "given back", "tie", "loop"])
+        if shape == "tie":
+            self._alias(guest, user, ts), self._alias(guest, other, ts)
+            self.held.contest(guest, ts, (user, other))
+        elif shape == "loop":
+            for name, same_as in (guest, guest + "b"), (guest + "b", guest):
+                self._alias(name, same_as, ts)
+                self.held.contest(name, ts, (guest, guest + "b"))
+        elif shape == "new" or not settled:
+            self.held.give(guest, ts, user, self._alias(guest, user, ts))
+        elif shape == "given back" and not self.as_released:
+            earlier = self.random.choice(settled)
+            self.held.free(earlier, ts, self._alias(earlier, earlier, ts))
+        else:
+            earlier = self.random.choice(settled)
+            name, to = (guest, earlier) if shape == "chain" else (earlier, user)
+            self.held.give(name, ts, to, self._alias(name, to, ts))
+
+    def _alias(self, name, same_as, ts):
+        """Returns its id."""
+        self.guests.append(name)
+        self._sight({"id": (id := next(self.ids)), "ts": ts, "user": name, "same_as": self._spelling(same_as)}, 0.15)
+        return str(id)
 
     def _turn(self, number, members, start):
         text = " ".join(f"signal{number}{letter}" for letter in "abcd")
@@ -151,10 +188,20 @@ class Traffic:
         nameless = json.dumps({"id": "bad", "ts": start, "room": ROOMS[0], "text": "no user"})
         self.due[self.tick][RELAYS[0]].append(self.random.choice(['{"id": "cut', nameless]))
 
-    def _sight(self, record, late_share=0.02):
-        [relay] = self.random.choices(RELAYS, RELAY_WEIGHTS)
-        if relay == SILENCED and (record["ts"] // self.window_s) % 5 < 2:
-            relay = RELAYS[0]
+    def _sight(self, record, late_share=0.02, but=None):
+        """Through any relay `but` that one, which is returned."""
+        is_silenced = (record["ts"] // self.window_s) % 5 < 2
+        weights = [
+            weight * (relay != but and (relay != SILENCED or not is_silenced)) for relay, weight in RELAY_WEIGHTS
+        ]
+        [relay] = self.random.choices(RELAYS, weights)
+        self._send(record, relay, late_share)
+        return relay
+
+    def _send(self, record, relay, late_share=0.02):
+        if "text" in record and (holding := self.held.holding(name := record["user"], record["ts"])).told_by:
+            record = record | {"truth": {key: getattr(holding, key) for key in ("person", "told_by", "perhaps")}}
+            self.seen_until[name] = max(record["ts"], self.seen_until.get(name, 0))
         record = record | {"relay": relay, "user": self._spelling(record["user"])}
         if self.random.random() < 0.7:
             record["id"] = str(record["id"])
