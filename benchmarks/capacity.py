@@ -1,4 +1,4 @@
-"""SightingLog a core-second for all that the nodes do: ingest with three copies, sealing, refreshes and reissues.
+"""Sightings a core-second for all that the nodes do: ingest with three copies, sealing, refreshes and reissues.
 
     python -m benchmarks.capacity                                  # Lanternet's full load on 24 nodes
     python -m benchmarks.capacity --nodes 6 --other-scripts        # the same rate for each node

@@ -17,6 +17,7 @@ from shoal.records.lifetime import Lifetime
 from shoal.records.parse import parse
 from shoal.records.question import Question
 from shoal.records.record import Alias, Message, Stamp, decode, encode, stable_hash
+from shoal.records.sightings import sighted
 from shoal.records.table import Table
 from shoal.windows.erasures import Erased
 from shoal.windows.rows import rows_of
@@ -88,6 +89,16 @@ def test_a_later_copy_within_the_second_goes_though_only_the_first_was_read():
     erased = Erased([holders.erasure_of(holders.at("guest", 50.2), set(), 1, 500)])
     copies = [encode(Message("guest", id, ts, "", "")) for id, ts in (("hers", 50.2), ("hers", 50.4), ("his", 50.6))]
     assert erased.from_blob(b"".join(copies)) == copies[2]
+
+
+def test_a_message_loses_just_the_sightings_that_are_theirs_and_goes_with_the_last():
+    erased = erased_as("ann")
+    until = erased.each[0].until
+    theirs, later = [("r0", until - 9), ("r1", until - 1)], [("r2", until + 1)]
+    gone, split, kept = (Message(user, id, 0.0, "#a", "hi") for user, id in (("ann", "1"), ("ann", "2"), ("bob", "3")))
+    records = [sighted(gone, theirs), sighted(split, theirs + later), sighted(kept, theirs)]
+    assert erased.from_blob(b"".join(records)) == records[2] + sighted(split, later)
+    assert erased.from_table(Table.of(records)).records(np.arange(2)) == records[1:]
 
 
 def test_their_stamps_go_and_later_records_stay():

@@ -15,14 +15,16 @@ import numpy as np
 from shoal.native import blobs
 from shoal.native.copies import RecordSet, distinct
 from shoal.native.lines import count_line_feeds
+from shoal.records.marks import SIGHTED_LEVEL, mark_for
 from shoal.records.parse import parse
+from shoal.records.readers.rows import PADDING
 from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
 from shoal.records.table import Table
 from shoal.windows.rows import rows_of, times_of
 from tests.native import reference
 from tests.native.counting import check_counting
 from tests.native.scanning import check_table, some_chat
-from tests.native.uniting import check_uniting
+from tests.native.uniting import check_uniting, record_of
 
 ALPHABETS = [
     "abcXYZ 019",
@@ -85,7 +87,7 @@ def some_line(rng):
 
 
 def check_parsing(body):
-    parsed, (accepted, rejected) = parse(body), reference.parse(body)
+    parsed, (accepted, rejected) = parse(body, trims=False), reference.parse(body)
     assert parsed.rejected == rejected, (body, set(parsed.rejected) ^ set(rejected))
     assert parsed.records == [encode(record) for _, record, _ in accepted], body
     assert count_line_feeds(body, 3, len(body) - 9) == body.count(b"\n", 3, len(body) - 9)
@@ -97,6 +99,20 @@ def check_parsing(body):
     return parsed
 
 
+def check_trimming(rng):
+    """A padded line reads as the trimmed one does, or is rejected as it is."""
+
+    def padded():
+        return "".join(rng.choices(PADDING + "\u00e0\u2003x", k=rng.randrange(4))) + some_text(rng)[: rng.randrange(3)]
+
+    fields = rng.choice((("id", "room", "user", "relay", "nick"), ("user", "same_as", "relay")))
+    line = {field: padded() + padded() for field in fields}
+    rest = {"ts": 5} | ({"text": padded()} if "id" in line else {})
+    clean = {field: value.strip(PADDING) for field, value in line.items()}
+    parsed, expected = parse(json.dumps(line | rest).encode()), check_parsing(json.dumps(clean | rest).encode())
+    assert (parsed.records, parsed.relays, parsed.rejected) == (expected.records, expected.relays, expected.rejected)
+
+
 def check_dealing(parsed, lanes):
     windows = (parsed.name_hash % np.uint64(lanes)).view(np.int64), parsed.spans(150)
     hands, sighted = defaultdict(bytes), {}
@@ -104,6 +120,9 @@ def check_dealing(parsed, lanes):
         hands[lane, slot] += record
         sighted[lane, slot, relay] = None
     assert parsed.deal(*windows) == (list(hands.items()), [each for each in sighted if each[2]])
+    for saved, record, relay in zip(parsed.as_saved(SIGHTED_LEVEL), parsed.records, parsed.relays, strict=True):
+        each = decode(record)
+        assert saved == (record_of(each, [(mark_for(relay), each.ts)]) if isinstance(each, Message) else record)
 
 
 def check_blobs(rng, records):
@@ -171,6 +190,7 @@ def main():
     for _ in range(arguments.rounds):
         parsed = check_parsing(b"\n".join(some_line(rng) for _ in range(rng.choice((1, 1, 3, 60)))))
         check_dealing(parsed, rng.choice((1, 12, 400)))
+        check_trimming(rng)
         check_blobs(rng, parsed.records)
         check_nicks(rng, parsed.records)
         check_rows(rng, parsed.records)

@@ -81,7 +81,7 @@ def check_uniting(rng, others, damaged):
 
     seen = RecordSet()
     seen.hold(batches[0])
-    calls = sightings.expanded, sightings.tallied, sightings.plain, Columns.of, seen.noted, seen.lacking, seen.hold
+    calls = sightings.expanded, sightings.tallied, sightings.timeless, Columns.of, seen.noted, seen.lacking, seen.hold
     for whole in b"".join(records), noted:
         broken = bytearray(damaged(rng, whole) if rng.random() < 0.3 else whole)
         for _ in range(2 * bool(broken)):
@@ -102,6 +102,7 @@ def _check_reading(rng, records, others, reports):
     marks, counts = relay_counts([blob, b"", blob])
     assert dict(zip(marks.tolist(), counts.tolist(), strict=True)) == Counter(mark for _, mark, _ in listed * 2)
     assert sightings.plain(b"".join(others + records)) == b"".join(map(encode, map(decode, others + records)))
+    assert sightings.timeless(blob) == b"".join(encode(msgspec.structs.replace(decode(r), ts=-1.0)) for r in records)
 
     old = reports_in(b"".join(others))
     keep = np.array([rng.random() < 0.6 for _ in listed] + [True] * len(old), np.bool_)

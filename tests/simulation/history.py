@@ -7,13 +7,42 @@ from collections import defaultdict
 import msgspec
 import zstandard
 
+from shoal.native.blobs import split
 from shoal.records.marks import unmarked
-from shoal.records.record import Alias, Message, decode, encode
+from shoal.records.record import NOTES_PREFIX, SIGHTED_PREFIX, Alias, Message, decode, encode
 from shoal.records.reported import plain, relays_of, with_relays
+from shoal.records.sightings import Sightings, sighted, united
 from shoal.refresh.archive.entries import Head, Published
 from shoal.refresh.result import Result
 from shoal.windows.seal.contents import unpack
 from tests.simulation.timetable import Timetable
+
+_NOBODY = 0  # is no relay's mark
+
+
+def as_parsed(blob):
+    """Each record as it was parsed. A sighted message gives one for each of its sightings."""
+    for record in split(blob):
+        if record.startswith(SIGHTED_PREFIX):
+            _, marks, times = Sightings.of_blob(record)
+            yield from (
+                encode(msgspec.structs.replace(decode(record), ts=ts)) for ts in times[marks != _NOBODY].tolist()
+            )
+        else:
+            yield unmarked(record)
+
+
+class Batches:
+    """Reads a window's batches in the order that they are first synced, so that it knows what their notes are on."""
+
+    def __init__(self):
+        self._messages = set()
+
+    def records_in(self, blob, window_s):
+        whole = (decode(record) for record in split(blob) if record.startswith(SIGHTED_PREFIX))
+        self._messages.update(sighted(each, [(_NOBODY, each.ts)]) for each in whole)
+        has_notes = any(record.startswith(NOTES_PREFIX) for record in split(blob))
+        return as_parsed(united(b"".join([blob, *self._messages]), window_s) if has_notes else blob)
 
 
 def as_sent(aliases):
@@ -42,7 +71,7 @@ class History:
         if window not in self._contents:
             parts = [unpack(self.blobs[copy.digest]) for copy in self.seals[window].copies]
             self._contents[window] = {
-                unmarked(record) for part in parts for record in (*part.messages, *as_sent(part.aliases))
+                record for part in parts for record in (*as_parsed(part.blob), *as_sent(part.aliases))
             }
         return self._contents[window]
 

@@ -1,10 +1,11 @@
 """The promises, checked at each event that could break one."""
 
+from collections import defaultdict
+
 import msgspec
 from msgspec.structs import replace
 
-from shoal.native.blobs import split, unlisted
-from shoal.records.marks import unmarked
+from shoal.native.blobs import unlisted
 from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode, stable_hashes
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.lead.retention import LONGEST_WAIT_S
@@ -14,7 +15,7 @@ from shoal.windows.placement import Roster
 from shoal.windows.save.owner import Save
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
-from tests.simulation.history import History, counted_in
+from tests.simulation.history import Batches, History, as_parsed, counted_in
 from tests.simulation.timetable import Terms
 
 NOT_IN_SEAL = "an acknowledged record is not in its seal"
@@ -45,6 +46,7 @@ class Promises:
         self.history, self.faulty, self.spoiled, self.unlinked = History(world.settings), set(), set(), set()
         self._world, self._settings = world, world.settings
         self.may_fail = False
+        self._batches = defaultdict(Batches)
 
     def _check(self, holds, promise, *details):
         if not holds:
@@ -59,7 +61,7 @@ class Promises:
     # Saving
 
     def batch_synced(self, machine, window, batch):
-        for record in map(unmarked, split(unlisted(batch))):
+        for record in self._batches[window].records_in(unlisted(batch), self._settings.window_s):
             self.history.synced[window, record].add(machine.name)
 
     def call_answered(self, call, unsaved):
@@ -67,7 +69,7 @@ class Promises:
             for window, records in call.parcels.items():
                 if window not in unsaved:
                     of_relays = HEARD_PREFIX, STAMP_PREFIX
-                    saved = map(unmarked, split(records))
+                    saved = as_parsed(records)
                     self._acknowledged(window, [each for each in saved if not each.startswith(of_relays)])
 
     def _acknowledged(self, window, records):

@@ -11,8 +11,10 @@ from shoal.native.copies import distinct
 from shoal.records.parse import parse
 from shoal.records.record import Alias, Message, encode
 from shoal.records.reported import notes_on, relays_of
+from shoal.records.sightings import Sightings, sighted
 from shoal.runtime import memory as memory_module
 from shoal.windows.calendar import Page
+from shoal.windows.erasures import Erased
 from shoal.windows.save import tallies
 from shoal.windows.save.quota import Bill, exemptions, name_bytes
 from shoal.windows.seal.contents import pack, unpack
@@ -40,7 +42,7 @@ def owner(monkeypatch):
         monkeypatch.setattr(tallies, "RESERVE_SHARE", reserve)
         monkeypatch.setattr(tallies, "memory_limit", lambda: memory)
         page = Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None)
-        calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""})
+        calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""}, erased=Erased())
 
         async def read(_, after):
             return Batches(list(map(blobs.listed, batches[after.row :])), True, None, Bookmark(len(batches)))
@@ -58,10 +60,12 @@ def owner(monkeypatch):
 
         async def save(window, records, succeeds=True, token=""):
             fresh, refused = await kept.admit(window, records, token)
-            for tally, blob in fresh.items() if succeeds else ():
-                tally.saved.add(blob)
-            return blobs.count(fresh.values()), set(refused.values())
+            for each in fresh if succeeds else ():
+                each.note_saved()
+                save.batches.append(each.for_crew)
+            return blobs.count(each.records for each in fresh), set(refused.values())
 
+        save.batches = []
         return save
 
     return start
@@ -211,3 +215,38 @@ async def test_a_refused_line_is_not_reported_as_saved_for_its_copy_from_another
     assert not exemptions(
         copies, distinct(copies), b"", 600, dict.fromkeys(Bill(copies, 600, None).accounts.tolist(), "name")
     )
+
+
+def reported(relay, names, each, ts=90_000.0, size=100):
+    said = (Message(name, str(n), 0.0, "#a", "x" * size) for name in names for n in range(each))
+    return b"".join(sighted(message, [(f"r{relay}", ts + relay / 8)]) for message in said)
+
+
+async def test_a_further_relay_costs_a_short_note_and_a_repeat_costs_nothing(owner):
+    save, names = owner(64 << 20), [f"u{n}" for n in range(100)]
+    assert [await save(FIRST, reported(relay, names, 10)) for relay in range(20)] == [(1000, set())] * 20
+    assert [await save(FIRST, reported(relay, names, 10)) for relay in range(20)] == [(0, set())] * 20
+    assert len(save.batches[0]) > 120_000 and all(len(batch) < 18_000 for batch in save.batches[1:])
+    sealed = unpack(pack(FIRST, save.batches[::-1], SETTINGS).main).blob
+    assert sealed == unpack(pack(FIRST, (reported(relay, names, 10) for relay in range(20)), SETTINGS).main).blob
+    assert (blobs.count([sealed]), len(Sightings.of_blob(sealed).ts)) == (1000, 20_000)
+
+
+async def test_no_note_refers_to_a_message_whose_save_failed(owner):
+    save = owner(64 << 20)
+    await save(FIRST, reported(0, ["ann"], 1), succeeds=False)
+    await save(FIRST, reported(1, ["ann"], 1))
+    await save(FIRST, reported(0, ["ann"], 1))
+    assert save.batches[0] == reported(1, ["ann"], 1)
+    assert Sightings.of(unpack(pack(FIRST, save.batches, SETTINGS).main).messages).starts.tolist() == [0, 2]
+
+
+async def test_a_quiet_name_that_many_relays_report_keeps_its_fair_share_of_a_crowded_lane(owner):
+    save = owner(600 << 20)
+    for relay in range(20):
+        await save(FIRST, reported(relay, ["quiet"], 20))
+    while await save(FIRST, said(600, [f"guest{len(save.batches)}"], 1, 100_000)) == (1, set()):
+        pass
+    await save(FIRST, said(600, [f"user{n}" for n in range(1000)]))  # the lane is now over half full
+    assert [await save(FIRST, reported(relay, ["quiet"], 30)) for relay in range(20)] == [(10, set())] * 20
+    assert await save(FIRST, reported(0, ["quiet"], 60)) == (0, {"crowded"})

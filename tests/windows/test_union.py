@@ -9,7 +9,9 @@ import msgspec
 import pytest
 
 from shoal.native import blobs
+from shoal.native.copies import RecordSet
 from shoal.records.record import Alias, Message, encode
+from shoal.records.sightings import sighted
 from shoal.windows.seal import union as unions
 from shoal.windows.seal.contents import digest_of, pack, unpack
 from shoal.windows.seal.seals import LatePart, Seal, as_runs
@@ -85,3 +87,17 @@ async def test_only_the_wanted_times_are_fetched_and_their_copies_merged():
     read = [unpack(await source.fetch(SimpleNamespace(fetch=fetch))).messages for source in sources]
     assert read == [sorted(messages(50, 5)), sorted(messages(50, 102))]
     assert fetched == [seals[3].digest, seals[4].digest, *(each.parts[1].digest for each in seals[:3])]
+
+
+@pytest.mark.parametrize("kept_bytes", [0, 1 << 20])
+def test_notes_find_their_late_messages_whichever_is_taken_or_packed_first(monkeypatch, kept_bytes):
+    monkeypatch.setattr(unions, "UNSPILLED_BYTES", kept_bytes)
+    said = [Message("ann", id, 0.0, "#a", "hello") for id in ("packed before", "taken after", "erased")]
+    first, second = ([sighted(each, [by]) for each in said] for by in (("r0", 50.0), ("r1", 51.5)))
+    (owner := RecordSet()).hold(b"".join(first))
+    union, parts = Union(WINDOW, SETTINGS, io.BytesIO), []
+    for batch in first[0], owner.noted(b"".join(second)), first[1]:
+        union.add([blobs.listed(batch)], frozenset())
+        parts += [unpack(union.pack_late(slots).stored).messages for slots in union.late_stretches()]
+    assert parts == [[first[0]], [second[0]], [sighted(said[1], [("r0", 50.0), ("r1", 51.5)])]]
+    assert not union.pack().records

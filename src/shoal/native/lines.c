@@ -32,7 +32,7 @@ typedef struct {
     double latest_s;
     PyObject *epoch_seconds;
     Folding folding;
-    int refuses_padding;
+    int refuses_padding, trims;
 
     const uint8_t *end;
     uint8_t *spare;
@@ -80,6 +80,14 @@ static inline double number_in(Span token) {
     return PyOS_string_to_double((const char *)token.at, &rest, NULL);
 }
 
+/* Without the white space and no-break spaces at its ends. */
+static inline Span trimmed(Span text) {
+    const uint8_t *at = text.at, *end = at + text.size;
+    while (at < end && (Py_ISSPACE(*at) || (end - at > 1 && !memcmp(at, "\u00a0", 2)))) at += 1 + (*at >= 0x80);
+    while (at < end && (Py_ISSPACE(end[-1]) || (end - at > 1 && !memcmp(end - 2, "\u00a0", 2)))) end -= 1 + (end[-1] >= 0x80);
+    return (Span){at, end - at};
+}
+
 static inline bool read_field(Parser *parser, int field, const uint8_t **place, uint8_t **spare) {
     Value *value = &parser->values[field];
     const uint8_t *at = *place;
@@ -89,6 +97,7 @@ static inline bool read_field(Parser *parser, int field, const uint8_t **place, 
             return fails(parser, "syntax", OTHER);
         if (!is_checked && !is_utf8(value->text)) return fails(parser, "encoding", field);
         value->kind = STRING;
+        if (parser->trims && !parser->refuses_padding && field != TEXT && field != TS) value->text = trimmed(value->text);
         size_t longest = field == TEXT ? parser->longest_text
                          : field == TS ? parser->longest_line
                                        : parser->longest_name;
@@ -141,13 +150,7 @@ static bool read_line(Parser *parser, const uint8_t **place) {
 
 /* ---- From its values to a record ---- */
 
-/* Whether the text starts or ends with white space or a no-break space. */
-static inline bool is_padded(Span text) {
-    if (!text.size) return false;
-    const uint8_t *last = text.at + text.size - 1;
-    return Py_ISSPACE(*text.at) || Py_ISSPACE(*last) ||
-           (text.size > 1 && (!memcmp(text.at, "\u00a0", 2) || !memcmp(last - 1, "\u00a0", 2)));
-}
+static inline bool is_padded(Span text) { return trimmed(text).size != text.size; }
 
 /* Leaves the field's string in its `text`. A data frame writes a column of integers that has gaps as whole floats. */
 static inline bool make_string(Parser *parser, int field, bool is_optional) {
@@ -353,9 +356,9 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     PyObject *body, *parsed = NULL;
     long long first_line;
     Parser parser = {0};
-    if (!PyArg_ParseTuple(args, "SL(nnndOOO)p", &body, &first_line, &parser.longest_line, &parser.longest_name,
+    if (!PyArg_ParseTuple(args, "SL(nnndOOO)pp", &body, &first_line, &parser.longest_line, &parser.longest_name,
                           &parser.longest_text, &parser.latest_s, &parser.epoch_seconds, &parser.folding.fold,
-                          &parser.folding.starts_piece, &parser.refuses_padding))
+                          &parser.folding.starts_piece, &parser.refuses_padding, &parser.trims))
         return NULL;
     const uint8_t *start = (const uint8_t *)PyBytes_AS_STRING(body); /* bytes always end in a zero */
     size_t size = PyBytes_GET_SIZE(body);

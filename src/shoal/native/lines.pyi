@@ -4,7 +4,7 @@ from typing import Any
 _Rules = tuple[int, int, int, float, Callable[[float | str], float], Callable[[str], str], Callable[[str], bool]]
 
 def parse(
-    body: bytes, first_line: int, rules: _Rules, refuses_padding: bool, /
+    body: bytes, first_line: int, rules: _Rules, refuses_padding: bool, trims: bool, /
 ) -> tuple[bytes, bytes, list[str | None], list[tuple[int, str, Any]]]:
     """The blob, a Row for each record, the relays that rows point to, and each bad line's number, problem and detail.
 

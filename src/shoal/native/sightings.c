@@ -110,7 +110,7 @@ static PyObject *only(PyObject *module, PyObject *args) {
     return released(&keep, 1, answer, "each sighting needs one flag");
 }
 
-static PyObject *plain(PyObject *module, PyObject *bytes) {
+static PyObject *stripped(PyObject *bytes, bool keeps_times) {
     Span blob;
     if (!span_of(bytes, &blob)) return NULL;
     Buffer out = {0};
@@ -118,14 +118,18 @@ static PyObject *plain(PyObject *module, PyObject *bytes) {
     Message message;
     Packed packed;
     while (next_message(&blob, &record, &message, &packed)) {
-        if (*record < FIXARRAY + MARKED_FIELDS) continue;
         size_t place = out.size + (record - done);
         if (!append(&out, done, message.after - done)) break;
-        out.at[place] = FIXARRAY + MESSAGE_FIELDS, done = blob.at;
+        out.at[place] = Py_MIN(*record, FIXARRAY + MESSAGE_FIELDS), done = blob.at;
+        if (!keeps_times) put_time(out.at + place + body_of(record, &message).front.size, as_bits(-1));
     }
     PyObject *answer = !PyErr_Occurred() && append(&out, done, end - done) ? bytes_of(&out) : NULL;
     PyMem_Free(out.at);
     return answer;
 }
 
-MODULE(sightings, find_hashes, FUNCTION_OF_ONE(expanded), FUNCTION_OF_ONE(tallied), FUNCTION(only), FUNCTION_OF_ONE(plain))
+static PyObject *plain(PyObject *module, PyObject *bytes) { return stripped(bytes, true); }
+static PyObject *timeless(PyObject *module, PyObject *bytes) { return stripped(bytes, false); }
+
+MODULE(sightings, find_hashes, FUNCTION_OF_ONE(expanded), FUNCTION_OF_ONE(tallied), FUNCTION(only), FUNCTION_OF_ONE(plain),
+       FUNCTION_OF_ONE(timeless))

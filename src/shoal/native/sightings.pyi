@@ -14,3 +14,6 @@ def only(blob: bytes, keep: NDArray[np.bool_], /) -> bytes:
 
 def plain(blob: bytes, /) -> bytes:
     """The blob with each message as it was parsed, at its earliest time. Other records stay."""
+
+def timeless(blob: bytes, /) -> bytes:
+    """The same, but each message is at the time -1, so that all its copies are equal."""

@@ -8,13 +8,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.native import dealing, lines
+from shoal.native import blobs, dealing, lines
 from shoal.records.folding import fold, starts_piece
 from shoal.records.marks import MARKED_LEVEL, SIGHTED_LEVEL, marks_for
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import MESSAGE_PREFIXES
 from shoal.records.times import LATEST_S, epoch_seconds
 
+TRIMMED_LEVEL = 5  # below it, a name must reach the same lane through a node of either release
 LONGEST_LINE_BYTES = 1 << 20
 LONGEST_TEXT = 1 << 17
 LONGEST_NAME = 1024  # also of an id, a room, a relay and a nick
@@ -76,6 +77,11 @@ class Parsed:
     def records(self) -> list[bytes]:
         return [self.blob[start : start + size] for start, size in self.rows[["start", "size"]].tolist()]
 
+    def as_saved(self, level: int) -> list[bytes]:
+        """Each row's record, with who reported it."""
+        together = np.zeros(len(self.rows), np.int64)
+        return [record for _, blob in self.deal(together, together, level=level)[0] for record in blobs.split(blob)]
+
     @property
     def relays(self) -> list[str | None]:
         return [self.relay_names[place] for place in self.rows["relay"].tolist()]
@@ -113,9 +119,12 @@ _SURROGATE = re.compile(rb"\\u[dD][89a-fA-F]")
 _check_syntax = msgspec.json.Decoder(msgspec.defstruct("_Line", [(name, Any, None) for name in _MUST_BE])).decode
 
 
-def parse(body: bytes, first_line: int = 1, *, refuses_padding: bool = False) -> Parsed:
-    """Blank lines are skipped, but numbered. A file's reader `refuses_padding` to find the names that it must trim."""
-    blob, rows, relay_names, problems = lines.parse(body, first_line, _RULES, refuses_padding)
+def parse(body: bytes, first_line: int = 1, *, refuses_padding: bool = False, trims: bool = True) -> Parsed:
+    """Blank lines are skipped, but numbered. It `trims` the spaces around every string but the text and the time.
+
+    Release 0.4.0 does not, so a file's reader `refuses_padding` to find the lines that it must trim itself.
+    """
+    blob, rows, relay_names, problems = lines.parse(body, first_line, _RULES, refuses_padding, trims)
     rejected = [RejectedLine(number, _reason(problem, detail)) for number, problem, detail in problems]
     return Parsed(blob, np.frombuffer(rows, ROW), relay_names, rejected)
 

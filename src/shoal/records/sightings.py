@@ -9,7 +9,6 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -75,11 +74,12 @@ def names_by_mark(relays: Iterable[str]) -> dict[int, list[str]]:
     return dict(names)
 
 
-def sighted(message: Message, by: Iterable[tuple[str | None, float]]) -> bytes:
-    """The record of a message that these relays reported at these times, which should be in one slot."""
+def sighted(message: Message, by: Iterable[tuple[str | int | None, float]]) -> bytes:
+    """The record of a message that these relays, given by name or mark, reported at these times of one slot."""
 
-    def alone(relay: str | None, ts: float) -> bytes:
-        fields = msgspec.structs.astuple(msgspec.structs.replace(message, ts=float(ts)))
-        return encode((0, *fields, 0, mark_for(relay).to_bytes(4, "little")))
+    def alone(relay: str | int | None, ts: float) -> bytes:
+        fields = message.user, message.id, float(ts), message.room, message.text, message.nick
+        mark = relay if isinstance(relay, int) else mark_for(relay)
+        return encode((0, *fields, 0, mark.to_bytes(4, "little")))
 
     return united(b"".join(alone(*each) for each in by), _ONE_SLOT_S)

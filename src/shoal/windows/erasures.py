@@ -21,7 +21,6 @@ from shoal.records.record import (
     STAMP_PREFIX,
     Alias,
     Message,
-    Record,
     Stamp,
     decode,
     encode,
@@ -29,6 +28,7 @@ from shoal.records.record import (
     stable_hash,
     stable_hashes,
 )
+from shoal.records.sightings import Sightings, only
 from shoal.records.table import Table
 from shoal.runtime.tasks import keep_trying
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
@@ -244,16 +244,22 @@ class Erased:
     def _erased(self, blob: bytes, rows: NDArray[np.void]) -> list[int]:
         if not (self.each and len(rows)):
             return []
+        return list(self._remains(blob, rows))
+
+    def _remains(self, blob: bytes, rows: NDArray[np.void]) -> dict[int, bytes]:
+        """What is left of each row that has anything of theirs, by its place. Each sighting is judged alone."""
         tags, names = tags_of(blob, rows), rows["name_hash"]
         is_named = self._names[np.searchsorted(self._names, names) % len(self._names)] == names
         suspects = np.flatnonzero((is_named & (tags == MESSAGE_TAG)) | (tags == ALIAS_TAG) | (tags == STAMP_PREFIX[1]))
         spans = zip(suspects.tolist(), rows[["start", "size"]][suspects].tolist(), strict=True)
-        return [place for place, (start, size) in spans if self._is_theirs(decode(blob[start : start + size]))]
+        left = ((place, size, self._left_of(blob[start : start + size])) for place, (start, size) in spans)
+        return {place: record for place, size, record in left if len(record) < size}
 
-    def _is_theirs(self, record: Record) -> bool:
-        if isinstance(record, Message):
-            return self._sighted(stable_hash(record.user), record.ts, stable_hash(record.id))
-        return self._stamped(record) if isinstance(record, Stamp) else self._made(record)
+    def _left_of(self, encoded: bytes) -> bytes:
+        if isinstance(record := decode(encoded), Message):
+            name, id_, times = stable_hash(record.user), stable_hash(record.id), Sightings.of_blob(encoded).ts
+            return only(encoded, np.array([not self._sighted(name, ts, id_) for ts in times.tolist()]))
+        return b"" if (self._stamped(record) if isinstance(record, Stamp) else self._made(record)) else encoded
 
     def _sighted(self, name: int, ts: float, id: int) -> bool:
         return any(erasure.sighted(name, ts, id) for erasure in self._by_name.get(name, ()))
@@ -274,13 +280,13 @@ class Erased:
         return any(erasure.made(alias) for name in ends for erasure in self._by_name.get(name, ()))
 
     def from_blob(self, blob: bytes) -> bytes:
-        """The other records, in their order, and then any stand-ins."""
-        if not (self.each and (places := self._erased(blob, rows := rows_of(blob)))):
+        """The other records, in their order, then any that have lost some sightings, and then any stand-ins."""
+        if not (self.each and (remains := self._remains(blob, rows := rows_of(blob)))):
             return blob
-        aliases = aliases_in(blob, rows[places]).values()
+        aliases = aliases_in(blob, rows[places := list(remains)]).values()
         stand_ins = (next(filter(None, (each.stand_in_for(alias) for each in self.each)), None) for alias in aliases)
         kept = joined(blob, np.delete(rows, places)) if len(places) < len(rows) else b""
-        return b"".join([kept, *map(encode, dict.fromkeys(filter(None, stand_ins)))])
+        return b"".join([kept, *remains.values(), *map(encode, dict.fromkeys(filter(None, stand_ins)))])
 
     def from_batch(self, batch: bytes) -> bytes:
         if not self.each:
@@ -293,8 +299,8 @@ class Erased:
         if not self.each:
             return table
         names, stays = stable_hashes(table.names), np.ones(len(table), np.bool_)
-        for row in np.flatnonzero(np.isin(names, self._names)[table.user]).tolist():
-            stays[row] = not self._sighted(names.item(table.user[row]), table.ts.item(row), table.id.item(row))
+        rows = np.flatnonzero(np.isin(names, self._names)[table.user])
+        stays[rows] = [bool(self._left_of(record)) for record in table.records(rows)]
         return table.take(stays)
 
     def from_text(self, text: str) -> str:

@@ -5,9 +5,9 @@ from numpy.typing import NDArray
 
 from shoal.native import blobs, dealing
 from shoal.records.parse import ROW
-from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES
+from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES, NOTES_PREFIX, SIGHTED_PREFIX
 
-MESSAGE_TAG, ALIAS_TAG = MESSAGE_PREFIXES[0][1], ALIAS_PREFIX[1]
+MESSAGE_TAG, ALIAS_TAG, NOTES_TAG = MESSAGE_PREFIXES[0][1], ALIAS_PREFIX[1], NOTES_PREFIX[1]
 
 
 def times_of(blob: bytes) -> NDArray[np.float64]:
@@ -21,6 +21,11 @@ def rows_of(blob: bytes) -> NDArray[np.void]:
 def tags_of(blob: bytes, rows: NDArray[np.void]) -> NDArray[np.uint8]:
     tags: NDArray[np.uint8] = np.frombuffer(blob, np.uint8)[rows["start"] + 1]
     return tags
+
+
+def are_sighted(blob: bytes, rows: NDArray[np.void]) -> NDArray[np.bool_]:
+    """Which rows are messages that have all their sightings, as from level 5."""
+    return np.asarray(np.frombuffer(blob, np.uint8)[rows["start"]] == SIGHTED_PREFIX[0])
 
 
 def _grouped(blob: bytes, rows: NDArray[np.void], keys: NDArray[np.int64]) -> dict[int, bytes]:

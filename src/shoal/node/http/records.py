@@ -19,7 +19,7 @@ from shoal.node.http.rooms import MOST_REJECTED, ROOMS
 from shoal.node.http.web import Refusal, allow, caller, hang_up, json, next_piece, read_body, read_json, write
 from shoal.node.parts import Parts, parts_of
 from shoal.node.rejecting import sender_of
-from shoal.records.parse import LONGEST_LINE_BYTES, Parsed, parse
+from shoal.records.parse import LONGEST_LINE_BYTES, TRIMMED_LEVEL, Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
 from shoal.records.readers.jsontext import NotJson, elements_of
 from shoal.records.receipt import Receipt
@@ -172,7 +172,7 @@ async def _save_body(parts: Parts, body: bytes, token: str, hold_bad_lines: Call
         async with asyncio.timeout(GIVE_UP_AFTER_S):
             for first_line, count, lines in _slices(body):
                 await parts.parsing.take(max(len(lines) / SLICE_BYTES, count / SLICE_LINES))
-                parsed = parse(lines, first_line)
+                parsed = parse(lines, first_line, trims=parts.keeper.calendar.page.level >= TRIMMED_LEVEL)
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
                 hold_bad_lines(min(len(parsed.rejected), max(rejected - FEW_REJECTED, 0)))

@@ -23,7 +23,7 @@ from shoal.windows.clock import MachineClock
 from shoal.windows.save.batching import Limit, Parcels, Unsaved
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
-from shoal.windows.save.quota import accounts_of, exemption, reason_for
+from shoal.windows.save.quota import accounts_of, exemptions_for, reason_for
 from shoal.windows.save.routing import Router
 from shoal.windows.settings import MOST_SKIPPED, Window
 
@@ -86,7 +86,8 @@ class Intake:
         settings = self._calendar.settings
         pieces = Pieces(parsed.name_hash, settings, self._calendar.page.closed + 1)
         lanes, slots = pieces.of_rows, parsed.spans(settings.window_s)
-        hands, sighted = parsed.deal(lanes, slots, level=MARKED_LEVEL)
+        level = MARKED_LEVEL
+        hands, sighted = parsed.deal(lanes, slots, level=level)
 
         def count_lines() -> dict[str | None, int]:
             return {parsed.relay_names[place]: lines for place, lines in counts_of(parsed.rows["relay"]).items()}
@@ -107,8 +108,8 @@ class Intake:
         if refused:
             accounts = accounts_of(parsed.name_hash, ~parsed.is_message, slots).tolist()
             rows = [row for row, account in enumerate(accounts) if account in refused]
-            records = zip(rows, parsed.only(np.array(rows, np.intp)).records, strict=True)
-            over = {row: refused[accounts[row]] for row, record in records if exemption(record) not in refused}
+            keys = map(exemptions_for, parsed.only(np.array(rows, np.intp)).as_saved(level))
+            over = {row: refused[accounts[row]] for row, [key] in zip(rows, keys, strict=True) if key not in refused}
             kept = np.delete(np.arange(len(parsed.rows)), list(over))
             hands, _ = parsed.only(kept).deal(lanes[kept], slots[kept])
         if "later" in over.values():

@@ -55,13 +55,13 @@ class Owner:
         if not fresh:
             return refused
         crew = self._calendar.placement(window.slot).crews[window.lane]
-        call = Append(window, self._calendar.page.epoch, blobs.listed(b"".join(fresh.values())))
+        call = Append(window, self._calendar.page.epoch, blobs.listed(b"".join(each.for_crew for each in fresh)))
         epochs: list[int | None] = []
         for answer in asyncio.as_completed([spawn(self._network.call(name, call)) for name in crew]):
             with contextlib.suppress(*PASSING):
                 epochs.append(epoch := await answer)
                 if epoch is not None and epochs.count(epoch) >= quorum(crew):
-                    for tally, blob in fresh.items():
-                        tally.saved.add(blob)
+                    for each in fresh:
+                        each.note_saved()
                     return refused
         return "closed" if None in epochs else "unknown"

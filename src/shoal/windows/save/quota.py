@@ -6,10 +6,9 @@
 | is over half full | if it would pass `FAIR_BYTES` | crowded |
 | is full | unless its token has a share of the reserve left | lane |
 
-A message is charged to its name once, however many times relays stamp it. Its copies in other seconds are rows in
-tables, so they take some room in the lane, but never reach the detector. Those in the same second take only their own
-bytes, until the window is read. So does the note of an alias's relay. It is refused with its account, but no line is
-rejected for a note.
+A message is charged to its name once, however many relays report it. Each of its sightings takes its own few bytes of
+the lane. At level 4 a copy with another time is a whole record, and if it is in another second, a row in a table too.
+The note of an alias's relay takes only its own bytes. It is refused with its account, but no line is rejected for it.
 
 So loud senders, under however many names, take only half of a lane, and ordinary users keep the rest.
 
@@ -30,10 +29,13 @@ from numpy.typing import NDArray
 
 from shoal.native import blobs
 from shoal.native.copies import RecordSet
+from shoal.native.sightings import timeless
 from shoal.records.marks import unmarked
+from shoal.records.record import SIGHTED_PREFIX, mixed
 from shoal.records.reported import REPORTED_PREFIX, aliases_in, packed_relays
 from shoal.records.seconds import messages_at
-from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
+from shoal.records.sightings import Sightings
+from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, are_sighted, joined, rows_of, tags_of
 from shoal.windows.save.batching import Limit
 from shoal.windows.seal.contents import DECODED_ALIAS_BYTES
 from shoal.windows.settings import Settings
@@ -79,13 +81,13 @@ def accounts_of(
     return name_hashes + is_alias + slots.view(np.uint64) * _SLOT_MIXER
 
 
-def exemption(record: bytes) -> int:
-    """Listed among the refused accounts, it says that this record of one of them is saved all the same."""
-    return xxhash.xxh3_64_intdigest(unmarked(record))
-
-
-def _records(blob: bytes) -> list[bytes]:
-    return list(map(unmarked, blobs.split(blob)))
+def exemptions_for(record: bytes) -> list[int]:
+    """A key for each of its sightings. Listed among the refused accounts, it says that one is saved all the same."""
+    if not record.startswith(SIGHTED_PREFIX):
+        return [xxhash.xxh3_64_intdigest(unmarked(record))]
+    _, marks, times = Sightings.of_blob(record)
+    keys = mixed(mixed(times.view(np.uint64) + np.uint64(xxhash.xxh3_64_intdigest(timeless(record)))) + marks)
+    return list(keys.tolist())
 
 
 class _Charged:
@@ -97,6 +99,7 @@ class _Charged:
         self.places = np.flatnonzero((tags == MESSAGE_TAG) | (tags == ALIAS_TAG))
         self.rows, self.is_alias = self.all_rows[self.places], tags[self.places] == ALIAS_TAG
         self.is_note = self.is_alias & (np.frombuffer(blob, np.uint8)[self.rows["start"]] == REPORTED_PREFIX[0])
+        self.is_sighted = are_sighted(blob, self.rows)
         self.accounts = accounts_of(self.rows["name_hash"], self.is_alias, np.array([slot], np.int64))
 
 
@@ -111,24 +114,46 @@ class Bill:
         self._blob, self._own = blob, (own := _Charged(blob, slot))
         self.accounts, self._places = np.unique(own.accounts, return_inverse=True)
         self._timeless, self._new = b"", b""
-        messages = seconds = own
+        messages = own
         if unmet:
-            rows = own.rows[~own.is_alias]
-            self._timeless = messages_at(blob, rows, np.full(len(rows), -1.0))
+            self._timeless = timeless(blob)
             self._new = unmet(self._timeless)
             messages = _Charged(self._new, slot)
-            seconds = _Charged(unmet(messages_at(blob, rows, np.floor(rows["ts"]))), slot)
         self.bytes = self._sums(messages, (messages.rows["size"] + ROW_BYTES) * ~messages.is_note)
-        self.held_bytes = self._sums(own, own.rows["size"]) + self._sums(messages, ROW_BYTES * ~messages.is_note)
-        counted, rows = (each.rows["size"][~each.is_note] for each in (messages, seconds))
-        in_tables = (TIMES_HELD - 2) * rows.sum() + COPY_BYTES * (len(rows) - len(counted))
-        self.lane_bytes = int(self.held_bytes.sum() + in_tables + counted.sum())
+        charge = self._charge_sightings if unmet and own.is_sighted.any() else partial(self._charge_copies, slot, unmet)
+        self.held_bytes, in_tables = charge(messages)
+        self.lane_bytes = int(self.held_bytes.sum()) + in_tables
         self.of_aliases = self._places[own.is_alias]  # places among the accounts
         self.alias_bytes = int((own.rows["size"][own.is_alias & ~own.is_note] + DECODED_ALIAS_BYTES).sum())
         if own.is_note.any():
             self.alias_bytes += sum(
                 len(packed_relays(each)) for each in aliases_in(joined(blob, own.rows[own.is_note]))
             )
+
+    def _charge_sightings(self, new: _Charged) -> tuple[NDArray[np.int64], int]:
+        """Each account's held bytes, and what tables take besides. A message's text is held once."""
+        own = self._own
+        sightings = (own.rows["size"] - rows_of(self._timeless)["size"][own.places]) * own.is_sighted
+        texts = new.rows["size"] * ~new.is_alias
+        held = self._sums(own, np.where(own.is_sighted, sightings, own.rows["size"]))
+        held += self._sums(new, texts + ROW_BYTES * ~new.is_note)
+        return held, (TIMES_HELD - 1) * int(new.rows["size"][~new.is_note].sum() + sightings.sum())
+
+    def _charge_copies(
+        self, slot: int, unmet: Callable[[bytes], bytes] | None, new: _Charged
+    ) -> tuple[NDArray[np.int64], int]:
+        """The same for whole copies, of which a table has the first in each second."""
+        own = seconds = self._own
+        if unmet:
+            messages = own.rows[~own.is_alias]
+            seconds = _Charged(unmet(messages_at(self._blob, messages, np.floor(messages["ts"]))), slot)
+        held = self._sums(own, own.rows["size"]) + self._sums(new, ROW_BYTES * ~new.is_note)
+        counted, rows = (each.rows["size"][~each.is_note] for each in (new, seconds))
+        return held, int((TIMES_HELD - 2) * rows.sum() + COPY_BYTES * (len(rows) - len(counted)) + counted.sum())
+
+    @property
+    def has_sightings(self) -> bool:
+        return bool(self._own.is_sighted.any())
 
     def _sums(self, some: _Charged, costs: NDArray[np.int64]) -> NDArray[np.int64]:
         places = self.accounts.searchsorted(some.accounts)
@@ -140,17 +165,22 @@ class Bill:
             return self._blob
         own, goes = self._own, is_refused[self._places]
         if but_copies and self._timeless:
-            new, timeless = set(_records(self._new)), _records(self._timeless)
-            goes &= own.is_alias | np.array([timeless[place] in new for place in own.places.tolist()])
+            new, each = set(blobs.split(self._new)), blobs.split(self._timeless)
+            goes &= own.is_alias | np.array([each[place] in new for place in own.places.tolist()])
         return joined(self._blob, np.delete(own.all_rows, own.places[goes]))
 
 
 def exemptions(offered: bytes, fresh: bytes, taken: bytes, slot: int, refused: dict[int, Limit]) -> dict[int, Limit]:
     """For the records of refused accounts that were saved before, or are copies."""
-    own, gone = _Charged(offered, slot), set(_records(fresh)).difference(_records(taken))
-    spans = zip(own.accounts.tolist(), own.rows[["start", "size"]].tolist(), strict=True)
-    theirs = ((account, offered[start : start + size]) for account, (start, size) in spans if account in refused)
-    return {exemption(record): refused[account] for account, record in theirs if unmarked(record) not in gone}
+
+    def keys_in(blob: bytes) -> dict[int, Limit]:
+        own = _Charged(blob, slot)
+        spans = zip(own.accounts.tolist(), own.rows[["start", "size"]].tolist(), strict=True)
+        theirs = ((account, blob[start : start + size]) for account, (start, size) in spans if account in refused)
+        return {key: refused[account] for account, record in theirs for key in exemptions_for(record)}
+
+    gone = keys_in(fresh).keys() - keys_in(taken)
+    return {key: limit for key, limit in keys_in(offered).items() if key not in gone}
 
 
 class Quota:
@@ -186,7 +216,8 @@ class Quota:
         if self._met is None:
             bill = Bill(blob, self._slot, None)
             is_quiet = self._loudest_bytes + bill.bytes.max(initial=0) < QUIET_NAME * self._most_of_name
-            if is_quiet and self._lane_bytes + bill.lane_bytes < QUIET_LANE * self._most_of_lane:
+            is_quiet &= self._lane_bytes + bill.lane_bytes < QUIET_LANE * self._most_of_lane
+            if is_quiet and not bill.has_sightings:
                 return bill
             self._met = RecordSet()
         return Bill(blob, self._slot, partial(unmet, self._met))

@@ -8,11 +8,13 @@ batches, so a new one does not start from nothing.
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 import numpy as np
 
 from shoal.native import blobs
 from shoal.native.copies import RecordSet
+from shoal.records.sightings import united
 from shoal.runtime.memory import memory_limit, share_of_machine
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
@@ -107,6 +109,18 @@ class SlotTally:
             self._unbilled.clear()
 
 
+class Admitted(NamedTuple):
+    """The crew must be sent `for_crew`, which has notes in place of the messages that it has already."""
+
+    tally: SlotTally
+    records: bytes
+    for_crew: bytes
+
+    def note_saved(self) -> None:
+        """Only now may a note refer to these messages, since every seal of the window will have them."""
+        self.tally.saved.hold(self.records)
+
+
 def _without(records: bytes, some: bytes) -> bytes:
     (known := RecordSet()).add(some)
     return known.lacking(records)
@@ -141,31 +155,33 @@ class SlotTallies:
         self._memory, self._bytes, self._closed = memory_limit(), 0, calendar.page.closed
         self._one_at_a_time = asyncio.Lock()
 
-    async def admit(
-        self, window: Window, records: bytes, token: str = ""
-    ) -> tuple[dict[SlotTally, bytes], dict[int, Limit]]:
-        """The records that the crew must be sent, each under the tally to add it to then; and the refused accounts."""
+    async def admit(self, window: Window, records: bytes, token: str = "") -> tuple[list[Admitted], dict[int, Limit]]:
+        """What is to be saved of each slot, and the refused accounts."""
         self._forget()
         state, settings = self._windows[window], self._calendar.settings
         if (size := self._disk.size(window)) > state.known_bytes + LEAST_INHERITED_BYTES:
             state.known_bytes = size
             await asyncio.wait([spawn(self._read_own(window, state))], timeout=READ_WAIT_S)
-        offers = {self._tally(state, slot): blob for slot, blob in by_slot(records, settings.window_s).items()}
+        slots = by_slot(united(records, settings.window_s), settings.window_s)
+        offers = {self._tally(state, slot): blob for slot, blob in slots.items()}
         if late := {tally: blob for tally, blob in offers.items() if tally.slot < window.slot}:
             self._list_sealed(window, state)
             if behind := [tally for tally, blob in late.items() if self._is_worth_reading(state, tally, blob)]:
                 await asyncio.wait([spawn(self._read_sealed(state, behind))], timeout=READ_WAIT_S)
-        fresh, refused, is_full = dict[SlotTally, bytes](), dict[int, Limit](), self._is_full(window, state)
+        fresh, refused, is_full = list[Admitted](), dict[int, Limit](), self._is_full(window, state)
         has_alias_room = self._has_alias_room(window, state)
         for tally, blob in offers.items():
             is_backlog, before, aliases_before = tally.slot < window.slot - 1, tally.nbytes, tally.alias_bytes
             admitted, its_refused = tally.admit(blob, is_backlog and is_full, has_alias_room, token)
             state.alias_bytes += tally.alias_bytes - aliases_before
-            fresh |= {tally: admitted} if admitted else {}
             refused |= its_refused
-            state.late_bytes += len(admitted) * (tally.slot < window.slot)
-            state.backlog_bytes += len(admitted) * is_backlog
-            state.known_bytes += len(admitted) + LIST_HEADER_BYTES if admitted else 0
+            if admitted:
+                may_be_erased = self._calendar.erased.after(tally.slot * settings.window_s)  # from under a note
+                for_crew = admitted if may_be_erased else tally.saved.noted(admitted)
+                fresh.append(Admitted(tally, admitted, for_crew))
+                state.late_bytes += len(for_crew) * (tally.slot < window.slot)
+                state.backlog_bytes += len(for_crew) * is_backlog
+                state.known_bytes += len(for_crew) + LIST_HEADER_BYTES
             self._bytes += tally.nbytes - before
         return fresh, refused
 
@@ -271,7 +287,7 @@ class SlotTallies:
                 if blob := by_slot(b"".join(map(blobs.unlisted, batches)), window_s).get(window.slot):
                     tally = self._tally(state, window.slot)
                     before, aliases_before = tally.nbytes, tally.alias_bytes
-                    tally.inherit(blob)
+                    tally.inherit(united(blob, window_s))
                     state.alias_bytes += tally.alias_bytes - aliases_before
                     self._bytes += tally.nbytes - before
                 self._forget()

@@ -11,8 +11,9 @@ import zstandard
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
-from shoal.records.record import HEARD_PREFIX, MESSAGE_PREFIXES, STAMP_PREFIX, Alias, Heard, Stamp
+from shoal.records.record import HEARD_PREFIX, MESSAGE_PREFIXES, NOTES_PREFIX, STAMP_PREFIX, Alias, Heard, Stamp
 from shoal.records.reported import aliases_among, aliases_in, merged
+from shoal.records.sightings import united
 from shoal.windows.rows import times_of
 from shoal.windows.settings import Settings, Window
 
@@ -95,6 +96,15 @@ def stored(window: Window, ordered: bytes) -> bytes:
     return bytes(memoryview(compressed))  # a copy, since the library's bytes keep the room of their worst case
 
 
+def union_of(parts: Iterable[bytes], window_s: int) -> tuple[bytes, bytes]:
+    """Each record once, with all its sightings, in byte order. Then the notes on messages that are not among them."""
+    ordered = blobs.ordered(united(b"".join(parts), window_s))
+    if not (notes := blobs.starting_with(ordered, NOTES_PREFIX)):
+        return ordered, b""
+    before = len(blobs.starting_with(ordered, HEARD_PREFIX))
+    return b"".join((ordered[:before], memoryview(ordered)[before + len(notes) :])), notes
+
+
 def _less_aliases(ordered: bytes) -> tuple[bytes, bytes, int]:
     """The other records, the aliases, and how many messages there are."""
     heard, aliases, stamps = _before_messages(ordered)
@@ -108,8 +118,11 @@ def _slots_before(window: Window, blob: bytes, settings: Settings) -> list[int]:
 
 
 def pack(window: Window, parts: Iterable[bytes], settings: Settings) -> Packed:
-    """The union of some blobs. The same set of records always gives the same objects."""
-    main, aliases, messages = _less_aliases(blobs.ordered(b"".join(parts)))
+    """The union of some blobs. The same set of records always gives the same objects.
+
+    Given all of a window's batches, a note can lack its message only if that has been erased. It is then dropped.
+    """
+    main, aliases, messages = _less_aliases(union_of(parts, settings.window_s)[0])
     aliases = merged(aliases)
     return Packed(
         main=stored(window, main),
@@ -121,8 +134,8 @@ def pack(window: Window, parts: Iterable[bytes], settings: Settings) -> Packed:
     )
 
 
-def pack_late(window: Window, parts: Iterable[bytes], settings: Settings) -> PackedLate:
-    rest, aliases, messages = _less_aliases(blobs.ordered(b"".join(parts)))
+def pack_late(window: Window, ordered: bytes, settings: Settings) -> PackedLate:
+    rest, aliases, messages = _less_aliases(ordered)
     return PackedLate(stored(window, rest), messages, _slots_before(window, rest, settings), aliases)
 
 

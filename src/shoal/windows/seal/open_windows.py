@@ -9,12 +9,13 @@ from collections.abc import Iterable
 from functools import partial
 
 import msgspec
+import numpy as np
 
 from shoal.native import blobs
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.windows.calendar import Calendar, Page
-from shoal.windows.rows import ALIAS_TAG, joined, rows_of, tags_of
+from shoal.windows.rows import ALIAS_TAG, NOTES_TAG, are_sighted, joined, rows_of, tags_of
 from shoal.windows.save.crew import CrewMember, Testimony
 from shoal.windows.seal.contents import Contents, records_in
 from shoal.windows.seal.seals import Seal, Seals
@@ -44,7 +45,10 @@ class OpenSlots(msgspec.Struct, frozen=True):
 
 
 class Peek(Call[Testimony | None]):
-    """A page of the window's records with `since <= ts < end`, and its earlier aliases. None once it has closed."""
+    """A page of the window's records with `since <= ts < end`, and its earlier aliases. None once it has closed.
+
+    A sighted message may have any time of its slot, so those of every slot that the times touch are wanted.
+    """
 
     traffic = "sealing"
     window: Window
@@ -55,14 +59,17 @@ class Peek(Call[Testimony | None]):
     epoch: int = 0
 
 
-def _wanted(blob: bytes, call: Peek) -> bytes:
+def _wanted(blob: bytes, call: Peek, window_s: int) -> bytes:
     rows = rows_of(blob)
-    is_wanted = (rows["ts"] >= call.since) | (tags_of(blob, rows) == ALIAS_TAG)
-    return joined(blob, rows[is_wanted & (rows["ts"] < call.end)])
+    ts, tags = rows["ts"], tags_of(blob, rows)
+    is_timely = ((ts >= call.since) | (tags == ALIAS_TAG)) & (ts < call.end)
+    starts = ts.astype(np.int64) // window_s * window_s
+    is_touched = np.maximum(starts, call.since) < np.minimum(starts + window_s, call.end)
+    return joined(blob, rows[np.where(are_sighted(blob, rows) | (tags == NOTES_TAG), is_touched, is_timely)])
 
 
-def _wanted_batches(call: Peek, batches: list[bytes]) -> list[bytes]:
-    late = _wanted(b"".join(map(blobs.unlisted, batches)), call)
+def _wanted_batches(call: Peek, window_s: int, batches: list[bytes]) -> list[bytes]:
+    late = _wanted(b"".join(map(blobs.unlisted, batches)), call, window_s)
     return [blobs.listed(late)] if late else []
 
 
@@ -76,7 +83,8 @@ class OpenWindows:
 
     async def _peek(self, call: Peek) -> Testimony | None:
         await self._require_open(call)
-        testimony = await self._member.testify(call.window, call.after, partial(_wanted_batches, call))
+        wanted = partial(_wanted_batches, call, self._calendar.settings.window_s)
+        testimony = await self._member.testify(call.window, call.after, wanted)
         if call.window.slot <= self._calendar.page.closed or call.window in self._seals.known:
             return None  # its batches may have been dropped
         return testimony
@@ -92,7 +100,8 @@ class OpenWindows:
         await self._require_open(call)
         if call.window.slot <= self._calendar.page.closed:
             return None
-        crew, late, has_closed = self._calendar.placement(call.window.slot).crews[call.window.lane], Distinct(), False
+        crew = self._calendar.placement(call.window.slot).crews[call.window.lane]
+        late, has_closed = Distinct(self._calendar.settings.window_s), False
 
         async def ask(name: str, after: Bookmark) -> Testimony:
             nonlocal has_closed
@@ -114,14 +123,14 @@ class OpenWindows:
 
     async def read_sealed(self, call: Peek, seal: Seal) -> Contents:
         """What the call would have got, from the objects that its window has since been sealed as."""
-        settings, late = self._calendar.settings, Distinct()
-        slots = settings.slots(call.since, call.end)
+        settings = self._calendar.settings
+        late, slots = Distinct(settings.window_s), settings.slots(call.since, call.end)
         fetches = [partial(source.fetch, self._objects) for source in sources_of([seal], slots, settings)]
         if seal.aliases and seal.has_late_for(slots):
             fetches.append(partial(self._objects.fetch, seal.aliases, seal.holders, seal.lane))
         for fetch in fetches:
             blob = await asyncio.to_thread(records_in, await fetch())
-            await self._add(late, await asyncio.to_thread(_wanted, blob, call))
+            await self._add(late, await asyncio.to_thread(_wanted, blob, call, settings.window_s))
         return await asyncio.to_thread(lambda: Contents.of(late.ordered()))
 
     async def _add(self, late: Distinct, blob: bytes) -> None:

@@ -38,6 +38,7 @@ class Source(msgspec.Struct, frozen=True):
     records: int
     objects: tuple[StoredObject, ...]
     within: tuple[int, int] | None = None
+    window_s: int = 1
 
     @property
     def is_late(self) -> bool:
@@ -64,7 +65,7 @@ class Source(msgspec.Struct, frozen=True):
         """As one object. A large one is read a part at a time, so memory follows the distinct records."""
         if len(self.objects) == 1 and self.within is None:
             return await objects.fetch(*self.objects[0], self.lane)
-        records, most_bytes = Distinct(), memory_limit() * MERGED_SHARE
+        records, most_bytes = Distinct(self.window_s), memory_limit() * MERGED_SHARE
         if self.is_small:
             for sealed in await together(objects.fetch(*each, self.lane) for each in self.objects):
                 self._add(records, sealed)
@@ -90,7 +91,8 @@ def sources_in(seal: Seal, slots: range, settings: Settings) -> list[Source]:
     """One for each of the window's objects that may have records of these slots."""
 
     def source(first: int, last: int, records: int, digest: str, within: tuple[int, int] | None = None) -> Source:
-        return Source(seal.lane, seal.slot, first, last, records, (StoredObject(digest, seal.holders),), within)
+        objects = (StoredObject(digest, seal.holders),)
+        return Source(seal.lane, seal.slot, first, last, records, objects, within, settings.window_s)
 
     if seal.late and not seal.parts:  # the format of 0.2.0, which keeps all times in one object
         held = [slot for run in (*seal.late_runs, [seal.slot]) for slot in run if slot in slots]

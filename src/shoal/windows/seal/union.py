@@ -1,7 +1,8 @@
 """The union of a window's batches, in memory that follows one slot's distinct records.
 
 The window's own slot stays in memory. Late records are sorted by their slots, and go to a scratch file once they are
-many. Each stretch of them is then read back alone, to become an object.
+many. Each stretch of them is then read back alone, to become an object. Such an object may be made while the window is
+open, and notes on its messages may come afterwards, so it is kept until the window is sealed.
 """
 
 import contextlib
@@ -14,10 +15,11 @@ from typing import IO
 import zstandard
 
 from shoal.native import blobs
+from shoal.native.copies import RecordSet
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.windows.rows import by_slot
-from shoal.windows.seal.contents import Packed, PackedLate, digest_of, pack, pack_late
+from shoal.windows.seal.contents import Packed, PackedLate, digest_of, pack, pack_late, records_in, union_of
 from shoal.windows.settings import Settings, Window
 
 UNMERGED_BYTES = min(64 << 20, memory_limit() // 64)  # more than the usual window, which is then sorted only once
@@ -30,16 +32,17 @@ _SPILL_LEVEL = -1
 class Distinct:
     """Gathers blobs, and merges their copies whenever they have doubled. `least_bytes` are known to be distinct."""
 
-    def __init__(self) -> None:
+    def __init__(self, window_s: int) -> None:
         self.least_bytes = self._bytes = 0
+        self._window_s = window_s
         self._blobs: list[bytes] = []
 
     def add(self, blob: bytes) -> None:
         self._blobs.append(blob)
         self._bytes += len(blob)
         if self._bytes > max(2 * self.least_bytes, UNMERGED_BYTES):
-            self._blobs = [self.ordered()]
-            self.least_bytes = self._bytes = len(self._blobs[0])
+            self._blobs = list(union_of(self.taken(), self._window_s))
+            self.least_bytes = self._bytes = sum(map(len, self._blobs))
 
     def taken(self) -> Iterator[bytes]:
         """Gives up the blobs, so that each is freed once its taker is done with it."""
@@ -47,8 +50,8 @@ class Distinct:
             yield self._blobs.pop()
 
     def ordered(self) -> bytes:
-        """Gives up the records, each once and in byte order."""
-        return blobs.ordered(b"".join(self.taken()))
+        """Gives up the records, each once and in byte order. Notes that lack their messages are left out."""
+        return union_of(self.taken(), self._window_s)[0]
 
 
 class Union:
@@ -56,16 +59,23 @@ class Union:
 
     def __init__(self, window: Window, settings: Settings, scratch: Callable[[], IO[bytes]]) -> None:
         self._window, self._settings, self._scratch = window, settings, scratch
-        self._own, self._late_bytes = Distinct(), Counter[int]()
+        self._own, self._late_bytes = Distinct(settings.window_s), Counter[int]()
         self._held, self._held_bytes = defaultdict[int, list[bytes]](list), 0
         self._spilled = defaultdict[int, list[tuple[int, int]]](list)  # places and sizes in the file
+        self._packed, self._packed_bytes = list[tuple[set[int], bytes | tuple[int, int]]](), 0  # each with its slots
         self._unpacked_bytes, self.has_failed = 0, False
         self._file: IO[bytes] | None = None
 
     def add(self, batches: Iterable[bytes], known: frozenset[str]) -> frozenset[str]:
         """Takes the batches whose digests are not `known`, and returns those digests."""
         new = {key: batch for batch in batches if (key := digest_of(batch)) not in known}
-        for slot, blob in by_slot(b"".join(map(blobs.unlisted, new.values())), self._settings.window_s).items():
+        self._sort(b"".join(map(blobs.unlisted, new.values())))
+        if self._held_bytes > UNSPILLED_BYTES:
+            self._spill()
+        return frozenset(new)
+
+    def _sort(self, records: bytes) -> None:
+        for slot, blob in by_slot(records, self._settings.window_s).items():
             if slot >= self._window.slot:
                 self._own.add(blob)
             else:
@@ -73,9 +83,6 @@ class Union:
                 self._late_bytes[slot] += len(blob)
                 self._held_bytes += len(blob)
                 self._unpacked_bytes += len(blob)
-        if self._held_bytes > UNSPILLED_BYTES:
-            self._spill()
-        return frozenset(new)
 
     @property
     def late_bytes(self) -> int:
@@ -101,18 +108,35 @@ class Union:
         return stretches
 
     def pack_late(self, slots: list[int]) -> PackedLate:
-        records = Distinct()
+        records = Distinct(self._settings.window_s)
         for slot in slots:
             self._unpacked_bytes -= self._late_bytes.pop(slot)
             self._held_bytes -= sum(map(len, self._held[slot]))
             records.add(b"".join(self._held.pop(slot)))
-            for place, size in self._spilled.pop(slot, ()):
-                with self._opened() as file:
-                    file.seek(place)
-                    records.add(zstandard.decompress(file.read(size)))
-        packed = pack_late(self._window, records.taken(), self._settings)
+            for span in self._spilled.pop(slot, ()):
+                records.add(self._read(span, zstandard.decompress))
+        ordered, notes = union_of(records.taken(), self._settings.window_s)
+        if notes:
+            noted, notes = self._resolved(notes, slots)
+            ordered, _ = union_of([ordered, noted], self._settings.window_s)
+            self._sort(notes)  # their messages may be in batches that are yet to be taken
+        packed = pack_late(self._window, ordered, self._settings)
         self._own.add(packed.aliases)
+        self._packed_bytes += len(packed.stored)
+        is_small = self._packed_bytes <= UNSPILLED_BYTES // 8
+        self._packed.append((set(packed.slots), packed.stored if is_small else self._write(packed.stored)))
         return packed
+
+    def _resolved(self, notes: bytes, slots: list[int]) -> tuple[bytes, bytes]:
+        """The packed messages that these notes are on, each with just its new sightings; and the other notes."""
+        noted = list[bytes]()
+        for its_slots, part in self._packed:
+            if notes and not its_slots.isdisjoint(slots):
+                earlier = records_in(part) if isinstance(part, bytes) else self._read(part, records_in)
+                (known := RecordSet()).add(earlier)
+                with_notes, notes = union_of([earlier, notes], self._settings.window_s)
+                noted.append(known.lacking(with_notes))
+        return b"".join(noted), notes
 
     def pack(self) -> Packed:
         """The window's own records, and all its aliases. It comes after every `pack_late`."""
@@ -125,12 +149,19 @@ class Union:
 
     def _spill(self) -> None:
         compress = zstandard.ZstdCompressor(_SPILL_LEVEL, write_checksum=True).compress
-        with self._opened() as file:
-            file.seek(0, os.SEEK_END)
-            while self._held:
-                slot, some = self._held.popitem()
-                self._spilled[slot].append((file.tell(), file.write(compress(b"".join(some)))))
+        while self._held:
+            slot, some = self._held.popitem()
+            self._spilled[slot].append(self._write(compress(b"".join(some))))
         self._held_bytes = 0
+
+    def _write(self, blob: bytes) -> tuple[int, int]:
+        with self._opened() as file:
+            return file.seek(0, os.SEEK_END), file.write(blob)
+
+    def _read(self, span: tuple[int, int], unpack: Callable[[bytes], bytes]) -> bytes:
+        with self._opened() as file:
+            file.seek(span[0])
+            return unpack(file.read(span[1]))
 
     @contextlib.contextmanager
     def _opened(self) -> Iterator[IO[bytes]]:
