@@ -13,7 +13,7 @@ from shoal.access.gate import Gate
 from shoal.node.http import peers as api_peers
 from shoal.node.http.web import errors_as_json, runner_of
 from shoal.node.parts import READINESS, Readiness
-from shoal.node.rpc import links
+from shoal.node.rpc import links, redials
 from shoal.node.rpc.channel import PIECE_BYTES
 from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
@@ -338,3 +338,17 @@ async def test_a_peer_with_another_wire_version_is_named_in_the_log_even_if_it_w
         await asyncio.sleep(0.02)
     with pytest.raises(RetryLater, match="another release"):
         await network.call("b", Echo(b""))
+
+
+async def test_a_link_that_has_backed_off_is_dialled_as_soon_as_its_peer_calls(monkeypatch):
+    monkeypatch.setattr(redials, "pause_s", lambda *_: 3600)
+    async with serving("a") as one, serving("third") as other:
+        one.urls["third"], other.urls["a"] = other.url, one.url
+        await one.links.call("third", Echo(b""))
+        other.cut()
+        while not one.links.is_down("third"):
+            await asyncio.sleep(0.02)
+        await other.links.call("a", Echo(b""))
+        while one.links.is_down("third"):
+            await asyncio.sleep(0.02)
+        assert await one.links.call("third", Echo(b"back")) == b"back"

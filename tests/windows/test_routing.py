@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from shoal.records.parse import parse
 from shoal.windows.save import routing
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
@@ -119,3 +120,59 @@ def test_a_busy_node_sends_its_hub_one_batch_a_turn_and_just_in_time():
     relays = run(busy)
     assert relays.total("Gather") <= 20 * NODES  # there are 18 turns
     assert max(relays.waits_s[-10 * NODES :]) < 0.75  # a turn and a half, once every node has been a hub
+
+
+def calls_made(world):
+    """Gathers the caller and the target of each call that carries records towards an owner."""
+    made = set()
+    for machine in world.machines.values():
+
+        def call(name, request, caller=machine.name, call=machine.node.keeper.network.call):
+            if type(request).__name__ in ("Gather", "Spread", "Forward", "Save") and name != caller:
+                made.add((caller, name))
+            return call(name, request)
+
+        machine.node.keeper.network.call = call
+    return made
+
+
+def off_the_grid(world, calls):
+    layout = world.ready()[0].calendar.placement()
+    return [(one, other) for one, other in calls if layout.seats[other] not in layout.grid.peers(layout.seats[one])]
+
+
+@pytest.mark.parametrize("most_pooled_bytes", [routing.MOST_POOLED_BYTES, 0])
+def test_records_stay_on_the_grid_when_most_nodes_are_absent(monkeypatch, most_pooled_bytes):
+    monkeypatch.setattr(routing, "MOST_POOLED_BYTES", most_pooled_bytes)
+
+    async def with_three_nodes(relays):
+        world, clients = relays.world, relays.clients
+        calls = calls_made(world)
+        for machine in relays.machines[3:]:
+            world.promises.faulty.add(machine.name)
+            world.stop(machine)
+        assert not await clients.send(relays.machines[0].node, [clients.line(clients.now()) for _ in range(300)])
+        assert calls and not off_the_grid(world, calls)
+
+    run(with_three_nodes)
+
+
+def test_a_batch_finds_its_way_round_when_all_its_corners_are_dead(monkeypatch):
+    monkeypatch.setattr(routing, "MOST_POOLED_BYTES", 0)
+
+    async def without_corners(relays):
+        world, clients, sender = relays.world, relays.clients, relays.machines[0].node
+        calls, layout = calls_made(world), sender.calendar.placement()
+        lanes, grid = sender.calendar.settings.lanes_in(0), layout.grid
+        for line in (clients.line(clients.now()) for _ in range(100)):
+            crew = [layout.seats[name] for name in layout.crews[lanes.of(parse(line).name_hash).item()]]
+            if not set(crew).intersection(grid.peers(0)):
+                break
+        for seat in {grid.corner(*ends) for mate in crew for ends in ((0, mate), (mate, 0))}:
+            world.promises.faulty.add(relays.machines[seat].name)
+            world.stop(relays.machines[seat])
+        began = world.loop.now
+        assert await clients.send(sender, [line])
+        assert world.loop.now - began < 2 and not off_the_grid(world, calls)
+
+    run(without_corners)

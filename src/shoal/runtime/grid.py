@@ -40,3 +40,8 @@ class Grid:
         """The seats whose corner this is: its row, and any that borrow it."""
         nearby = sorted({*self.row(corner), *self.row(self.size - 1)})
         return [source for source in nearby if self.corner(source, corner) == corner]
+
+    def peers(self, seat: int) -> list[int]:
+        """The other seats that this one has links to."""
+        linked = {*self.row(seat), *self.column(seat), *self.corners(seat), *self.feeders(seat)}
+        return sorted(linked - {seat})

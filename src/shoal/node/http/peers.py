@@ -36,6 +36,7 @@ async def serve_peer(request: web.Request) -> web.StreamResponse:
     with gate.admitted(is_welcome, lambda: hang_up(request)):
         await answer.prepare(request)
         if request.transport:
+            parts.dispatcher.note_caller(name)
             await parts.dispatcher.serve(request.transport)
     return answer
 

@@ -26,6 +26,7 @@ class Dispatcher:
     def __init__(self) -> None:
         self.received, self.messages_received = Counter[str](), Counter[str]()
         self.accept_note: Callable[[bytes], None] = lambda _: None
+        self.note_caller: Callable[[str], None] = lambda _: None
         self._handlers: Handlers = {}
 
     def open(self, handlers: Handlers) -> None:

@@ -14,11 +14,12 @@ from typing import NamedTuple, cast
 
 import aiohttp
 
+from shoal.node.rpc import redials
 from shoal.node.rpc.channel import Channel, Kind
 from shoal.node.rpc.dialler import PATH, Dialler
 from shoal.node.rpc.segments import Segments, segments_of
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import or_none, spawn
+from shoal.runtime.tasks import Signal, or_none, spawn
 
 STRANGER = f"refuses {PATH} (404): it runs another release (upgrade all nodes at once), or has lost its address"
 SILENT = "is silent"
@@ -27,7 +28,6 @@ PING_NOTES_AFTER_TICKS = 4  # a silent host is found sooner, by the call that br
 ASK_OTHERS_EVERY_TICKS = 4
 DOWN_AFTER_TICKS = 8
 MOST_PATIENT_TICKS = 32  # TCP's fifth try comes 6.2 s after a loss
-RECONNECT_PAUSE_S = 0.3
 
 Detour = Callable[[str, list[bytes]], Awaitable[bool]]
 log = logging.getLogger(__name__)
@@ -41,8 +41,9 @@ class _Note(NamedTuple):
 class Link:
     """While it is down, calls fail at once and it keeps trying to connect."""
 
-    def __init__(self, name: str, url: str, dialler: Dialler, detour: Detour) -> None:
+    def __init__(self, name: str, url: str, dialler: Dialler, detour: Detour, links_down: Callable[[], int]) -> None:
         self.name, self.url = name, url
+        self._links_down, self._called = links_down, Signal()
         self.down: str | None = None
         self.unused_ticks = self._quiet_ticks = self._arrivals = self._note_ticks = 0
         self._heard_of_at = 0  # the quiet tick since which a third node has heard the peer
@@ -83,6 +84,10 @@ class Link:
 
     def sound(self) -> None:
         self.unused_ticks, self._sounded = 0, True
+
+    def note_call(self) -> None:
+        """The peer has dialled this node, so there is no need to wait before dialling it again."""
+        self._called.fire()
 
     def tick(self) -> None:
         """Suspicion outlasts a cancelled call, so that impatient callers still find out a silent peer."""
@@ -184,8 +189,9 @@ class Link:
                 reply.set_exception(RetryLater(f"{self.name} {why}"))
 
     async def _connect(self) -> None:
+        loop, failures = asyncio.get_running_loop(), 0
         while True:
-            self._connected = False
+            self._connected, calls, began = False, self._called.count, loop.time()
             try:
                 async with self._dialler.dial(self.name, self.url, has_failed=self.down is not None) as transport:
                     self._connected, self.down, self._stalled = True, None, False
@@ -193,8 +199,9 @@ class Link:
                     self._connection, self._counted = transport.get_extra_info("socket"), Segments()
                     await self._channel.run(transport)
                 self._fail("closed the link")
+                failures, calls, began = 0, self._called.count, loop.time()
             except (aiohttp.ClientError, OSError) as error:
                 is_stranger = isinstance(error, aiohttp.ClientResponseError) and error.status == 404
                 self._fail(STRANGER if is_stranger else f"cannot be reached ({str(error) or 'timed out'})")
-            self._connected = False
-            await asyncio.sleep(RECONNECT_PAUSE_S)
+            self._connected, failures = False, failures + 1
+            await self._called.after(calls, began + redials.pause_s(failures, self._links_down()) - loop.time())

@@ -39,6 +39,7 @@ class Links:
         self._links: dict[str, Link] = {}
         self._detours = Detours(self, go_betweens, lambda note: dispatcher.accept_note(note))
         self.handlers = self._detours.handlers
+        dispatcher.note_caller = self._note_caller
 
     async def call(self, node: str, request: Call[Reply]) -> Reply:
         if node == self._name:
@@ -85,8 +86,15 @@ class Links:
             for link in self._links.values():
                 link.close()
 
+    def _note_caller(self, node: str) -> None:
+        if link := self._links.get(node):
+            link.note_call()
+
+    def _count_down(self) -> int:
+        return sum(link.down is not None for link in self._links.values())
+
     def _link(self, node: str) -> Link:
         if (url := self._url_of(node)) is None:
             raise RetryLater(f"{node} is not in the cluster")
-        self._links[node] = Link(node, url, self._dialler, self._detours.send)
+        self._links[node] = Link(node, url, self._dialler, self._detours.send, self._count_down)
         return self._links[node]

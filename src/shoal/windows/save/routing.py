@@ -5,11 +5,15 @@ row, so a small batch goes whole to the row's hub instead. The hub sends what it
 hubs there deliver along their own rows. The columns take turns as hubs, by the clock. A node with a wrong clock picks
 another hub, which only costs calls.
 
+No hop leaves the grid, whatever has failed. Records that find no way round are refused, and their sender tries again.
+A short cut would have every node dial every other just when the cluster is starting or overloaded.
+
 Nothing is acknowledged by a hop: each waits for the owner's answer and passes it back.
 """
 
 import asyncio
 import contextlib
+import itertools
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 
@@ -17,6 +21,7 @@ from shoal.native.copies import distinct
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
+from shoal.windows.placement import Roster
 from shoal.windows.save.batching import Batcher, Parcels, Unsaved
 from shoal.windows.save.owner import Save, SaveInReserve
 from shoal.windows.settings import Window
@@ -106,7 +111,9 @@ class Router:
         self._name, self._calendar, self._network, self._gap_s, self._wall = name, calendar, network, gap_s, wall
         self._travel_s, self._busy_until = travel_s, 0.0
         self._to_corners = _Leg(calendar, network, Forward, self._corners)
-        self._to_owners = _Leg(calendar, network, Save, calendar.owners)
+        self._to_owners = _Leg(calendar, network, Save, self._linked_owners)
+        self._detours = itertools.count()
+        self._linked: tuple[Roster | None, set[str]] = None, set()
         self._own_gap_s, self._is_pooling = own_gap_s, False
         self.entering = Batcher(self._enter, lambda: self._until_leaving_s() or own_gap_s(), self._until_leaving_s)
         passing = Batcher(self._to_owners.send, lambda: own_gap_s() if self._has_rows() else 0)
@@ -151,7 +158,19 @@ class Router:
             if hub not in self._calendar.page.avoided:
                 with contextlib.suppress(RetryLater):
                     return await self._network.call(hub, Gather(parcels))
-        return await self._to_corners.send(parcels)
+        unsaved = await self._to_corners.send(parcels)
+        if stranded := {window: parcels[window] for window, why in unsaved.items() if why == "unknown"}:
+            known = {window: why for window, why in unsaved.items() if window not in stranded}
+            return known | await self._detour(stranded)
+        return unsaved
+
+    async def _detour(self, parcels: Parcels) -> Unsaved:
+        """Three hops, for windows whose corners have all failed. The peers take turns to act as the hub."""
+        peers = sorted(self._linked_names() - {self._name} - self._calendar.page.avoided) if self._has_rows() else []
+        if peers := [name for name in peers if not self._network.is_down(name)]:
+            with contextlib.suppress(RetryLater):
+                return await self._network.call(peers[next(self._detours) % len(peers)], Gather(parcels))
+        return dict.fromkeys(parcels, "unknown")
 
     async def _spread(self, parcels: Parcels) -> Unsaved:
         """Most copies of a message meet here."""
@@ -190,10 +209,29 @@ class Router:
         grid = self._calendar.placement().grid
         return grid.width < grid.size
 
+    def _linked_names(self) -> set[str]:
+        """This node and its peers on the grid."""
+        if self._linked[0] is not self._calendar.roster:
+            layout = self._calendar.placement()
+            peers = layout.grid.peers(layout.seats.get(self._name, 0))
+            self._linked = self._calendar.roster, {self._name, *(layout.names[seat] for seat in peers)}
+        return self._linked[1]
+
+    def _linked_owners(self, window: Window) -> Sequence[str]:
+        """If these fail, the sender goes on to a corner that has a link to the others."""
+        linked = self._linked_names()
+        return [name for name in self._calendar.owners(window) if name in linked]
+
     def _corners(self, window: Window, column_first: bool = False) -> Sequence[str]:
-        """One way round, then the other, then straight from here."""
-        layout = self._calendar.placement()
-        here, there = layout.seats.get(self._name, 0), layout.seats.get(self._calendar.owners(window)[0], 0)
-        ways = layout.grid.corner(here, there), layout.grid.corner(there, here)
-        names = dict.fromkeys(layout.names[seat] for seat in (*(ways[::-1] if column_first else ways), here))
-        return self._calendar.page.best_first(names)
+        """The nodes that have links both to this one and to one of the window's owners, in the order to try them.
+
+        Each owner is tried once before any is tried the other way round, since a silent one costs each corner a wait.
+        """
+        layout, owners = self._calendar.placement(), self._calendar.owners(window)
+        grid, here, ways = layout.grid, layout.seats.get(self._name, 0), list[list[str]]()
+        for owner in owners if self._has_rows() else owners[:1]:
+            there = layout.seats.get(owner, 0)
+            seats = grid.corner(here, there), grid.corner(there, here)
+            names = self._calendar.page.best_first(layout.names[seat] for seat in seats[:: -1 if column_first else 1])
+            ways.append(names)
+        return self._calendar.page.best_first(dict.fromkeys(itertools.chain(*zip(*ways, strict=True))))
