@@ -13,12 +13,12 @@ from shoal.deploy.etcd_config import etcd_program
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.heartbeat import DUMP_STACKS, HeartbeatPipe
-from shoal.runtime.signals import Stopped, stop_on_signals
+from shoal.runtime.signals import FINISH_WITHIN_S, Stopped, stop_on_signals
 from shoal.runtime.terminal import note
 
 FIRST_PAUSE_S = 1.0
 LONGEST_PAUSE_S = 30.0
-STOP_GRACE_S = 10.0
+STOP_GRACE_S = FINISH_WITHIN_S + 10.0
 LOOK_EVERY_S = 0.1
 HUNG_AFTER_S = 30.0  # a node that is short of CPU is late by a few seconds at the worst
 DUMP_S = 0.5

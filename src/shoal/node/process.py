@@ -65,9 +65,10 @@ log = logging.getLogger(__name__)
 
 async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
     """True if a signal ends it, and False if the node is retired. A duty that fails ends it too, with that error."""
-    stop, folder = asyncio.Event(), Path(config.dir)
-    for number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    stop, stop_now, folder = asyncio.Event(), asyncio.Event(), Path(config.dir)
+    loop = asyncio.get_running_loop()
+    loop.add_signal_handler(signal.SIGTERM, lambda: (stop_now if stop.is_set() else stop).set())
+    loop.add_signal_handler(signal.SIGINT, stop_now.set)
     async with contextlib.AsyncExitStack() as stack:
         make_folder(folder)
         stack.enter_context(sole_use(folder / "lock", OSError(f"another node is already running in {folder}")))
@@ -84,10 +85,15 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
         assert runner.server
         stack.enter_context(connections.listening(partial(HttpProtocol, runner.server), config.host, config.port))
         async with Audit(ledger).writing() as audit:
-            await first_done(
-                stop.wait(), _live(config, me, ledger, Gate(ledger, barred), store, audit, forker, readiness)
-            )
-    return stop.is_set()
+            life = _live(config, me, ledger, Gate(ledger, barred), store, audit, forker, readiness)
+            await first_done(stop_now.wait(), _finish_after(stop, readiness), life)
+    return stop.is_set() or stop_now.is_set()
+
+
+async def _finish_after(stop: asyncio.Event, readiness: Readiness) -> None:
+    await stop.wait()
+    if readiness.parts:
+        await readiness.parts.refresher.churn.finish()
 
 
 def _application(config: NodeConfig, readiness: Readiness, connections: Connections) -> web.Application:

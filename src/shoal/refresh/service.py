@@ -6,6 +6,7 @@ from typing import Any
 
 from shoal.refresh.archive.catalog import ResultCatalog
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.churn import Churn
 from shoal.refresh.lead.attempts import Attempts
 from shoal.refresh.lead.failures import LeadErrors
 from shoal.refresh.lead.far_clocks import ClockWatch
@@ -39,10 +40,20 @@ class Results:
         remains = Remains(calendar, network, keeper.disk, seals, archive)
         self.review = Review(calendar, network, objects, seals, liveness, archive, remains)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
+        self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)
         errors = LeadErrors(name, calendar, network)
         ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, run_job, errors)
         self.lead = Lead(
-            name, calendar, network, liveness, archive, self.review, self.publisher, ranges, lambda: keeper.is_shedding
+            name,
+            calendar,
+            network,
+            liveness,
+            archive,
+            self.review,
+            self.publisher,
+            ranges,
+            self.churn,
+            lambda: keeper.is_shedding,
         )
         self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
         self.queries = Queries(calendar, liveness, archive, self._overload, run_job)
@@ -63,13 +74,14 @@ class Refresher(Results):
         name, calendar, network, objects = keeper.name, keeper.calendar, keeper.network, keeper.objects
         planner = Planner(name, calendar, keeper.liveness, keeper.seals)
         releases = Releases(name, calendar, network)
-        super().__init__(keeper, Attempts(name, calendar, network, planner, releases).run)
+        attempts = Attempts(name, calendar, network, planner, releases, lambda: self.churn.unsteady_nodes())
+        super().__init__(keeper, attempts.run)
         self.pool = Pool(forker, planner.own_cores)
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )
         precedence = self._precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
-        self.handlers |= releases.handlers
+        self.handlers |= releases.handlers | self.churn.handlers
         self.handlers |= Worker(
             name,
             calendar,
@@ -81,6 +93,7 @@ class Refresher(Results):
             self.tables,
             self.pool,
             precedence,
+            self.churn,
         ).handlers
 
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:

@@ -45,10 +45,15 @@ class Children:
             self._tell_reaper(f"-{child.pid}")
         return ended
 
-    def close(self, grace_s: float) -> None:
-        """Asks every child to stop, paused ones too, and kills those that are still there after `grace_s`."""
+    def close(self, grace_s: float, *, at_once: bool = False) -> None:
+        """Asks every child to stop, paused ones too, and kills those that are still there after `grace_s`.
+
+        A node that is to stop `at_once` does not first finish the result that it is working on.
+        """
         for child in self._running:
             child.terminate()
+            if at_once:
+                child.send_signal(signal.SIGINT)
             child.send_signal(signal.SIGCONT)
         deadline = time.monotonic() + grace_s
         while self._running and time.monotonic() < deadline:

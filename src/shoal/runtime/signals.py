@@ -5,6 +5,8 @@ import signal
 from types import FrameType
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+FINISH_WITHIN_S = 60.0
+"""How long SIGTERM lets a node work on at a result. That is ten refreshes at full size, and systemd waits for 90 s."""
 START_ME_AGAIN = 128 + signal.SIGTERM
 """The status of a service of `shoal host` that a signal has stopped. One that ends with 0 has finished for good."""
 

@@ -153,7 +153,7 @@ def running(
         stack.enter_context(sole_use(layout.directory / ".lock", running_already))
         ports = stack.enter_context(Ports())
         children = Children(layout.directory if scratch else None)
-        stack.callback(children.close, 0 if scratch else STOP_GRACE_S)
+        stack.callback(children.close, 0 if scratch else STOP_GRACE_S, at_once=True)
         if configs := layout.read():
             _require_same(configs, nodes, given, etcd)
             members = _resume(layout, configs, ports)

@@ -16,14 +16,14 @@ from shoal.node.http.web import Refusal, allow, json, read_json, read_parameters
 from shoal.node.listeners import ListenerReport
 from shoal.node.metrics import scrape
 from shoal.node.parts import parts_of
-from shoal.node.rpc import link
+from shoal.node.rpc import redials
 from shoal.node.survey import cluster_status
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import Roster, zones_in_turn
 from shoal.windows.settings import Member
 
-LINKS_RETURN_S = 1.5 * link.RECONNECT_PAUSE_S
+LINKS_RETURN_S = 1.5 * redials.FIRST_PAUSE_S
 CATCH_UP_WAIT_S = 5.0
 
 Newcomers: Any = Member | list[Member]
@@ -34,6 +34,8 @@ routes = web.RouteTableDef()
 async def health(request: web.Request) -> web.Response:
     """A node that cannot catch up, because a mate is down, is ready all the same after a while: it can take writes."""
     keeper = parts_of(request).keeper
+    if parts_of(request).refresher.churn.is_stopping:
+        raise RetryLater("this node is stopping")
     if keeper.liveness.uptime_s < (LINKS_RETURN_S if keeper.caught_up.is_set() else CATCH_UP_WAIT_S):
         raise RetryLater("this node is catching up with its crews")
     if not parts_of(request).access.gate.holds(TOKEN_LEASE_S):

@@ -10,7 +10,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -44,23 +44,33 @@ def patience_s(job: Job, settings: Settings) -> float:
 
 
 class Attempts:
-    def __init__(self, name: str, calendar: Calendar, network: Messenger, planner: Planner, releases: Releases) -> None:
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Messenger,
+        planner: Planner,
+        releases: Releases,
+        unsteady_nodes: Callable[[], Awaitable[list[str]]],
+    ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
-        self._planner, self._releases = planner, releases
+        self._planner, self._releases, self._unsteady_nodes = planner, releases, unsteady_nodes
         self._ids = (f"{self._name}-{time.time_ns()}-{number}" for number in itertools.count())
 
     async def run(self, job: Job) -> Result | None:
         """None only if the result would have the signature that the job excepts."""
         name, network, calendar = self._name, self._network, self._calendar
         present, release = dict.fromkeys(calendar.placement().names, own_release()), own_release()
-        dropped, errors = set[str](), 0
+        dropped, unsteady, errors = set[str](), set[str](), 0
         for number in range(1, MOST_ATTEMPTS + 1):
             if number > 2 or self._releases.may_differ:  # one failure is the usual case, and needs no roll call
                 present = await self._releases.of_those_present()
                 dropped -= {node for node in present if present[node] != release}
             unfit = {*calendar.page.avoided, *filter(network.is_down, present)} - {name} | dropped
-            plan = self._planned(job, {node: present[node] for node in present.keys() - unfit})
-            outcome, release = await self._attempt(plan, is_first=number == 1), plan.release
+            fit = present.keys() - unfit
+            steady = fit - (unsteady - {name})
+            plan = self._planned(job, {node: present[node] for node in (steady if 2 * len(steady) > len(fit) else fit)})
+            outcome, release = await self._attempt(plan, unsteady, is_first=number == 1), plan.release
             if outcome.too_large:
                 raise TooLarge(outcome.too_large)
             if outcome.busy:
@@ -93,10 +103,20 @@ class Attempts:
         plan = self._planner.plan_for(next(self._ids), job, set(layout.names).difference(seated), seated[0])
         return replace(plan, release=release, patience_s=patience_s(job, self._calendar.settings))
 
-    async def _attempt(self, plan: Plan, is_first: bool) -> Outcome:
-        """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result."""
+    async def _attempt(self, plan: Plan, unsteady: set[str], is_first: bool) -> Outcome:
+        """Only a first attempt is given up for slowness, so a wrong guess costs one restart and never the result.
+
+        The `unsteady` nodes are found out meanwhile, so that the next attempt need not wait to ask.
+        """
         work = delegate(self._network, plan, Route.from_root(plan.hosts, plan.root).seats)
-        return await first_value(work, self._time_limit(plan), *([self._straggler(plan)] if is_first else []))
+        limits = self._time_limit(plan), *([self._straggler(plan)] if is_first else [])
+        return await first_value(work, *limits, self._survey(unsteady))
+
+    async def _survey(self, unsteady: set[str]) -> Outcome:
+        """Never ends. Release 0.4.0 refuses the question, and each refusal would have this node dial a whole column."""
+        if not self._releases.may_differ:
+            unsteady.update(await self._unsteady_nodes())
+        return await asyncio.Future()
 
     async def _time_limit(self, plan: Plan) -> Outcome:
         """It counts from the close, in this node's own ticks, so that neither a pause nor a lost ledger uses it up."""

@@ -13,10 +13,11 @@ from msgspec.structs import replace
 
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive, Replaced
+from shoal.refresh.churn import Churn
 from shoal.refresh.lead import retention, schedule
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.queue import NextReissue
-from shoal.refresh.lead.ranges import Ranges
+from shoal.refresh.lead.ranges import Meanwhile, Ranges
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
 from shoal.runtime.network import Call, Handlers, Messenger
@@ -49,12 +50,13 @@ class Lead:
         review: Review,
         publisher: Publisher,
         ranges: Ranges,
+        churn: Churn,
         is_shedding: Callable[[], bool],
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._liveness, self._is_shedding, self._next_reissue = liveness, is_shedding, NextReissue()
         self.handlers: Handlers = {IsLeading: self._is_leading}
-        self._archive = archive
+        self._archive, self._churn = archive, churn
         self._review, self._publisher, self._ranges = review, publisher, ranges
         self._term: int | None = None
         self._gives_way = False  # while it would leave a refresh that falls due to another lead
@@ -136,7 +138,7 @@ class Lead:
         must_ask = head.claimed_for == duty or head.claimed_for > head.done or self._must_reissue(head)
         must_ask = must_ask or self._must_finish(head)
         is_led = must_ask and await or_none(self._network.call(head.lead, IsLeading(head.term)))
-        if is_led or not self._liveness.has_company:
+        if is_led or self._churn.is_stopping or not self._liveness.has_company:
             await asyncio.sleep(TURN_S)
             return None
         self._term = head.term + 1  # set first: a stand-in may ask before the swap's answer arrives
@@ -163,7 +165,7 @@ class Lead:
         If a reissue cannot wait, the lead finishes one before it gives way, and makes any refreshes meanwhile itself.
         """
         if head.claimed_for > head.done:
-            head = await self._ranges.refresh(head, head.claimed_for)
+            head = await self._refresh(head, head.claimed_for)
         await self._calendar.until_closed(head.done)  # an older page may not know these ranges' settings
         must_reissue = self._must_reissue(head)
         while self._duty(head) == head.claimed_for or (must_reissue and (head.reviewed < head.done or head.stale)):
@@ -173,17 +175,23 @@ class Lead:
             elif head.stale:
                 self._gives_way = not (must_reissue or self._must_finish(head))
                 meanwhile = None if self._gives_way else self._refresh_until
-                head = await self._let_go(await self._ranges.reissue(head, head.stale[0], meanwhile))
+                head = await self._let_go(await self._reissue(head, head.stale[0], meanwhile))
                 must_reissue = False
             else:
                 head = await self._await_recovery(head)
 
+    async def _refresh(self, head: Head, end: int) -> Head:
+        with self._churn.before_stopping():
+            return await self._ranges.refresh(head, end)
+
+    async def _reissue(self, head: Head, end: int, meanwhile: Meanwhile | None = None) -> Head:
+        with self._churn.before_stopping():
+            return await self._ranges.reissue(head, end, meanwhile)
+
     async def _refresh_until(self, head: Head, examining: asyncio.Future[Result | None]) -> Head:
         while not examining.done():
             if (duty := self._duty(head)) and duty > head.done:
-                head = await self._ranges.refresh(
-                    await self._archive.advance(head, replace(head, claimed_for=duty)), duty
-                )
+                head = await self._refresh(await self._archive.advance(head, replace(head, claimed_for=duty)), duty)
                 await self._calendar.until_closed(head.done)
             else:
                 await first_done(asyncio.wait([examining]), self._any_change())
@@ -213,7 +221,7 @@ class Lead:
         for end in reversed(head.gapped):
             lanes = await self._review.recovered(end)
             if lanes and all(lanes):
-                head = await self._ranges.reissue(head, end)
+                head = await self._reissue(head, end)
             await asyncio.sleep(RECOVERY_POLL_S * len(lanes) / 100 if end in head.gapped else 0)
         return head
 

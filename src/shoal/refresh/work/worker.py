@@ -5,6 +5,7 @@ silent therefore fails its caller, and the end of the lead's call stops every se
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Collection
@@ -13,6 +14,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from shoal.refresh.churn import Churn
 from shoal.refresh.everyone import branches
 from shoal.refresh.result import Result
 from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
@@ -78,17 +80,18 @@ class Worker:
         tables: Tables,
         pool: Pool,
         precedence: Precedence,
+        churn: Churn,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
         self._reader, self._tables, self._pool = reader, tables, pool
         self._mail, self._sweeper = Mail(self._network), Sweeper()
-        self._precedence = precedence
+        self._precedence, self._churn = precedence, churn
         self.handlers: Handlers = {TakeSeat: self._take_seat}
 
     async def _take_seat(self, call: TakeSeat) -> Outcome:
         plan, seat = call.plan, call.seats[0]
-        if plan.release != own_release():
+        if plan.release != own_release() or self._churn.is_stopping:
             return Outcome(dropped=self._name)
         if seat == plan.root:
             plan = replace(plan, job=plan.job.looking_back(self._calendar.page))
@@ -97,7 +100,8 @@ class Worker:
         for neighbour in plan.neighbours(seat):  # a link to another region takes most of a second to open
             self._network.sound(plan.hosts[neighbour])
         lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
-        with self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
+        finishing = contextlib.nullcontext() if plan.job.kind == "query" else self._churn.before_stopping()
+        with finishing, self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
             others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
             giving_way = boxes.values() if self._precedence.must_give_way(plan.job.kind) else ()
             holds = [spawn(self._precedence.give_way(box.hold)) for box in giving_way]

@@ -1,0 +1,60 @@
+"""Keeps results coming while nodes stop and start. See journal/churn.md.
+
+An attempt is lost whole if any seat leaves it. So a node that is told to stop first finishes its part in a range, and
+begins no other. And once an attempt has been lost, the next does without the nodes that may be about to leave it too.
+"""
+
+import contextlib
+import logging
+from collections.abc import Callable, Iterator
+
+from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
+from shoal.runtime.signals import FINISH_WITHIN_S
+from shoal.runtime.tasks import Signal, first_done
+from shoal.windows.calendar import Calendar
+
+JUST_STARTED_S = 30.0  # `shoal host` starts a node that keeps crashing at least this often
+
+log = logging.getLogger(__name__)
+
+
+class WhoIsUnsteady(Call[list[str]]):
+    """The route's nodes that have just started, or are stopping."""
+
+    route: Route
+
+
+class Churn:
+    def __init__(self, name: str, calendar: Calendar, network: Messenger, uptime_s: Callable[[], float]) -> None:
+        self._name, self._calendar, self._network, self._uptime_s = name, calendar, network, uptime_s
+        self.is_stopping = False
+        self._unfinished, self._finished = 0, Signal()
+        self.handlers: Handlers = {WhoIsUnsteady: self._who_is_unsteady}
+
+    @contextlib.contextmanager
+    def before_stopping(self) -> Iterator[None]:
+        """Work that a stop waits for. Raises RetryLater if this node has been told to stop already."""
+        if self.is_stopping:
+            raise RetryLater(f"{self._name} is stopping")
+        self._unfinished += 1
+        try:
+            yield
+        finally:
+            self._unfinished -= 1
+            if not self._unfinished:
+                self._finished.fire()
+
+    async def finish(self) -> None:
+        """Returns once this node can stop without undoing an attempt, or has waited as long as it may."""
+        self.is_stopping = True
+        if self._unfinished:
+            log.info("This node will stop when the result that it is working on is made, or at a second signal.")
+            await first_done(self._finished.after(self._finished.count), timeout_s=FINISH_WITHIN_S)
+
+    async def unsteady_nodes(self) -> list[str]:
+        return await self._who_is_unsteady(WhoIsUnsteady(Route.from_node(self._name, self._calendar)))
+
+    async def _who_is_unsteady(self, call: WhoIsUnsteady) -> list[str]:
+        rest = await ask_the_rest(self._network, call.route, WhoIsUnsteady, self._calendar.page.away)
+        return [self._name] * (self.is_stopping or self._uptime_s() < JUST_STARTED_S) + rest

@@ -1,0 +1,86 @@
+"""Refreshes while real nodes stop and start."""
+
+import signal
+
+import pytest
+
+from tests.support.cluster import rig, wait_for
+from tests.support.scripted import END, START, chatter
+
+NODES = 5
+LEAD, OTHER, THIRD = (f"n{(END // 900 + turn) % NODES}" for turn in (0, 1, 3))
+HELD = """
+import pathlib, sys, time, shoal.refresh.churn as churn, shoal.refresh.work.seat as seat
+
+folder, name = pathlib.Path(__file__).parent, pathlib.Path(sys.orig_argv[-1]).stem
+churn.JUST_STARTED_S = 3600 * (folder / f"{name}.is-new").exists()
+
+def handover(post, member, plan, settings, handover=seat.Handover):
+    (folder / f"{name}.sat-in-{plan.attempt.rpartition('-')[2]}").touch()
+    while not (folder / "go").exists():
+        time.sleep(0.02)
+    return handover(post, member, plan, settings)
+
+async def unsteady_nodes(self, ask=churn.Churn.unsteady_nodes):
+    found = await ask(self)
+    (folder / "surveyed").touch()
+    return found
+
+seat.Handover, churn.Churn.unsteady_nodes = handover, unsteady_nodes
+"""
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch):
+    """Each seat leaves a file here, and then waits for the file `go`."""
+    (tmp_path / "sitecustomize.py").write_text(HELD)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    return tmp_path
+
+
+def seated(folder, attempt):
+    return {path.stem for path in folder.glob(f"*.sat-in-{attempt}")}
+
+
+def begin_refresh(cluster, folder):
+    saved = cluster.save(chatter(20))["saved"]
+    cluster.close_through(END)
+    wait_for(lambda: len(seated(folder, 0)) == NODES and (folder / "surveyed").exists(), "every seat")
+    return saved
+
+
+def tell_to_stop(cluster, name):
+    cluster.local.processes[name].terminate()
+    wait_for(lambda: b"is stopping" in cluster.call("GET", "/healthz", node=name).body, "the node to take notice")
+
+
+@pytest.mark.parametrize("name", [LEAD, OTHER], ids=["the lead", "a seat"])
+def test_a_node_that_is_told_to_stop_finishes_the_refresh_first(folder, name):
+    with rig(NODES, clock=START) as cluster:
+        saved = begin_refresh(cluster, folder)
+        tell_to_stop(cluster, name)
+        (folder / "go").touch()
+        assert cluster.local.processes[name].wait() == 0
+        result = cluster.latest(node=THIRD)
+    assert (result["messages"], result["cost"]["lead"], result["cost"]["attempts"]) == (saved, LEAD, 1)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_a_second_signal_stops_it_at_once(folder, number):
+    with rig(NODES, clock=START) as cluster:
+        begin_refresh(cluster, folder)
+        tell_to_stop(cluster, OTHER)
+        cluster.local.processes[OTHER].send_signal(number)
+        assert cluster.local.processes[OTHER].wait(timeout=45) == 0
+
+
+@pytest.mark.parametrize("all_are_new", [False, True])
+def test_a_node_that_has_just_started_sits_out_the_next_attempt_if_enough_others_remain(folder, all_are_new):
+    for name in [f"n{number}" for number in range(NODES)] if all_are_new else [THIRD]:
+        (folder / f"{name}.is-new").touch()
+    with rig(NODES, clock=START) as cluster:
+        saved = begin_refresh(cluster, folder)
+        cluster.kill(OTHER)
+        (folder / "go").touch()
+        assert cluster.latest(node=LEAD)["messages"] == saved
+        assert seated(folder, 1) == set(cluster.names) - ({OTHER} if all_are_new else {OTHER, THIRD})
