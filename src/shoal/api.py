@@ -24,6 +24,7 @@ from shoal.central.pooling import saved_data
 from shoal.central.run import central_result
 from shoal.client.cluster import PATIENCE_S, Cluster, Refused, Unavailable
 from shoal.client.results import published, queried, reported
+from shoal.client.salvage import salvage
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.detector.findings import Group
 from shoal.erasure.service import ErasedPerson
@@ -107,6 +108,12 @@ class Client:
         return self._call(
             lambda cluster: erase_for_good(cluster, Path(self.folder), name, None if at is None else _epoch(at))
         )
+
+    def salvage(self) -> list[dict[str, Any]]:
+        """What is left of the windows that cannot be sealed, as records that `send` takes. It needs an admin."""
+        pieces = list[bytes]()
+        self._call(lambda cluster: salvage(cluster, pieces.append))
+        return msgspec.json.Decoder(dict[str, Any]).decode_lines(b"".join(pieces))
 
     def factors(self, version: int | None = None, *, processes: int = 1) -> Tucker3:
         """The Tucker3 model of a version. No node ships user factors, so this pools its messages, as an admin."""

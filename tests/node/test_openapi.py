@@ -44,6 +44,8 @@ def examples(cluster):
         "readCase": (f"?group={group['id']}", None),
         "lookUp": (f"?group={group['id']}", None),
         "listMessages": (span, None),
+        "salvage": (span, None),
+        "giveUp": ("", {"give_up": END}),
         "listSeals": (span, None),
         "readBackupSeals": (f"?lane=0&closed={END // 150}", None),
         "readObject": (f"?holders={','.join(window['holders'])}", None),

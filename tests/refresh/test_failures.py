@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from shoal.refresh.archive.entries import MOST_FAILED, Head
-from shoal.refresh.lead import retention
+from shoal.refresh.lead import expiry, retention
 from shoal.refresh.lead.failures import CannotAnalyse, with_failure
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Page
@@ -186,7 +186,6 @@ def test_a_window_that_is_lost_for_good_holds_up_expiry_for_only_an_hour(is_seal
     perform_with_loss(script, retain_s=10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keeping them would leave no room for any new message")
 def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted_when_a_disk_is_full():
     async def script(stage):
         raising(stage, "r0")
@@ -197,8 +196,58 @@ def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted_when_a_di
         stage.outsider.full -= 1
         cure(stage)
         assert stage.history.page.floor <= EPOCH // 10
+        await hours_pass(stage, 1020, 1021)
+        assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
 
     perform(script, retain_s=10)
+
+
+def give_up(stage, end):
+    return stage.on(stage.a, lambda node: expiry.give_up(node.calendar, node.archive, end))
+
+
+def test_only_an_admin_frees_full_disks_of_a_range_that_always_fails_and_only_of_the_one_that_they_name():
+    async def script(stage):
+        machines = list(stage.world.machines.values())
+
+        async def poison(_, labels):
+            if {"r0", "r1"}.intersection(labels):
+                raise ZeroDivisionError("no room")
+
+        stage.world.poison, stage.world.promises.may_fail = poison, True
+        await period(stage, 1, 1)
+        await period(stage, 6, 51)
+        await hours_pass(stage, 500, 501)
+        stage.blame(*machines)
+        for machine in machines:
+            machine.full += 1
+        await hours_pass(stage, *range(1000, 1004))
+        assert stage.history.page.floor <= EPOCH // 10
+        assert not await stage.clients.send(stage.a.node, [stage.clients.line(stage.clients.now())])
+        await give_up(stage, EPOCH + 59)
+        assert EPOCH // 10 < stage.history.page.floor <= EPOCH // 10 + 5
+        await give_up(stage, EPOCH + 60)
+        assert stage.history.page.floor > EPOCH // 10 + 400
+        await asyncio.sleep(30)
+        assert not any(copy.kind == "messages" for each in machines for copy, _ in each.platter.objects.values())
+
+    perform_with_loss(script, retain_s=10)
+
+
+def test_expiry_goes_on_past_a_window_that_was_given_up_although_its_nodes_stay_away():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        stage.world.promises.may_fail = True
+        stage.blame(stage.b, stage.c)
+        stage.world.stop(stage.b)
+        stage.world.stop(stage.c)
+        await hours_pass(stage, 1, 500, 1000)
+        assert stage.history.page.floor <= EPOCH // 10
+        await give_up(stage, EPOCH + 10)
+        await hours_pass(stage, 1100, 1101)
+        assert stage.history.page.floor > EPOCH // 10 + 1050
+
+    perform_with_loss(script, retain_s=10)
 
 
 def test_a_range_that_is_cured_after_its_last_regular_try_is_tried_once_more_before_it_expires():

@@ -20,6 +20,8 @@ COMMANDS = {
     "upgrade": "show each node's release, or finish an upgrade",
     "backup": "copy what cannot be recomputed from a running cluster",
     "restore": "write the folder of a new cluster from a backup",
+    "expiry": "show the uncounted messages that hold up expiry, or give them up",
+    "salvage": "write what is left of the windows that cannot be sealed",
     "erase": "remove one person's messages and names from a cluster",
     "token": "add, list or revoke a named token",
     "audit": "show who read, exported, ruled on or changed what",

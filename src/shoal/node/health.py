@@ -71,7 +71,8 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
     if down := [node.name for node in nodes if node.state == "down"]:
         yield Trouble("nodes_down", f"{len(down)} of {len(nodes)} nodes {_is(len(down))} down ({_some(down)})")
     if full := [node.name for node in nodes if node.disk_full]:
-        yield Trouble("disks_full", f"{_some(full)} {_is(len(full))} out of disk space")
+        hint = " (`shoal expiry` shows what cannot expire)" if signs.failed or signs.missing_windows else ""
+        yield Trouble("disks_full", f"{_some(full)} {_is(len(full))} out of disk space{hint}")
     if signs.ledger_full:
         yield Trouble("ledger_full", "the ledger is full and refuses writes")
     if members := list(signs.members_down):

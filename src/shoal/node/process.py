@@ -32,6 +32,7 @@ from shoal.node.http import casework as api_casework
 from shoal.node.http import cluster as api_cluster
 from shoal.node.http import console as api_console
 from shoal.node.http import erasing as api_erasing
+from shoal.node.http import expiry as api_expiry
 from shoal.node.http import peers as api_peers
 from shoal.node.http import records as api_records
 from shoal.node.http import results as api_results
@@ -112,6 +113,7 @@ def _application(config: NodeConfig, readiness: Readiness, connections: Connecti
         api_webhooks,
         api_backup,
         api_erasing,
+        api_expiry,
         api_console,
     ):
         app.add_routes(api.routes)

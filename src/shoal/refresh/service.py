@@ -37,7 +37,7 @@ class Results:
         objects, seals, second_opinion = keeper.objects, keeper.seals, keeper.second_opinion
         archive = self.archive = Archive(name, calendar, keeper.ledger, network, objects, second_opinion)
         self.reader = Reader(calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion)
-        remains = Remains(calendar, network, keeper.disk, seals, archive)
+        remains = Remains(calendar, network, seals, archive)
         self.review = Review(calendar, network, objects, seals, liveness, archive, remains)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
         self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)

@@ -98,6 +98,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     had_one_clock: bool = False  # at the last outage
     absences: dict[str, Absence] = {}  # see save/absences.py
     returns: dict[str, Return] = {}
+    given_up: int = 0  # an admin has let the uncounted ranges that end by then expire
 
     @property
     def is_erasing(self) -> bool:

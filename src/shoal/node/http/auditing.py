@@ -18,7 +18,7 @@ UNAUDITED = {
     "/metrics",
     "/v1/results",
 }
-EXPORTS = ("/v1/messages", "/v1/objects", "/v1/case", "/v1/backup")
+EXPORTS = ("/v1/messages", "/v1/salvage", "/v1/objects", "/v1/case", "/v1/backup")
 ERASING = "/v1/erasures"  # whatever its caller adds to the address may be the name
 REFUSED = (401, 403)
 

@@ -28,6 +28,7 @@ from shoal.node.http.casework import (
 )
 from shoal.node.http.cluster import Newcomers, Unless
 from shoal.node.http.erasing import WhomToErase
+from shoal.node.http.expiry import GiveUp
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
 from shoal.node.http.webhooks import NewWebhook
@@ -36,6 +37,7 @@ from shoal.node.snapshot import Snapshot
 from shoal.node.status import Status
 from shoal.node.upgrade import Upgrade
 from shoal.records.receipt import Receipt
+from shoal.refresh.lead.expiry import Expiry
 from shoal.refresh.result import Result
 from shoal.windows.placement import Roster
 from shoal.windows.retuning import NewTiming, ShownSettings
@@ -135,7 +137,13 @@ OPERATIONS = [
     Operation("readSettings", "GET /v1/settings", "Read the settings, and what they were for earlier ranges",
               READERS, ShownSettings),
     Operation("changeSettings", "PATCH /v1/settings", "Change the retention, period or horizon from a later period on",
-              ADMIN, ShownSettings, body=NewTiming, errors=(409,)),
+              ADMIN, ShownSettings, body=NewTiming),
+    Operation("readExpiry", "GET /v1/expiry", "List the uncounted ranges and unsealed windows that hold up expiry",
+              ADMIN, Expiry),
+    Operation("giveUp", "POST /v1/expiry", "Let the uncounted ranges that end by some time expire",
+              ADMIN, Expiry, body=GiveUp),
+    Operation("salvage", "GET /v1/salvage", "List what is left of a range's unsealed windows, as records to send",
+              ADMIN, "application/jsonl", query=Range),
     Operation("readUpgrade", "GET /v1/upgrade", "Read each node's release, and the cluster's format level",
               ADMIN, Upgrade),
     Operation("finishUpgrade", "POST /v1/upgrade", "Let the cluster write the formats that every node now has",

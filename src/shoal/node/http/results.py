@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections.abc import AsyncIterator
 
 import msgspec
 from aiohttp import web
@@ -87,10 +88,14 @@ async def _list_messages(request: web.Request, asked: Export, memory: ListingMem
     # A list has no coverage to name them in, so a missing window that may hold an alias or a late record counts too.
     missing = sum(len(lane.alias_gaps) + sum(each.state == "missing" for each in lane.windows) for lane in lanes)
     await parts.refresher.queries.confirm(scope, 0 if asked.allow_missing else missing)
-    response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
     settings, objects = parts.keeper.calendar.settings, parts.keeper.objects
-    pieces = export.lines(settings, objects, scope, lanes, asked.start, asked.end, memory)
-    lines: bytes | None = await anext(pieces)  # what goes wrong up to here can still have a status of its own
+    return await stream_lines(request, export.lines(settings, objects, scope, lanes, asked.start, asked.end, memory))
+
+
+async def stream_lines(request: web.Request, pieces: AsyncIterator[bytes]) -> web.StreamResponse:
+    """Answers with JSON Lines, as they come."""
+    response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
+    lines = await anext(pieces, None)  # what goes wrong up to here can still have a status of its own
     try:
         reset_if_closed(request, is_on=True)  # HTTP/1.0 has no other way to show that a body is broken
         await response.prepare(request)

@@ -2,6 +2,7 @@
 
 from shoal.refresh.archive.entries import Failure, Head
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead.retention import still_wanted
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar
@@ -9,21 +10,20 @@ from shoal.windows.save.crew import Fence, Testimony
 from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.testimonies import hear_crew
 from shoal.windows.settings import Window
-from shoal.windows.store.interface import Bookmark, Disk
+from shoal.windows.store.interface import Bookmark
 from shoal.windows.store.objects import Holds
 
 
 class Remains:
     """Messages are gone only when every node that could have them has said so. A failed call says nothing."""
 
-    def __init__(self, calendar: Calendar, network: Messenger, disk: Disk, seals: Seals, archive: Archive) -> None:
-        self._calendar, self._network, self._disk, self._seals, self._archive = calendar, network, disk, seals, archive
+    def __init__(self, calendar: Calendar, network: Messenger, seals: Seals, archive: Archive) -> None:
+        self._calendar, self._network, self._seals, self._archive = calendar, network, seals, archive
 
     async def reason_to_wait(self, head: Head, floor: int) -> Failure | Window | None:
-        """The first that this floor would take. A full disk ends the wait, or nothing could ever be saved again."""
+        """The first that this floor would take. Even full disks wait for it, until an admin gives it up."""
         page, settings = self._calendar.page, self._calendar.settings
-        if self._disk.is_full():
-            return None
+        head = still_wanted(head, page)
         for failure in head.failed:
             if settings.floor_for(failure.end) < floor:
                 return failure

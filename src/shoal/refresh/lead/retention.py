@@ -1,4 +1,6 @@
-"""How far the floor may rise. A message expires only once a published version has counted it."""
+"""How far the floor may rise. A message expires only once a version has counted it, it is gone, or it is given up."""
+
+from functools import reduce
 
 from msgspec.structs import replace
 
@@ -9,16 +11,30 @@ LONGEST_WAIT_S = 3_600
 """How long the floor waits for messages that seem to be gone, and for reissues before they may hold up a refresh."""
 
 
+def still_wanted(head: Head, page: Page) -> Head:
+    """The head without the uncounted ranges and unsealed windows that an admin has given up."""
+    if not (through := page.given_up):
+        return head
+    first_slot, slots = page.settings.slot(through), head.unsealed_slots
+    ends = {end for end in (*head.deferred, *head.gapped, *(each.end for each in head.failed)) if end <= through}
+    return replace(
+        reduce(Head.without, ends, head),
+        deferred=tuple(end for end in head.deferred if end not in ends),
+        unsealed=tuple(window for window in head.unsealed if window.slot >= first_slot),
+        unsealed_slots=(max(slots[0], first_slot), slots[1]) if slots and slots[1] >= first_slot else None,
+    )
+
+
 def needed_floor(head: Head, page: Page) -> int:
     """For the late records that have not been looked at yet, and the ranges that wait to be made again."""
-    reviewed = max(head.reviewed, page.first * page.settings.window_s)
+    head, reviewed = still_wanted(head, page), max(head.reviewed, page.first * page.settings.window_s)
     waiting = (*head.stale, *(head.overflow or ()))
     return min([page.settings.floor_at(reviewed), *map(page.settings.floor_for, waiting)])
 
 
 def wanted_floor(head: Head, page: Page) -> int:
     """For what could not be read or analysed. It may never be, so each review decides whether to wait on."""
-    settings = page.settings
+    head, settings = still_wanted(head, page), page.settings
     ends = (*head.deferred, *head.gapped, *(failure.end for failure in head.failed))
     slots = (*(window.slot for window in head.unsealed[:1]), *(head.unsealed_slots or ()))
     return min(

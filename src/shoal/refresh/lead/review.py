@@ -54,7 +54,7 @@ class Review:
             slots += page.opened_in(max(head.unsealed_slots[0], page.floor), head.unsealed_slots[1] + 1)
         windows = set(settings.windows_in(slots))
         windows.update(window for window in head.unsealed if window.slot >= page.floor)
-        seals = await self._seals_of(windows)
+        seals = await self._seals.of_windows(windows)
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
         unlisted = unsealed[MOST_UNSEALED:]
         far_clocks = await shown_by(seals, page, self._calendar.placement(), self._network)
@@ -97,7 +97,7 @@ class Review:
     async def _recheck(self, head: Head, page: Page) -> Head:
         """Queues what an earlier release left out. A range whose newest version read its late records stays out."""
         slots, rechecked = _step(page, head.rechecked, head.reviewed)
-        seals = await self._seals_of(set(page.settings.windows_in(slots)))
+        seals = await self._seals.of_windows(set(page.settings.windows_in(slots)))
         touched = await self._touched_by(seals, head, page, unless_read=True)
         queue = list(dict.fromkeys([*head.stale, *filter(page.retains, touched)]))
         return replace(head, rechecked=rechecked, stale=tuple(queue[:MOST_QUEUED])).with_overflow(queue[MOST_QUEUED:])
@@ -112,13 +112,6 @@ class Review:
         resting = {failure.end for failure in head.failed}.difference(retries)
         queue = dict.fromkeys([*retries, *mending, *head.stale, *head.deferred, *overflow, *touched])
         return [end for end in queue if page.retains(end) and end not in resting]
-
-    async def _seals_of(self, windows: set[Window]) -> list[Seal]:
-        spans: dict[int, range] = {}
-        for lane, slot in sorted(windows):
-            spans[lane] = range(spans[lane].start if lane in spans else slot, slot + 1)
-        scans = await together(self._seals.scan(lane, slots) for lane, slots in spans.items())
-        return [seal for found in scans for seal in found if seal.window in windows]
 
     async def _touched_by(self, seals: list[Seal], head: Head, page: Page, unless_read: bool = False) -> list[int]:
         """Newest first. A late record also touches the ranges that look back to it, since it may be an earlier copy."""

@@ -1,7 +1,7 @@
 """The ledger's entries for stored objects. The first seal of a window wins; only an erasure changes its records."""
 
 import itertools
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from typing import TypeVar
 
 import msgspec
@@ -177,6 +177,14 @@ class Seals:
     async def scan_all(self, lanes: int, slots: range) -> list[Seal]:
         """The same for every lane. Reads that are made together share their round trips to the ledger."""
         return [seal for seals in await together(self.scan(lane, slots) for lane in range(lanes)) for seal in seals]
+
+    async def of_windows(self, windows: Set[Window]) -> list[Seal]:
+        """Those that the ledger has now, in one read for each lane."""
+        spans: dict[int, range] = {}
+        for lane, slot in sorted(windows):
+            spans[lane] = range(spans[lane].start if lane in spans else slot, slot + 1)
+        scans = await together(self.scan(lane, slots) for lane, slots in spans.items())
+        return [seal for found in scans for seal in found if seal.window in windows]
 
     async def catch_up(self, lane: int, slots: Sequence[int], afresh: bool = False) -> None:
         """Learns, in one read, whichever of these ascending slots are sealed."""

@@ -1,0 +1,87 @@
+"""Shows an admin the uncounted messages that hold up expiry, and gives them up when asked."""
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead import retention
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.seal.seals import Seals
+from shoal.windows.settings import Window
+
+HAS_GAPS = "it has missing windows"
+
+
+class UncountedRange(msgspec.Struct):
+    """A range, named by its end, whose messages are not all in a published version."""
+
+    end: int
+    reason: str
+
+
+class UnsealedWindow(msgspec.Struct):
+    """A closed window that has no seal. The members of its crew that are `away` may have more of its records."""
+
+    lane: int
+    start: int
+    end: int
+    away: list[str]
+
+
+class Expiry(msgspec.Struct):
+    """Messages are on the disks from `kept_from` on. That is `held_s` earlier than the retention needs.
+
+    Expiry `waits_for` these ranges once they are due. It waits for none that ends by `given_up`.
+    """
+
+    kept_from: int
+    held_s: int
+    given_up: int | None
+    waits_for: list[UncountedRange]
+    unsealed: list[UnsealedWindow]
+
+
+def uncounted_ranges(head: Head, page: Page) -> list[UncountedRange]:
+    head, settings = retention.still_wanted(head, page), page.settings
+    slots = (*(window.slot for window in head.unsealed), *(head.unsealed_slots or ()))
+    gapped = (*head.gapped, *(settings.end_after(slot * settings.window_s) for slot in slots if slot >= page.floor))
+    reasons = dict.fromkeys(gapped, HAS_GAPS) | dict.fromkeys(head.deferred, "it waits to be made again")
+    reasons |= {each.end: f"it could not be analysed ({each.reason})" for each in head.failed}
+    return [UncountedRange(end, reasons[end]) for end in sorted(reasons) if page.retains(end)]
+
+
+async def unsealed_windows(head: Head, page: Page, seals: Seals) -> list[Window]:
+    """Oldest first. The head lists those that the lead has found, so only newer slots are looked through."""
+    settings = page.settings
+    first = max(min([settings.slot(head.reviewed), *(head.unsealed_slots or ())]), page.floor)
+    windows = {*settings.windows_in(list(page.opened_in(first, page.closed + 1))), *head.unsealed}
+    windows -= {seal.window for seal in await seals.of_windows(windows)}
+    return sorted((each for each in windows if each.slot >= page.floor), key=lambda each: (each.slot, each.lane))
+
+
+async def described(calendar: Calendar, archive: Archive, seals: Seals) -> Expiry:
+    head = await archive.fresh_head()
+    page = await calendar.refresh()
+    window_s = page.settings.window_s
+
+    def shown(window: Window) -> UnsealedWindow:
+        away = [name for name in calendar.placement(window.slot).crews[window.lane] if name in page.away]
+        return UnsealedWindow(window.lane, window.slot * window_s, (window.slot + 1) * window_s, away)
+
+    return Expiry(
+        kept_from=page.floor * window_s,
+        held_s=max(page.settings.floor_at(head.done) - page.floor, 0) * window_s if head.done else 0,
+        given_up=page.given_up or None,
+        waits_for=uncounted_ranges(head, page),
+        unsealed=list(map(shown, await unsealed_windows(head, page, seals))),
+    )
+
+
+async def give_up(calendar: Calendar, archive: Archive, through: float) -> None:
+    """Lets the uncounted ranges that end by then expire. It raises the floor too, since full disks stop the lead."""
+    head = await archive.fresh_head()
+    if ends := [each.end for each in uncounted_ranges(head, await calendar.refresh()) if each.end <= through]:
+        await calendar.update(lambda page: replace(page, given_up=max(page.given_up, *ends)))
+    if calendar.page.given_up:
+        await calendar.forget_below(retention.floor(head, calendar.page))
