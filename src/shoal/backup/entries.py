@@ -83,7 +83,7 @@ def _page(backup: Backup, placement: Placement, level: int) -> Page:
 
     So those before the next range expire, and the rest are shown as an outage. No query may start in either.
     """
-    page = replace(backup.page, level=level).forgetting_below(backup.snapshot.floor)
+    page = replace(backup.page, level=level).with_absences_of_only(()).forgetting_below(backup.snapshot.floor)
     settings, kept_through, head = page.settings, page.closed, backup.head
     if not backup.has_messages:
         if head.done:
