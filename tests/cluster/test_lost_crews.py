@@ -31,16 +31,19 @@ def absent(cluster):
 
 
 def test_a_survivor_that_has_every_record_gives_a_whole_result_once_its_mates_are_rebuilt():
-    records = [*chatter(100), *bots(1)]
+    records = [*chatter(100, END, END + 900), *bots(1, END)]
     with rig(3, clock=START, lanes=3, window_s=450) as cluster:
+        cluster.save(chatter(10))
         lose(cluster, "n1")
         wait_for(lambda: "n1" in absent(cluster), "its mates to note its absence")
+        cluster.close_through(END)
+        cluster.latest()
         assert cluster.save(records)["saved"] == len(records)
         lose(cluster, "n2")
         cluster.local.start("n1")
         cluster.local.start("n2")
-        cluster.close_through(END)
-        result = cluster.latest()
+        cluster.close_through(END + 900)
+        result = cluster.latest(lambda result: result["to"] > END)
         assert (result["messages"], member_lists(result)) == (len(records), [bot_names(0)])
         wait_for(lambda: cluster.status()["healthy"], "three copies of everything")
 

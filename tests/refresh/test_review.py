@@ -9,12 +9,13 @@ from shoal.refresh.lead import review
 from shoal.refresh.lead.far_clocks import combined
 from shoal.refresh.lead.review import Review
 from shoal.runtime.errors import LedgerUnavailable
+from shoal.windows.seal.seals import Seals
 from tests.refresh.test_backlogs import counts, send
 from tests.simulation.stage import WINDOW_S, perform
 
 
 def test_a_review_that_never_gets_two_reads_in_a_row_still_finishes(monkeypatch):
-    seals_of, reads = Review._seals_of, []
+    seals_of, reads = Seals.of_windows, []
 
     async def every_other(self, windows):
         reads.append(len(windows))
@@ -26,13 +27,13 @@ def test_a_review_that_never_gets_two_reads_in_a_row_still_finishes(monkeypatch)
         raise LedgerUnavailable("no answer in time")
 
     async def script(stage):
-        monkeypatch.setattr(Review, "_seals_of", out_of_reach)
+        monkeypatch.setattr(Seals, "of_windows", out_of_reach)
         for slots in range(1, 8):
             await send(stage, (slots - 1) * WINDOW_S, -slots * WINDOW_S)
             await stage.close(slots)
             await asyncio.sleep(15)
         assert min(counts(stage.history)) == WINDOW_S
-        monkeypatch.setattr(Review, "_seals_of", every_other)
+        monkeypatch.setattr(Seals, "of_windows", every_other)
         await asyncio.sleep(120)
         assert counts(stage.history) == dict.fromkeys(range(-60, 80, WINDOW_S), 1)
 
