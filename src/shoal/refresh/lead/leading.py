@@ -2,6 +2,7 @@
 
 Every node runs this. The one whose turn it is starts in the period's grace, so that the seats are waiting when the last
 slot closes. Each stand-in waits a little longer than the last, then steps in unless the lead says that it is at work.
+A node that is away never leads, so in a split only the larger side does. See journal/churn.md.
 """
 
 import asyncio
@@ -15,13 +16,14 @@ from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive, Replaced
 from shoal.refresh.churn import Churn
 from shoal.refresh.lead import retention, schedule
+from shoal.refresh.lead.inquiry import Inquiry, IsLeading
 from shoal.refresh.lead.publishing import Publisher
-from shoal.refresh.lead.queue import NextReissue
+from shoal.refresh.lead.queue import NextReissue, NextResult
 from shoal.refresh.lead.ranges import Meanwhile, Ranges
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
-from shoal.runtime.network import Call, Handlers, Messenger
-from shoal.runtime.tasks import PASSING, first_done, keep_trying, or_none
+from shoal.runtime.network import Handlers, Messenger
+from shoal.runtime.tasks import PASSING, first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
 from shoal.windows.standing import Standing
@@ -32,11 +34,6 @@ LONGEST_REST_S = 10.0
 TIMER_SLACK_S = 0.002
 
 log = logging.getLogger(__name__)
-
-
-class IsLeading(Call[bool]):
-    is_patient = True  # or a stand-in behind a silent link would take over from a lead that is at work
-    term: int
 
 
 class Lead:
@@ -53,11 +50,12 @@ class Lead:
         churn: Churn,
         is_shedding: Callable[[], bool],
     ) -> None:
-        self._name, self._calendar, self._network = name, calendar, network
+        self._name, self._calendar, self._inquiry = name, calendar, Inquiry(calendar, network, liveness)
         self._liveness, self._is_shedding, self._next_reissue = liveness, is_shedding, NextReissue()
-        self.handlers: Handlers = {IsLeading: self._is_leading}
+        self.handlers: Handlers = {IsLeading: self._is_leading} | self._inquiry.handlers
         self._archive, self._churn = archive, churn
         self._review, self._publisher, self._ranges = review, publisher, ranges
+        self._next_result = NextResult(calendar, archive)
         self._term: int | None = None
         self._gives_way = False  # while it would leave a refresh that falls due to another lead
         self._setback: tuple[object, str] | None = None
@@ -71,13 +69,20 @@ class Lead:
 
     @property
     def overdue_s(self) -> float:
+        """How long the next result has been waited for.
+
+        The calendar cannot say that on a replay clock, or when periods without records pass unpublished.
+        """
+        return max(self._overdue_by_calendar_s(), self._next_result.waited_s)
+
+    def _overdue_by_calendar_s(self) -> float:
         return schedule.overdue_s(self._archive.head.done, self._calendar.page, self._liveness.now())
 
     @property
     def late_s(self) -> float:
         """How long the refresh that is due, or the next reissue, has been waited for."""
         is_live = self._calendar.settings.clock is None
-        return max(self.overdue_s, self._next_reissue.waited_s(self._liveness.now()) * is_live)
+        return max(self._overdue_by_calendar_s(), self._next_reissue.waited_s(self._liveness.now()) * is_live)
 
     async def _is_leading(self, call: IsLeading) -> bool:
         head = self._archive.head
@@ -99,6 +104,9 @@ class Lead:
 
     async def run(self) -> None:
         await keep_trying(self._archive.fresh_head, "read the results")
+        await together([self._take_turns(), self._next_result.watch()])
+
+    async def _take_turns(self) -> None:
         rest_s = 0.0
         while True:
             try:
@@ -137,8 +145,8 @@ class Lead:
             return None
         must_ask = head.claimed_for == duty or head.claimed_for > head.done or self._must_reissue(head)
         must_ask = must_ask or self._must_finish(head)
-        is_led = must_ask and await or_none(self._network.call(head.lead, IsLeading(head.term)))
-        if is_led or self._churn.is_stopping or not self._liveness.has_company:
+        is_led = must_ask and await self._inquiry.is_at_work(head.lead, head.term)
+        if is_led or not self._may_lead:
             await asyncio.sleep(TURN_S)
             return None
         self._term = head.term + 1  # set first: a stand-in may ask before the swap's answer arrives
@@ -148,14 +156,23 @@ class Lead:
             self._term = None
             raise
 
+    @property
+    def _may_lead(self) -> bool:
+        is_away = self._name in self._calendar.page.away
+        return self._liveness.has_company and not is_away and not self._churn.is_stopping
+
     async def _while_lead(self, head: Head) -> None:
         async def until_replaced() -> None:
             while self._archive.head.term == head.term:
                 await self._archive.changed.after(self._archive.changed.count)
             raise Replaced
 
+        async def until_away() -> None:
+            await self._calendar.until(lambda page: self._name in page.away)
+            raise Replaced("it has been marked away")
+
         try:
-            await first_done(self._lead(head), until_replaced())
+            await first_done(self._lead(head), until_replaced(), until_away())
         finally:
             self._term, self._gives_way = None, False
 

@@ -1,6 +1,35 @@
-"""Notices a reissue that does not get done, so that it is given room. See journal/bugs/reissue-cut-short.md."""
+"""Notices a result or a reissue that does not get done.
+
+A reissue is then given room: see journal/bugs/reissue-cut-short.md.
+"""
+
+import asyncio
 
 from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.lead import schedule
+from shoal.windows.calendar import Calendar
+
+
+class NextResult:
+    """How long this node has seen a refresh due, and none published."""
+
+    def __init__(self, calendar: Calendar, archive: Archive) -> None:
+        self._calendar, self._archive = calendar, archive
+        self._since: float | None = None  # by the loop's time
+
+    @property
+    def waited_s(self) -> float:
+        return 0.0 if self._since is None else asyncio.get_running_loop().time() - self._since
+
+    async def watch(self) -> None:
+        calendar, archive = self._calendar, self._archive
+        while True:
+            await calendar.until(lambda page: schedule.due(archive.head.done, page))
+            done, self._since = archive.head.done, asyncio.get_running_loop().time()
+            while archive.head.done == done:
+                await archive.changed.after(archive.changed.count)
+            self._since = None
 
 
 class NextReissue:

@@ -15,7 +15,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from shoal.native.copies import distinct
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
@@ -220,18 +220,23 @@ class Router:
     def _linked_owners(self, window: Window) -> Sequence[str]:
         """If these fail, the sender goes on to a corner that has a link to the others."""
         linked = self._linked_names()
-        return [name for name in self._calendar.owners(window) if name in linked]
+        return self._present(name for name in self._calendar.owners(window) if name in linked)
 
     def _corners(self, window: Window, column_first: bool = False) -> Sequence[str]:
         """The nodes that have links both to this one and to one of the window's owners, in the order to try them.
 
         Each owner is tried once before any is tried the other way round, since a silent one costs each corner a wait.
         """
-        layout, owners = self._calendar.placement(), self._calendar.owners(window)
+        layout, owners = self._calendar.placement(), self._present(self._calendar.owners(window))
         grid, here, ways = layout.grid, layout.seats.get(self._name, 0), list[list[str]]()
         for owner in owners if self._has_rows() else owners[:1]:
             there = layout.seats.get(owner, 0)
             seats = grid.corner(here, there), grid.corner(there, here)
             names = self._calendar.page.best_first(layout.names[seat] for seat in seats[:: -1 if column_first else 1])
             ways.append(names)
-        return self._calendar.page.best_first(dict.fromkeys(itertools.chain(*zip(*ways, strict=True))))
+        return self._present(dict.fromkeys(itertools.chain(*zip(*ways, strict=True))))
+
+    def _present(self, names: Iterable[str]) -> list[str]:
+        """The best first. A node that is away is not tried at all, since it may be silent."""
+        page = self._calendar.page
+        return page.best_first(name for name in names if name == self._name or name not in page.away)
