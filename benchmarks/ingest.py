@@ -49,6 +49,7 @@ def read_arguments():
     add("--seed", type=int, default=0)
     add("--feeders", type=int, default=4, help="processes that play the relays")
     add("--relays", type=int, default=400, help="each user is seen by 5%% of them")
+    add("--own-times", action="store_true", help="each relay stamps its own time, and a few clocks are wrong")
     add("--tls", action="store_true", help="as between real machines")
     parser.set_defaults(horizon=0, backfill=False)
     return parser.parse_args()

@@ -49,6 +49,7 @@ def read_arguments():
     add("--users", type=int, help=f"default: {USERS_A_NODE} a node")
     add("--relays", type=int, default=400, help="each user is seen by 5%% of them")
     add("--seed", type=int, default=0)
+    add("--own-times", action="store_true", help="each relay stamps its own time, and a few clocks are wrong")
     add("--window", type=int, default=150, help="also the time between refreshes")
     add("--horizon", type=int, default=900, help="this much is sent first, so that every refresh is full size")
     add("--backfill", action=argparse.BooleanOptionalAction, default=True, help="send it at once, and not live")
@@ -69,6 +70,7 @@ def relays_feeding(arguments, directory):
     arguments.reports, feeders = str(directory / "report-*.json"), []
     bounds = [arguments.relays * part // arguments.feeders for part in range(arguments.feeders + 1)]
     network = ["--users", arguments.users, "--relays", arguments.relays, "--seed", arguments.seed]
+    network += ["--own-times"] * getattr(arguments, "own_times", False)
     start = int(time.time())
     span = ["--start", start, *(["--backfill", arguments.horizon] if arguments.backfill else [])]
     full_from = start if arguments.backfill else start + arguments.horizon
@@ -196,7 +198,9 @@ def main():
         print_costs(counts)
         if sent := reports(arguments):
             print_acknowledgements(sent, counts[0][0], counts[1][0], refreshes)
-        network = Network(Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed))
+        network = Network(
+            Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed, own_times=arguments.own_times)
+        )
         right = print_answers(refreshes, network)
         if running and arguments.verify:
             restart(running)

@@ -189,3 +189,26 @@ def test_a_split_that_has_healed_excuses_only_what_its_relays_have_not_sent_yet(
     start, end, heal = spell.start, spell.start + 10, spell.split.heal
     assert held_back(network, start, end, heal + 2) == held_back(network, start + 4, end, heal) > 0
     assert held_back(network, start, end, heal + 5) == 0
+
+
+@pytest.mark.parametrize("scenario", [STORMY, Scenario(users=2000, relays=400, seed=1)])
+def test_with_own_times_the_same_records_are_sent_and_a_right_clock_has_each_true_time(scenario):
+    def times_in(network):
+        times = defaultdict(dict)
+        for parcel in network.parcels(START, START + 120, range(scenario.relays), 400, opening=True):
+            for each in map(json.loads, parcel.body.splitlines()):
+                ts, relay = each.pop("ts"), each.pop("relay")
+                assert times[each["id"]].setdefault((relay, *each.items()), ts) == ts  # a repeat has the same time
+        return times
+
+    network = Network(replace(scenario, own_times=True))
+    true, own, wrong = times_in(Network(scenario)), times_in(network), truth(network, START, START + 1).wrong_clocks
+    assert sorted(wrong.values()) == ([-30] if scenario.relays == 12 else [-95, -30, -7, 3, 4])
+    assert {id: set(copies) for id, copies in own.items()} == {id: set(copies) for id, copies in true.items()}
+    delays = []
+    for id, copies in own.items():
+        after = {copy: round(ts - wrong.get(copy[0], 0) - true[id][copy], 3) for copy, ts in copies.items()}
+        right = [delay for copy, delay in after.items() if copy[0] not in wrong]
+        assert min(right, default=0) == 0 and 0 <= min(after.values()) <= max(after.values()) <= 0.4
+        delays += after.values()
+    assert len(set(delays)) > 300

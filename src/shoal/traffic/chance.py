@@ -36,6 +36,7 @@ class About(IntEnum):
     PARTNER = auto()
     CANNED = auto()
     DELAY = auto()
+    CLOCK = auto()
 
 
 def mix(values: NDArray[Any]) -> Bits:

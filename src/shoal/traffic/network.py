@@ -11,12 +11,13 @@ from numpy.typing import NDArray
 from shoal.traffic import spelling, text
 from shoal.traffic.cast import gather_decoys, plant_groups
 from shoal.traffic.chance import About, Bits, Chance, Ints, Mask, happens, mix, quarter
+from shoal.traffic.clocks import RelayClocks, without_times
 from shoal.traffic.population import Population
 from shoal.traffic.scenario import OUTAGES, Scenario
 from shoal.traffic.script import Script
 from shoal.traffic.spelling import Posts, TokenizedTexts
 from shoal.traffic.styles import PERIOD_S
-from shoal.traffic.weather import Spell, Split, Weather
+from shoal.traffic.weather import NEVER, Spell, Split, Weather
 
 DELAY_MS = 250
 STRAGGLERS, STRAGGLER_MS = 0.02, 1_000
@@ -26,12 +27,13 @@ LAST_SECOND = (1 << 32) - 1
 
 
 class Dispatch(NamedTuple):
-    """JSON Lines that a relay sends together at `due_ms`."""
+    """JSON Lines that a relay sends together at `due_ms`. Leaving out repeats, the oldest was said at `oldest_ms`."""
 
     due_ms: int
     relay: int
     lines: int
     body: bytes
+    oldest_ms: int = NEVER
 
 
 class Records(NamedTuple):
@@ -61,6 +63,7 @@ class Network:
         self._puppets = np.array([user for g in self.groups if not g.style.chats for user in g.members], np.int64)
         self.people = Population(scenario, self._chance, self._puppets)
         self.weather = Weather(OUTAGES[scenario.outages], self.people, self._chance)
+        self.clocks = RelayClocks(self.people, self._chance) if scenario.own_times else None
         self.script = lru_cache(2)(self._write_script)
 
     def _write_script(self, period: int) -> Script:
@@ -86,8 +89,13 @@ class Network:
         for spell in self.weather.spells(start, end):
             sight = spell.sight(self.people, relays)
             records = self._records(spell, np.logical_or.reduce(sight), opening and spell.start == start)
+            if self.clocks:
+                lines, witnessed = map(without_times, (records.lines, records.witnessed_lines))
+                records = records._replace(lines=lines, witnessed_lines=witnessed)
+            nearest = self.clocks.nearest(spell, records.cohort) if self.clocks else records.cohort
             for relay, cohorts in zip(relays, sight, strict=True):
-                parcels += self._deliver(records, np.flatnonzero(cohorts[records.cohort]), spell, relay, every_ms)
+                rows = np.flatnonzero(cohorts[records.cohort])
+                parcels += self._deliver(records, rows, nearest, spell, relay, every_ms)
         return parcels
 
     def _records(self, spell: Spell, cohorts: Mask, opening: bool) -> Records:
@@ -127,27 +135,35 @@ class Network:
         witnessed = np.array([line.encode() for line in lines], object)
         return Records(mix(times + users), times, users % self.people.cohorts, np.full(len(lines), None), witnessed)
 
-    def _deliver(self, records: Records, rows: Ints, spell: Spell, relay: int, every_ms: int) -> Iterator[Dispatch]:
+    def _deliver(
+        self, records: Records, rows: Ints, nearest: Ints, spell: Spell, relay: int, every_ms: int
+    ) -> Iterator[Dispatch]:
         """One relay's copies of some rows: delayed, out of order, a few twice, and all held back while it is cut."""
         split = spell.split
         lines = records.witnessed_lines if split and split.witnesses[relay] else records.lines
         if spell.has_renames:
             rows = rows[lines[rows].astype(bool)]
-        sent_ms = records.ms[rows]
+        said_ms = sent_ms = records.ms[rows]
+        lines = lines[rows]
+        if self.clocks:
+            sent_ms = said_ms + self.clocks.travel_ms(relay, records.key[rows], nearest[rows])
+            lines = np.array(self.clocks.stamped(relay, lines.tolist(), sent_ms), object)
         if split and split.cut[relay]:
             sent_ms = split.heal * 1000 + (sent_ms - split.start * 1000) // CATCH_UP
         luck = self._chance.bits(About.DELAY, records.key[rows] + np.uint64(relay))
         sent_ms = sent_ms + (quarter(luck, 0) * DELAY_MS >> 16) + happens(luck, 1, STRAGGLERS) * STRAGGLER_MS
         again = happens(luck, 2, RESENT)
-        rows, sent_ms = np.concatenate([rows, rows[again]]), np.concatenate([sent_ms, sent_ms[again] + RESEND_MS])
+        lines, sent_ms = np.concatenate([lines, lines[again]]), np.concatenate([sent_ms, sent_ms[again] + RESEND_MS])
+        said_ms = np.concatenate([said_ms, np.full(np.count_nonzero(again), NEVER)])
         order = np.argsort(sent_ms, kind="stable")
-        return _pack(lines[rows[order]].tolist(), sent_ms[order], relay, every_ms)
+        return _pack(lines[order].tolist(), said_ms[order], sent_ms[order], relay, every_ms)
 
 
-def _pack(lines: list[bytes], sent_ms: Ints, relay: int, every_ms: int) -> Iterator[Dispatch]:
+def _pack(lines: list[bytes], said_ms: Ints, sent_ms: Ints, relay: int, every_ms: int) -> Iterator[Dispatch]:
     """Closes the lines, and cuts them at the relay's ticks. Relays tick out of step with one another."""
     due_ms = sent_ms + (relay * 149 - sent_ms) % every_ms
     cuts = [*np.flatnonzero(np.diff(due_ms, prepend=-1)).tolist(), len(lines)]
     closing = f',"relay":"{relay_name(relay)}"}}\n'.encode()
-    for first, last in pairwise(cuts):
-        yield Dispatch(int(due_ms[first]), relay, last - first, closing.join([*lines[first:last], b""]))
+    oldest_ms = np.minimum.reduceat(said_ms, cuts[:-1]).tolist() if lines else []
+    for (first, last), oldest in zip(pairwise(cuts), oldest_ms, strict=True):
+        yield Dispatch(int(due_ms[first]), relay, last - first, closing.join([*lines[first:last], b""]), oldest)

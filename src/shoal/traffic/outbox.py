@@ -1,7 +1,7 @@
 """Holds parcels that were made early until they fall due."""
 
 import heapq
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import groupby
 from math import inf
 
@@ -16,6 +16,9 @@ class Outbox:
         for parcel in parcels:
             heapq.heappush(self._waiting, parcel)
 
+    def __iter__(self) -> Iterator[Dispatch]:
+        return iter(self._waiting)
+
     def next_due_ms(self) -> float:
         return self._waiting[0].due_ms if self._waiting else inf
 
@@ -28,4 +31,5 @@ class Outbox:
 
 
 def _merge(parts: list[Dispatch]) -> Dispatch:
-    return parts[0]._replace(lines=sum(part.lines for part in parts), body=b"".join(part.body for part in parts))
+    body, oldest_ms = b"".join(part.body for part in parts), min(part.oldest_ms for part in parts)
+    return parts[0]._replace(lines=sum(part.lines for part in parts), body=body, oldest_ms=oldest_ms)

@@ -39,6 +39,7 @@ class Scenario:
     sizes: tuple[int, ...] = (20, 50, 12, 120, 30, 6, 16)
     decoys: bool = True
     outages: str = "usual"
+    own_times: bool = False  # each relay stamps its copies by its own clock
 
     def __post_init__(self) -> None:
         if not 1 <= self.users <= MOST_USERS:

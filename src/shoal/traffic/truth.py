@@ -10,7 +10,7 @@ import numpy as np
 from shoal.traffic import spelling
 from shoal.traffic.cast import Troupe
 from shoal.traffic.chance import Ints, Mask
-from shoal.traffic.network import CATCH_UP, Network, check_range
+from shoal.traffic.network import CATCH_UP, Network, check_range, relay_name
 from shoal.traffic.weather import Spell
 
 CHUNK_MESSAGES = 50_000
@@ -31,7 +31,10 @@ class Planted(Decoy):
 
 
 class Truth(msgspec.Struct, kw_only=True):
-    """`unique_messages` and `users` count exactly what some relay sighted, sooner or later."""
+    """`unique_messages` and `users` count exactly what some relay sighted, sooner or later.
+
+    `wrong_clocks` has the seconds by which each relay's clock is ahead, if any is wrong.
+    """
 
     format: int = 1
     start: int
@@ -40,6 +43,7 @@ class Truth(msgspec.Struct, kw_only=True):
     users: int = 0
     groups: list[Planted]
     decoys: list[Decoy]
+    wrong_clocks: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
 
 def truth(network: Network, start: int, end: int, workers: int = 1) -> Truth:
@@ -59,6 +63,8 @@ def truth(network: Network, start: int, end: int, workers: int = 1) -> Truth:
                 troupe = script.troupes[index]
                 acted.setdefault(troupe.name, (troupe, set()))[1].update(lines.posts.user[lines.troupe == index])
     groups = [acted.pop(group.name) for group in network.groups if group.name in acted]
+    errors = network.clocks.error_s.tolist() if network.clocks else []
+    wrong = {relay_name(relay): error for relay, error in enumerate(errors) if error}
     return Truth(
         start=start,
         end=end,
@@ -66,6 +72,7 @@ def truth(network: Network, start: int, end: int, workers: int = 1) -> Truth:
         users=int(spoke.sum()),
         groups=[_planted(group, members) for group, members in groups if len(members) > 1],
         decoys=[Decoy(decoy.name, decoy.kind, _names(members)) for decoy, members in acted.values()],
+        wrong_clocks=wrong if network.clocks else msgspec.UNSET,
     )
 
 

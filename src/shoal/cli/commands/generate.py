@@ -49,6 +49,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--sizes", type=sizes, metavar="N,N", help="their sizes, taken in turn")
     add("--decoys", action=argparse.BooleanOptionalAction, help="innocent crowds (default: yes)")
     add("--outages", choices=OUTAGES, help="netsplits, renames and silenced relays (default: usual)")
+    add(
+        "--own-times",
+        action=argparse.BooleanOptionalAction,
+        help="each relay stamps its own time on its copies, and a few clocks are wrong (default: no)",
+    )
 
     add = parser.add_argument_group("the part to make").add_argument
     add("--relay", type=relay_range, metavar="I[-J]", help="only these relays, J included (default: all)")
