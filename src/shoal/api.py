@@ -12,17 +12,19 @@ from datetime import datetime
 from json import JSONEncoder
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 import msgspec
 import numpy as np
 
 from shoal.backup.records import erase_for_good
+from shoal.casework.decisions import Finding, Verdicts
 from shoal.casework.evidence import Evidence
 from shoal.casework.report import Report
 from shoal.central.factors import Tucker3, factors_behind
 from shoal.central.pooling import saved_data
 from shoal.central.run import central_result
-from shoal.client.cluster import PATIENCE_S, Cluster, Refused, Unavailable
+from shoal.client.cluster import PATIENCE_S, Cluster, Params, Refused, Unavailable
 from shoal.client.results import published, queried, reported
 from shoal.client.salvage import salvage
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
@@ -100,6 +102,26 @@ class Client:
         params = {"group": group, **({"version": str(version)} if version else {})}
         return self._call(lambda cluster: cluster.get("/v1/evidence", Evidence, params))
 
+    def verdict(
+        self,
+        group: str,
+        verdict: Finding,
+        reason: str,
+        *,
+        excepting: Iterable[str] = (),
+        seen_in: Report | None = None,
+        by: str = "",
+    ) -> Verdicts:
+        """Rules on the members that `seen_in` shows, or else the newest version with the group, but for those named."""
+        new: dict[str, object] = {"verdict": verdict, "reason": reason, "by": by}
+        if names := [excepting] if isinstance(excepting, str) else list(map(str, excepting)):
+            new["except"] = names
+        if seen_in:
+            new["shown"] = [name for each in seen_in.groups if each.id == group for name in each.members]
+        path, source = f"/v1/verdicts/{quote(group, safe='')}", _source_of(seen_in) if seen_in else None
+        answer = self._call(lambda cluster: cluster.request("PUT", path, params=source, json=new))
+        return msgspec.json.decode(answer, type=Verdicts)
+
     def status(self) -> Status:
         return self._call(lambda cluster: cluster.get("/v1/status", Status))
 
@@ -146,6 +168,13 @@ class Client:
             except KeyboardInterrupt:
                 interrupted.set_result(None)
                 raise
+
+
+def _source_of(report: Report) -> Params:
+    if report.version:
+        return {"version": report.version}
+    has_gaps = "true" if report.coverage.unread else "false"
+    return {"from": report.start, "to": report.end, "room": list(report.rooms or ()), "allow_missing": has_gaps}
 
 
 @contextlib.contextmanager

@@ -4,8 +4,11 @@ from collections import Counter
 
 import pytest
 
+from shoal.casework.evidence import EvidenceTally
+from shoal.detector.findings import Group
 from shoal.records.keywords import keywords
-from shoal.records.record import stable_hash
+from shoal.records.record import Message, encode, stable_hash
+from shoal.records.table import Table
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
 from tests.support.cluster import rig, wait_for
@@ -168,3 +171,15 @@ def test_a_result_outlives_its_messages():
         cluster.close_through(END + 1800)  # they stay on disk for one more horizon
         wait_for(lambda: not list(folder.iterdir()), "the sightings to expire")
         assert read(cluster, "/v1/report", version=1, group=id)["groups"][0]["id"] == id
+
+
+def test_the_samples_have_the_members_with_the_least_evidence_however_many_have_more():
+    spam = [Message(f"bot{n}", "1", START + 1.0, "#a", "cheap coins at dawn") for n in range(60)]
+    chat = [Message(f"regular{n}", str(turn), START + 9.0 * turn, "#b", "at home") for n in range(3) for turn in range(9)]
+    table = Table.of(list(map(encode, [*spam, *chat])))
+    group = Group(members=sorted(table.names), keywords=["cheap", "coins", "at"], rooms=[], score=1)
+    tally = EvidenceTally.of(table, group, START, END)
+    sampled, weakest = (
+        {table.names[user] for user in table.user[rows]} for rows in (tally.sampled(None), tally.weakest)
+    )
+    assert weakest == {"regular0", "regular1", "regular2"} < sampled and len(sampled) == 20

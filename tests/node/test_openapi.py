@@ -42,6 +42,7 @@ def examples(cluster):
         "runQuery": ("", {"from": START, "to": END, "rooms": ["#room1"]}),
         "readEvidence": (f"?group={group['id']}", None),
         "readCase": (f"?group={group['id']}", None),
+        "readMemberLists": (f"?group={group['id']}", None),
         "lookUp": (f"?group={group['id']}", None),
         "listMessages": (span, None),
         "salvage": (span, None),

@@ -10,6 +10,7 @@ from shoal.casework.decisions import Allowance, Verdicts
 from shoal.casework.evidence import MOST_SAMPLES, Evidence, Said, Sample, marks_in
 from shoal.casework.filters import Filter
 from shoal.casework.report import Report, with_verdicts
+from shoal.detector.findings import Group
 
 
 class Origin(msgspec.Struct):
@@ -81,6 +82,10 @@ class KeptCase(msgspec.Struct, frozen=True):
     size: int
     messages: int | None
     keywords: tuple[str, ...]
+
+    @classmethod
+    def for_member_list(cls, basis: Basis, group: Group, kept_at: int) -> "KeptCase":
+        return cls(group.id, basis.version, basis.start, basis.end, basis.rooms, kept_at, len(group.members), None, ())
 
     @classmethod
     def of(cls, case: CaseFile) -> "KeptCase":

@@ -1,4 +1,4 @@
-"""Case files that outlast their messages. Each is an object on a lane's crew, and the ledger points at it.
+"""Case files and member lists. Each is an object on a lane's crew that never expires, and the ledger points at it.
 
 A pointer is written before its object, and is only ever marked as forgotten, never deleted. So repair can tell of any
 copy on a disk whether it is wanted.
@@ -7,37 +7,47 @@ copy on a disk whether it is wanted.
 import asyncio
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import pairwise
+from typing import TypeVar
 
 import msgspec
 import zstandard
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.erasing import case_without
+from shoal.casework.member_list import MemberList
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import Erased
+from shoal.windows.erasures import STEPS, Erased
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Objects
 
+T = TypeVar("T")
+
 CASES, COUNTER = "case/", "cases"
-KIND = "case"
+KIND, MEMBER_LIST_KIND = "case", "members"
 MOST_FOR_A_GROUP = 20
 UNFINISHED_S = 120  # a pointer that has had no holder for this long was left by a node that failed
 REREAD_S = 30.0
 
 
 class CasePointer(Stored, frozen=True, kw_only=True):
-    """It has no `case` once it is forgotten, and no holders until its object is stored."""
+    """It has no `case` once it is forgotten, and no holders until its object is stored.
+
+    With a `member_list`, its object is the member list of that id, and its `case` only says of which group and range.
+    """
 
     number: int
     digest: str
     case: KeptCase | None = None
+    member_list: str | UnsetType = UNSET
 
     @property
     def key(self) -> str:
@@ -49,7 +59,7 @@ class CasePointer(Stored, frozen=True, kw_only=True):
 
     @property
     def copies(self) -> list[Copy]:
-        return [Copy(KIND, self.lane, self.number, self.digest)]
+        return [Copy(MEMBER_LIST_KIND if self.member_list else KIND, self.lane, self.number, self.digest)]
 
 
 def _lane_key(lane: int) -> str:
@@ -65,14 +75,27 @@ class CaseStore:
     def __init__(self, ledger: Ledger, calendar: Calendar, objects: Objects) -> None:
         self._ledger, self._calendar, self._objects = ledger, calendar, objects
 
+    @property
+    def erasures_ended(self) -> int:
+        return self._calendar.page.erasure_step // STEPS
+
     async def listed(self) -> list[tuple[CasePointer, KeptCase]]:
-        """The newest range first."""
-        kept = [(each, each.case) for each in await _pointers(self._ledger, CASES) if each.case and each.holders]
+        """The cases, with the newest range first."""
+        kept = [pair for pair in await self.with_member_lists() if not pair[0].member_list]
         return sorted(kept, key=lambda pair: (pair[1].end, pair[0].number), reverse=True)
 
+    async def with_member_lists(self) -> list[tuple[CasePointer, KeptCase]]:
+        return [(each, each.case) for each in await _pointers(self._ledger, CASES) if each.case and each.holders]
+
     async def read(self, pointer: CasePointer) -> CaseFile:
+        return await self._read(pointer, CaseFile)
+
+    async def read_member_list(self, pointer: CasePointer) -> MemberList:
+        return await self._read(pointer, MemberList)
+
+    async def _read(self, pointer: CasePointer, shape: type[T]) -> T:
         blob = await self._objects.fetch(pointer.digest, pointer.holders, pointer.lane)
-        return await asyncio.to_thread(lambda: msgspec.json.decode(zstandard.decompress(blob), type=CaseFile))
+        return await asyncio.to_thread(lambda: msgspec.json.decode(zstandard.decompress(blob), type=shape))
 
     async def add(self, case: CaseFile, ended: int, is_alike: Callable[[KeptCase], bool]) -> None:
         """Unless the last case that `is_alike` has all that this one has. Returns once two nodes have synced it.
@@ -83,25 +106,31 @@ class CaseStore:
         before = await self._oldest_first(is_alike)
         if before and (last := await or_none(self.read(before[-1]))) and not case.adds_to(last):
             return
-        await self._store(case, ended)
+        await self._store(await self._reserve(KeptCase.of(case)), partial(case_without, case), ended)
         known = {each.number for each in before}
         for sooner, later in pairwise(each for each in await self._oldest_first(is_alike) if each.number not in known):
             if not (await self.read(later)).adds_to(await self.read(sooner)):
-                await self._forget(later)
+                await self.forget_one(later)
         own = await self._oldest_first(lambda each: each.group == case.group)
-        await together(map(self._forget, own[1 : 1 - MOST_FOR_A_GROUP]))
+        await together(map(self.forget_one, own[1 : 1 - MOST_FOR_A_GROUP]))
+
+    async def add_member_list(self, member_list: MemberList, summary: KeptCase, ended: int) -> None:
+        """Returns once two nodes have synced it."""
+        await self._store(await self._reserve(summary, member_list.id), member_list.without, ended)
 
     async def _oldest_first(self, is_wanted: Callable[[KeptCase], bool]) -> list[CasePointer]:
         return sorted((each for each, kept in await self.listed() if is_wanted(kept)), key=lambda each: each.number)
 
-    async def _store(self, case: CaseFile, ended: int) -> None:
-        pointer = await self._reserve(case)
+    async def _store(
+        self, pointer: CasePointer, without: Callable[[Erased], CaseFile | MemberList | None], ended: int
+    ) -> None:
         await self._calendar.refresh()  # an erasure that this does not show will find the pointer
-        if (left := await asyncio.to_thread(case_without, case, self.erased_since(ended))) is None:
-            await self._forget(pointer)
+        if (left := await asyncio.to_thread(without, self.erased_since(ended))) is None:
+            await self.forget_one(pointer)
             return
         blob = await asyncio.to_thread(packed_case, left, pointer.number)
-        if not await self._change(pointer, lambda now: replace(now, digest=digest_of(blob), case=KeptCase.of(left))):
+        summary = KeptCase.of(left) if isinstance(left, CaseFile) else pointer.case
+        if not await self._change(pointer, lambda now: replace(now, digest=digest_of(blob), case=summary)):
             raise RetryLater("the case was given up while it was being stored")
         pointer = replace(pointer, digest=digest_of(blob))
         holders = await self._objects.store([(pointer.copies[0], blob)], self._calendar.placement().crews[pointer.lane])
@@ -114,24 +143,26 @@ class CaseStore:
 
     async def forget(self, groups: Sequence[str]) -> None:
         pointers = await _pointers(self._ledger, CASES)
-        await together(self._forget(each) for each in pointers if each.case and each.case.group in groups)
+        await together(self.forget_one(each) for each in pointers if each.case and each.case.group in groups)
 
     async def give_up_unfinished(self, now: float) -> None:
         for each in await _pointers(self._ledger, CASES):
             if each.case and not each.holders and now - each.case.kept_at > UNFINISHED_S:
                 await self._change(each, lambda stored: stored if stored.holders else replace(stored, case=None))
 
-    async def _reserve(self, case: CaseFile) -> CasePointer:
+    async def _reserve(self, summary: KeptCase, member_list: str | UnsetType = UNSET) -> CasePointer:
         while True:
             last = await self._ledger.get(COUNTER)
             number = int(last.value) + 1 if last else 1
             lane = number % self._calendar.settings.founding_lanes
-            pointer = CasePointer(lane=lane, holders=(), number=number, digest="", case=KeptCase.of(case))
+            pointer = CasePointer(
+                lane=lane, holders=(), number=number, digest="", case=summary, member_list=member_list
+            )
             also = {pointer.key: msgspec.json.encode(pointer)}
             if await self._ledger.swap(COUNTER, last.revision if last else 0, b"%d" % number, also):
                 return pointer
 
-    async def _forget(self, pointer: CasePointer) -> None:
+    async def forget_one(self, pointer: CasePointer) -> None:
         await self._change(pointer, lambda now: replace(now, case=None))
 
     async def _change(self, pointer: CasePointer, change: Callable[[CasePointer], CasePointer]) -> bool:
@@ -144,7 +175,7 @@ class CaseStore:
         return False
 
 
-def packed_case(case: CaseFile, number: int) -> bytes:
+def packed_case(case: CaseFile | MemberList, number: int) -> bytes:
     """The number makes its digest differ from that of the same case stored before, which may have been forgotten."""
     return zstandard.compress(msgspec.json.encode({"number": number, **msgspec.to_builtins(case)}))
 
@@ -152,7 +183,7 @@ def packed_case(case: CaseFile, number: int) -> bytes:
 class CaseCatalog:
     """Implements `Catalog`, so that repair keeps cases as it keeps windows. Few change, so it reads them seldom."""
 
-    kinds: Sequence[str] = (KIND,)
+    kinds: Sequence[str] = (KIND, MEMBER_LIST_KIND)
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger, self._known = ledger, dict[int, CasePointer]()

@@ -6,6 +6,7 @@ from types import MappingProxyType
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
+import xxhash
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
@@ -44,11 +45,16 @@ class Conflict(Exception):
 
 
 class NewVerdict(msgspec.Struct, forbid_unknown_fields=True):
-    """`by` is free text, for those who share a token. It is kept as the ruling's `signed`."""
+    """`by` is free text, for those who share a token. It is kept as the ruling's `signed`.
+
+    It covers the members that the group shows now, or those of them that are in `shown`, but not those in `except`.
+    """
 
     verdict: Finding
     reason: Reason
     by: Author = ""
+    excepted: list[str] = msgspec.field(name="except", default_factory=list)
+    shown: list[str] | None = None
 
     def __post_init__(self) -> None:
         if not self.reason.strip():
@@ -58,6 +64,14 @@ class NewVerdict(msgspec.Struct, forbid_unknown_fields=True):
 class Reversal(msgspec.Struct):
     by: str
     at: int
+
+
+class MemberListSize(msgspec.Struct, frozen=True):
+    """The `id` of the list of whom a verdict covers, how many `members` that was, and how many were `excepted`."""
+
+    id: str
+    members: int
+    excepted: int
 
 
 class Ruling(msgspec.Struct):
@@ -73,6 +87,16 @@ class Ruling(msgspec.Struct):
     signed: str = ""
     basis: Basis | UnsetType = UNSET
     restored: Reversal | UnsetType = UNSET
+    member_list: MemberListSize | UnsetType = UNSET
+
+    @property
+    def member_list_id(self) -> str:
+        """One that was given without a member list gets one from its case."""
+        return (
+            self.member_list.id
+            if self.member_list
+            else xxhash.xxh3_128_hexdigest(msgspec.json.encode([self.at, self.basis or 0]))
+        )
 
     def without(self, erased: Erased) -> "Ruling":
         return replace(self, reason=erased.from_text(self.reason))
@@ -293,21 +317,28 @@ class Decisions:
         return _merged(group, *await self._stored(group))
 
     async def rule(
-        self, group: str, new: NewVerdict | None, by: str, seen: int | None = None, basis: Basis | None = None
+        self,
+        group: str,
+        new: NewVerdict | None,
+        by: str,
+        seen: int | None = None,
+        basis: Basis | None = None,
+        member_list: MemberListSize | UnsetType = UNSET,
     ) -> Verdicts:
         """None withdraws the standing verdict. Raises Conflict unless the revision is `seen`.
 
-        Without a `basis`, the verdict has that of the last one.
+        Without a `basis`, the verdict has that of the last one, and covers the same people.
         """
         now = int(self._wall())
 
         def next_ruling(old: Verdicts) -> Ruling | None:
             if new is None:
                 return old.standing and Ruling(None, "", by, now)
-            standing, given = old.standing, basis or next((r.basis for r in old.rulings[::-1] if r.basis), UNSET)
+            standing, last = old.standing, next(((r.basis, r.member_list) for r in old.rulings[::-1] if r.basis), None)
+            given, covered = (basis, member_list) if basis else last or (UNSET, UNSET)
             if given and standing and standing.basis and standing.verdict == new.verdict == "benign":
                 given = given.after(standing.basis)
-            ruling = Ruling(new.verdict, new.reason, by, now, new.by, given)
+            ruling = Ruling(new.verdict, new.reason, by, now, new.by, given, member_list=covered)
             return None if standing and replace(standing, at=now, restored=UNSET) == ruling else ruling
 
         return await self._change(group, seen, lambda old: _followed_by(old, next_ruling(old)))

@@ -18,6 +18,7 @@ from shoal.windows.calendar import Outage
 
 MOST_BINS = 180
 MOST_SAMPLES = 20
+MOST_WEAKEST = 5
 FEWEST_IN_BURST = 3
 
 Rows = NDArray[np.intp]
@@ -76,10 +77,12 @@ class Sample(Said):
     """`relays` sent that name at that instant. It lacks those that sent it only to a node that is now down.
 
     `marks` are the stretches of the text that hold the group's keywords: from and to, in code points.
+    One that `is_weakest` is the best evidence there is against one of the members who have the least.
     """
 
     relays: list[str]
     marks: list[tuple[int, int]]
+    is_weakest: bool = False
 
 
 class MissingWindow(msgspec.Struct):
@@ -194,10 +197,7 @@ class EvidenceTally:
         with_keywords = np.zeros_like(self.spoke)
         with_keywords[user[marked], self.bin[marked]] = True
         without = self.spoke & ~with_keywords
-        counts = [
-            np.bincount(some, minlength=len(names)).tolist()
-            for some in (user, user[marked], user[self.is_burst[self.bin]])
-        ]
+        counts = [each.tolist() for each in self._counts]
         members = [
             MemberEvidence(
                 name,
@@ -212,7 +212,33 @@ class EvidenceTally:
             )
             for row, (name, messages, marked_messages, in_bursts) in enumerate(zip(names, *counts, strict=True))
         ]
-        return sorted(members, key=lambda member: (-member.with_keywords, -member.in_bursts, member.name))
+        return [members[row] for row in self._strongest_first]
+
+    @cached_property
+    def _counts(self) -> list[NDArray[np.intp]]:
+        """For each name: its messages, those with keywords, and those in bursts."""
+        user = self.table.user
+        every = user, user[self.marked], user[self.is_burst[self.bin]]
+        return [np.bincount(some, minlength=len(self.table.names)) for some in every]
+
+    @cached_property
+    def _strengths(self) -> list[tuple[int, int, int]]:
+        """For each name. Keywords that differ come first, since anybody may say one common word many times."""
+        return list(zip(self._used.sum(axis=1).tolist(), *(each.tolist() for each in self._counts[1:]), strict=True))
+
+    @cached_property
+    def _strongest_first(self) -> list[int]:
+        by_name = sorted(range(len(self.table.names)), key=self.table.names.__getitem__)
+        return sorted(by_name, key=self._strengths.__getitem__, reverse=True)
+
+    @cached_property
+    def weakest(self) -> Rows:
+        """The most telling row of each of the members with the least evidence, unless most are no stronger."""
+        order, rows = self._strongest_first, self.one_each()
+        weak = [
+            each for each in order[-MOST_WEAKEST:] if self._strengths[each] < self._strengths[order[len(order) // 4]]
+        ]
+        return rows[np.isin(self.table.user[rows], weak)]
 
     @cached_property
     def _telling(self) -> Rows:
@@ -226,11 +252,11 @@ class EvidenceTally:
         return rows[np.sort(np.unique(self.table.user[rows], return_index=True)[1])]
 
     def sampled(self, member: str | None) -> Rows:
-        """One member's most telling rows, or else those of as many members as possible."""
+        """One member's most telling rows, or else those of the weakest and then of as many members as possible."""
         rows = self._telling
         if member is None:
-            firsts = self.one_each()
-            rows = np.concatenate([firsts, rows[~np.isin(rows, firsts)]])
+            for firsts in (self.one_each(), self.weakest):
+                rows = np.concatenate([firsts, rows[~np.isin(rows, firsts)]])
         else:
             rows = rows[is_of(self.table, {member})[rows]]
         return rows[:MOST_SAMPLES]

@@ -21,14 +21,18 @@ _NO_GROUP = Group(members=[], keywords=[], rooms=[], score=0.0)
 
 
 def as_csv(report: Report) -> bytes:
-    """A row for each member of each group. With no group there is one row, for the version and its coverage."""
+    """A row for each member of each group, with the verdict only if they were ruled on.
+
+    With no group there is one row, for the version and its coverage.
+    """
     whole, text = _of_report(report), io.StringIO()
-    columns = ["group", "member", "other_names", *_of_group(report, _NO_GROUP), *whole]
+    columns = ["group", "member", "other_names", *_of_group(report, _NO_GROUP), *whole, "ruled"]
     writer = csv.DictWriter(text, list(dict.fromkeys(columns)), quoting=csv.QUOTE_NONNUMERIC)
     writer.writeheader()
     for group in report.groups:
         shared = _cells({**_of_group(report, group), **whole})
-        writer.writerows(shared | _cells(_of_member(report, name)) for name in group.members)
+        standings = _standings(report, group)
+        writer.writerows(shared | _cells({**_of_member(report, name), **standings[name]}) for name in group.members)
     if not report.groups:
         writer.writerow(_cells(whole))
     return text.getvalue().encode()
@@ -44,7 +48,10 @@ def _inert(text: str) -> str:
 
 
 def as_graphml(report: Report) -> bytes:
-    """Groups and people are nodes, with an edge for each membership. The graph carries the version and coverage."""
+    """Groups and people are nodes, with an edge for each membership, which has the verdict if it is on that member.
+
+    The graph carries the version and coverage.
+    """
     graph, keys = ElementTree.Element("graph", edgedefault="undirected"), dict[str, ElementTree.Element]()
 
     def describe(element: ElementTree.Element, facts: Facts) -> None:
@@ -64,8 +71,8 @@ def as_graphml(report: Report) -> bytes:
     for group in report.groups:
         facts = {"kind": "group", "label": group.id, **_of_group(report, group)}
         describe(ElementTree.SubElement(graph, "node", id=group.id), facts)
-        for name in group.members:
-            ElementTree.SubElement(graph, "edge", source=group.id, target=people[name])
+        for name, standing in _standings(report, group).items():
+            describe(ElementTree.SubElement(graph, "edge", source=group.id, target=people[name]), standing)
     root = ElementTree.Element("graphml", xmlns="http://graphml.graphdrawing.org/xmlns")
     root.extend([*keys.values(), graph])
     return bytes(ElementTree.tostring(root, encoding="utf-8", xml_declaration=True))
@@ -73,6 +80,20 @@ def as_graphml(report: Report) -> bytes:
 
 def _of_member(report: Report, name: str) -> Facts:
     return {"member": name, "other_names": " ".join(report.other_names.get(name, ()))}
+
+
+def _standings(report: Report, group: Group) -> dict[str, Facts]:
+    """Whether each member was ruled on, and the verdict and its reason if they were."""
+    cover, whole = report.cover_of(group), _of_group(report, group)
+
+    def standing(ruled: str) -> Facts:
+        return {"ruled": ruled} | {fact: whole[fact] if ruled == "yes" else "" for fact in ("verdict", "reason")}
+
+    return (
+        dict.fromkeys(group.members, standing("no" if cover.is_known else "unknown"))
+        | dict.fromkeys(cover.excepted, standing("excepted"))
+        | dict.fromkeys(cover.ruled, standing("yes"))
+    )
 
 
 def _of_group(report: Report, group: Group) -> Facts:

@@ -11,7 +11,7 @@ from shoal.refresh.result import Result
 
 Text = Annotated[str, msgspec.Meta(min_length=1)]
 Status = Literal["new", "continuing", "returning"]
-Standing = Literal["coordinated", "watch", "benign", "none"]
+Standing = Literal["coordinated", "watch", "benign", "none", "partial"]
 Order = Literal["score", "size", "growth"]
 
 
@@ -20,6 +20,8 @@ class Filter(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fi
 
     It is `in_room` if a member wrote any of its keywords there, or anything if it has none. Its growth is the members
     who joined, less those who left; a new group has grown by its size. `sort` puts the largest first.
+
+    A `verdict` is `partial` if the group has members who were not shown when it was given.
     """
 
     in_room: Text | None = None
@@ -32,9 +34,9 @@ class Filter(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fi
     sort: Order | None = None
 
     def passed(
-        self, result: Result, verdicts: Mapping[str, str | None], in_room: Set[str], people: Set[str]
+        self, result: Result, verdicts: Mapping[str, str | None], partial: Set[str], in_room: Set[str], people: Set[str]
     ) -> list[Group]:
-        """`verdicts` has each group's standing one, and `in_room` the ids of the groups that are in the room.
+        """`verdicts` has each group's standing one. `partial` and `in_room` have the ids of the groups that are so.
 
         `people` are the members whom `user` stands for by an alias or a nick that the result does not know.
         """
@@ -50,7 +52,7 @@ class Filter(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fi
                 and (not self.keyword or keyword.is_among(group.keywords))
                 and (not self.user or any(map(is_user, group.members)))
                 and self.status in (None, track and track.status)
-                and self.verdict in (None, verdicts.get(group.id) or "none")
+                and self.verdict in (None, verdicts.get(group.id) or "none", group.id in partial and "partial")
                 and len(group.members) >= (self.min_size or 0)
                 and (self.min_growth is None or _growth(group, result) >= self.min_growth)
             )

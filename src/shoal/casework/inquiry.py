@@ -109,9 +109,10 @@ class Inquiry:
         traced = tally.one_each()[:MOST_TRACED].tolist() if any(slot.silent for slot in result.coverage.relays) else []
         messages = [Said.of(table, row) for row in rows + traced]
         relays = await self._sightings.relays_of(stable_hashes(m.name for m in messages), table.ts[rows + traced])
+        weakest = set() if member else set(tally.weakest.tolist())
         samples = [
-            Sample(**asdict(message), relays=sent, marks=marks_in(message.text, tally.group))
-            for message, sent in zip(messages[: len(rows)], relays, strict=False)
+            Sample(**asdict(message), relays=sent, marks=marks_in(message.text, tally.group), is_weakest=row in weakest)
+            for row, message, sent in zip(rows, messages, relays, strict=False)
         ]
         return sorted(samples, key=_IN_ORDER), {relay for sent in relays for relay in sent}
 

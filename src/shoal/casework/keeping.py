@@ -1,4 +1,4 @@
-"""Gives a verdict what it needs to last: its basis, its group's members and its case file."""
+"""Gives a verdict what it needs to last: its basis, its member list, its group's members and its case file."""
 
 import asyncio
 import logging
@@ -6,23 +6,28 @@ from collections.abc import Awaitable, Callable, Hashable
 from itertools import takewhile
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase, Origin
 from shoal.casework.case_store import MOST_FOR_A_GROUP, CaseStore
-from shoal.casework.decisions import Conflict, Decisions, NewVerdict, Ruling, Verdicts
+from shoal.casework.decisions import Conflict, Decisions, MemberListSize, NewVerdict, Ruling, Verdicts
 from shoal.casework.filters import Filter
 from shoal.casework.history import History
+from shoal.casework.member_list import MemberList
+from shoal.casework.member_lists import MemberLists
+from shoal.casework.report import with_covers
+from shoal.casework.scope import excepted_among, members_shown
 from shoal.detector.findings import Group
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result
 from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING, or_none, spawn
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import STEPS
 
 ANSWER_WITHIN_S = 10.0  # an analyst waits no longer for the case; it is then finished without her
 FIRST_LOOK_S, LOOK_EVERY_S = 5.0, 60.0
@@ -43,17 +48,16 @@ class Keeping:
         history: History,
         archive: Archive,
         store: CaseStore,
+        member_lists: MemberLists,
+        wall: Callable[[], float],
         case_of: Callable[[Result, str, Origin], Awaitable[CaseFile]],
         query: Callable[[int, int, tuple[str, ...] | None, bool], Awaitable[Result]],
     ) -> None:
         self._decisions, self._history, self._archive, self._store = decisions, history, archive, store
         self._calendar, self._case_of, self._query = calendar, case_of, query
+        self._member_lists, self._wall = member_lists, wall
         self._dealt_with = set[Hashable]()
         self._partial_at: dict[Hashable, int] = {}  # the newest version when a case last lacked windows
-
-    @property
-    def erasures_ended(self) -> int:
-        return self._calendar.page.erasure_step // STEPS
 
     async def rule(
         self, id: str, verdict: NewVerdict, found: Found | None, by: str, seen: int | None, ended: int
@@ -62,10 +66,40 @@ class Keeping:
 
         `ended` is how many erasures had ended before the group was `found`.
         """
-        verdicts = await self._decisions.rule(id, verdict, by, seen, found and Basis.of(*found))
-        if found:
-            await asyncio.wait([spawn(self._keep(*found, ended))], timeout=ANSWER_WITHIN_S)
+        if found is None:
+            if verdict.excepted or verdict.shown is not None:
+                raise Conflict("nothing was changed: the group's members cannot be read; name a version or a kept case")
+            return await self._decisions.rule(id, verdict, by, seen)
+        deadline = (loop := asyncio.get_running_loop()).time() + ANSWER_WITHIN_S
+        member_list = await self._store_member_list(verdict, *found, ended)
+        verdicts = await self._decisions.rule(id, verdict, by, seen, Basis.of(*found), member_list)
+        await asyncio.wait([spawn(self._keep(*found, ended))], timeout=deadline - loop.time())
         return verdicts
+
+    async def _store_member_list(
+        self, verdict: NewVerdict, result: Result, group: Group, ended: int
+    ) -> MemberListSize | UnsetType:
+        """A verdict can do without one only if it is on just those whom its case will show."""
+        in_case = members_shown(result, group, await self._decisions.allowlist())
+        shown = in_case if verdict.shown is None else sorted(set(group.members).intersection(verdict.shown))
+        excepted = excepted_among(shown, verdict.excepted, result, group)
+        needs_member_list = bool(excepted) or set(shown) != set(in_case)
+        if not self._member_lists.can_store:
+            if needs_member_list:
+                raise Conflict(
+                    "nothing was changed: a verdict can leave members out only after `shoal upgrade --finish`"
+                )
+            return UNSET
+        member_list = await asyncio.to_thread(MemberList.of, result, listed := replace(group, members=shown), excepted)
+        summary = KeptCase.for_member_list(Basis.of(result, group), listed, int(self._wall()))
+        try:
+            async with asyncio.timeout(ANSWER_WITHIN_S):
+                await self._member_lists.add(member_list, summary, await self._decisions.verdicts_on(group.id), ended)
+        except (RetryLater, TimeoutError) as error:
+            if needs_member_list:
+                raise RetryLater("nothing was changed: no two nodes could store whom the verdict covers") from error
+            return UNSET
+        return MemberListSize(member_list.id, len(shown) - len(excepted), len(excepted))
 
     async def newest(self, id: str, by: float | None = None) -> Found | None:
         """The group in the newest retained range that has it; with `by`, one that had ended by then, if any has."""
@@ -87,7 +121,8 @@ class Keeping:
                 case, verdicts = await asyncio.gather(
                     self._store.read(pointer), self._decisions.verdicts_on(kept.group)
                 )
-                return case.as_kept(verdicts)
+                case = case.as_kept(verdicts)
+                return replace(case, report=with_covers(case.report, await self._member_lists.standing([verdicts])))
         return None
 
     async def forget(self, id: str) -> None:
@@ -98,14 +133,14 @@ class Keeping:
         for each in ids:
             await self._archive.ruled.forget(each)
 
-    async def keep_up(self, name: str, wall: Callable[[], float]) -> None:
+    async def keep_up(self, name: str) -> None:
         """Finishes what a failure left undone, and does the same for the verdicts of earlier releases."""
         await asyncio.sleep(FIRST_LOOK_S)
         while True:
             crews = self._calendar.placement().crews
             if crews[LANE % len(crews)][0] == name:
                 try:
-                    await self._store.give_up_unfinished(wall())
+                    await self._store.give_up_unfinished(self._wall())
                     await self._catch_up()
                 except PASSING as error:
                     log.warning("Cannot look after the kept cases yet: %s", error)
@@ -132,7 +167,7 @@ class Keeping:
 
     async def _complete(self, verdicts: Verdicts, ruling: Ruling) -> bool:
         """False while windows are missing that may yet add to the case."""
-        id, ended = verdicts.group, self.erasures_ended
+        id, ended = verdicts.group, self._store.erasures_ended
         if not ruling.basis:
             if ruling is verdicts.standing and (found := await self.newest(id, by=ruling.at)):
                 await self._decisions.give_basis(id, ruling, Basis.of(*found))

@@ -3,11 +3,13 @@
 from collections.abc import Iterable
 
 import msgspec
+import xxhash
 from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict, replace
 
 from shoal.casework.decisions import Allowlist, Ruling, Verdicts
 from shoal.casework.filters import Filtered
+from shoal.casework.member_list import Cover, Lineup, MemberList
 from shoal.detector.findings import Group
 from shoal.refresh.result import Result
 
@@ -26,14 +28,21 @@ class Hidden(msgspec.Struct):
 class Report(Result, kw_only=True):
     """A result, less what `hidden` lists, with each group's standing verdict. These and `filter` may be absent.
 
+    A verdict is only on the members whom `covers` lists as `ruled`. Nobody in a group without one has been ruled on.
     A benign verdict is in `outdated`, and not in `verdicts`, if the group now says something else or has doubled.
     A group's score, rates and timeline are as the detector found them, with any hidden members.
     """
 
     hidden: list[Hidden] | UnsetType = UNSET
     verdicts: dict[str, Ruling] | UnsetType = UNSET
+    covers: dict[str, Cover] | UnsetType = UNSET
     outdated: dict[str, Ruling] | UnsetType = UNSET
     filter: Filtered | UnsetType = UNSET
+
+    def cover_of(self, group: Group) -> Cover:
+        """A node of release 0.4.0 does not say whom a verdict covers."""
+        has_verdict = group.id in (self.verdicts or {})
+        return (self.covers or {}).get(group.id) or Cover([], group.members, is_known=not has_verdict)
 
 
 def report_of(result: Result, allowlist: Allowlist, verdicts: Iterable[Verdicts], only: str | None = None) -> Report:
@@ -76,3 +85,25 @@ def with_verdicts(report: Report, verdicts: Iterable[Verdicts]) -> Report:
             is_outdated = each.group in groups and not ruling.covers(groups[each.group], report)
             (outdated if is_outdated else standing)[each.group] = ruling
     return replace(report, verdicts=standing or UNSET, outdated=outdated or UNSET)
+
+
+def with_covers(report: Report, member_lists: Iterable[MemberList]) -> Report:
+    """A verdict whose member list is not among these covers nobody."""
+    by_id, covers = {(each.group, each.id): each for each in member_lists}, dict[str, Cover]()
+    for group in report.groups:
+        if ruling := (report.verdicts or {}).get(group.id):
+            member_list, unknown = (
+                by_id.get((group.id, ruling.member_list_id)),
+                Cover([], group.members, is_known=False),
+            )
+            covers[group.id] = member_list.cover(Lineup.in_result(report, group)) if member_list else unknown
+    return replace(report, covers=covers or UNSET)
+
+
+def fingerprint(report: Report) -> str:
+    """It changes with the groups that a report shows, their members, and who is ruled what."""
+    verdicts = {id: (each.verdict, each.reason) for id, each in (report.verdicts or {}).items()}
+    shown = sorted(
+        (each.id, each.members, verdicts.get(each.id), report.cover_of(each).ruled) for each in report.groups
+    )
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(shown))

@@ -1,5 +1,6 @@
 """One node's part in casework, wired together."""
 
+import asyncio
 import math
 from collections import OrderedDict
 from collections.abc import Callable, Container, Coroutine, Hashable
@@ -7,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from shoal.casework.case import CaseFile, Origin
@@ -19,9 +21,10 @@ from shoal.casework.freeings import FreeingsKeeper
 from shoal.casework.history import History, Matches
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.keeping import Keeping
+from shoal.casework.member_lists import MemberLists
 from shoal.casework.names import Names
 from shoal.casework.nicks import Nicks
-from shoal.casework.report import Report, report_of
+from shoal.casework.report import Report, report_of, with_covers
 from shoal.casework.search import Search, Term
 from shoal.casework.sightings import SightingLog
 from shoal.identity.names import as_shown, former_holder, founding_name, held_until
@@ -51,9 +54,9 @@ class Casework:
         self._freeings = FreeingsKeeper(keeper.calendar, keeper.ledger, refresher.archive, self._names, self.decisions)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
         self._case_search = CaseSearch(store)
-        self.keeping = Keeping(
-            keeper.calendar, self.decisions, self.history, refresher.archive, store, self._case_of, self.query
-        )
+        self.member_lists = member_lists = MemberLists(keeper.calendar, self.decisions, refresher.archive, store, wall)
+        known = keeper.calendar, self.decisions, self.history, refresher.archive
+        self.keeping = Keeping(*known, store, member_lists, wall, self._case_of, self.query)
         self.catalog = CaseCatalog(keeper.ledger)
         keeper.repair.catalogs.append(self.catalog)
         self._name, self._calendar = keeper.name, keeper.calendar
@@ -64,15 +67,16 @@ class Casework:
         self._answers = OrderedDict[Hashable, Result]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        keep_up = self.keeping.keep_up(self._name, self._wall)
+        keep_up = (each.keep_up(self._name) for each in (self.keeping, self.member_lists, self._freeings))
         ready = self._search.keep_ready(), self.nicks.keep_ready()
-        return [self.sightings.keep_writing(), *ready, keep_up, self._freeings.keep_up(self._name)]
+        return [self.sightings.keep_writing(), *ready, *keep_up]
 
     def forget(self, held: Container[str]) -> None:
         """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""
         self._answers.clear()
         self.inquiry.forget()
         self._case_search.forget()
+        self.member_lists.forget()
         self._search.forget_all_but(held)
 
     async def id_in(self, result: Result, group: str) -> str:
@@ -84,7 +88,11 @@ class Casework:
     async def report(self, result: Result, only: str | None) -> Report:
         allowlist = await self.decisions.allowlist()
         verdicts = [await self.decisions.verdicts_on(only)] if only else await self.decisions.verdicts()
-        return report_of(result, allowlist, verdicts, only)
+        report = report_of(result, allowlist, verdicts, only)
+        member_lists = await self.member_lists.standing(
+            each for each in verdicts if each.group in (report.verdicts or {})
+        )
+        return await asyncio.to_thread(with_covers, report, member_lists) if report.verdicts else report
 
     async def filtered(self, report: Report, by: Filter) -> Report:
         if by == Filter():
@@ -96,8 +104,11 @@ class Casework:
             except NotRetained:
                 has_expired = True
         verdicts = {id: ruling.verdict for id, ruling in (report.verdicts or {}).items()}
-        groups = by.passed(report, verdicts, in_room, await self._members_known_as(by.user, report.end))
-        return replace(report, groups=groups, filter=Filtered(by, len(report.groups) - len(groups), has_expired))
+        partial = {id for id, cover in (report.covers or {}).items() if cover.unseen}
+        groups = by.passed(report, verdicts, partial, in_room, await self._members_known_as(by.user, report.end))
+        covers = {group.id: report.covers[group.id] for group in groups if report.covers and group.id in report.covers}
+        filtered = Filtered(by, len(report.groups) - len(groups), has_expired)
+        return replace(report, groups=groups, covers=covers or UNSET, filter=filtered)
 
     async def _members_known_as(self, user: str | None, end: int) -> set[str]:
         people = await self._names.people_known_as(as_shown(user)) if user else ()
@@ -115,9 +126,13 @@ class Casework:
         return replace(found, cases=[case for case in cases if term.kind == "group" or term.is_among(case.keywords)])
 
     async def _case_of(self, result: Result, group: str, origin: Origin) -> CaseFile:
-        """A group that the allowlist hides altogether is kept with every member, since the verdict is on them."""
-        if not (report := await self.report(result, group)).groups:
-            report = report_of(result, Allowlist(), [await self.decisions.verdicts_on(group)], group)
+        """A group that the allowlist hides altogether is kept with every member, since the verdict is on them.
+
+        Whom the verdict covers is not stored with the case, but added whenever it is read.
+        """
+        allowlist, verdicts = await self.decisions.allowlist(), [await self.decisions.verdicts_on(group)]
+        if not (report := report_of(result, allowlist, verdicts, group)).groups:
+            report = report_of(result, Allowlist(), verdicts, group)
         return await self.case(report, origin)
 
     async def case(self, report: Report, origin: Origin) -> CaseFile:

@@ -11,6 +11,8 @@ import xxhash
 from msgspec.structs import replace
 
 from shoal.casework.alerts import AlertKind, alert_key, kind_of
+from shoal.casework.decisions import Finding
+from shoal.casework.member_list import Cover
 from shoal.casework.report import Report
 from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
@@ -65,13 +67,15 @@ class Progress(msgspec.Struct, frozen=True):
 
 
 class NewGroup(msgspec.Struct, kw_only=True):
-    """The body of a call. `group` is as a report of that version shows it."""
+    """The body of a call. `group` is as a report of that version shows it. `cover` says whom any `verdict` is on."""
 
     event: AlertKind = "group.new"
     version: int
     start: int = msgspec.field(name="from")
     end: int = msgspec.field(name="to")
     group: Group
+    verdict: Finding | None
+    cover: Cover
 
 
 class Webhooks:
@@ -233,7 +237,16 @@ def _news(report: Report | None, alert: Alert) -> NewGroup | None:
     """None if its version has expired, or the allowlist now hides the group."""
     if report is None or not (shown := [group for group in report.groups if group.id == alert.group]):
         return None
-    return NewGroup(event=kind_of(alert.key), version=alert.version, start=report.start, end=report.end, group=shown[0])
+    ruling = (report.verdicts or {}).get(alert.group)
+    return NewGroup(
+        event=kind_of(alert.key),
+        version=alert.version,
+        start=report.start,
+        end=report.end,
+        group=shown[0],
+        verdict=ruling.verdict if ruling else None,
+        cover=report.cover_of(shown[0]),
+    )
 
 
 async def _post(session: aiohttp.ClientSession, url: str, key: str, news: NewGroup) -> str | None:

@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 
 from shoal.casework.decisions import Ruling
+from shoal.casework.member_list import Cover
 from shoal.casework.report import Report
+from shoal.detector.findings import Group
 from shoal.refresh.result import Result
 from shoal.runtime.terminal import counted, harmless, moment, some
 
@@ -24,21 +26,40 @@ def outdated(group: str, result: Result) -> Ruling | None:
     return (result.outdated or {}).get(group) if isinstance(result, Report) else None
 
 
-def verdict(group: str, result: Result) -> str:
-    standing = ruling(group, result)
-    return (standing and standing.verdict) or ("was benign" if outdated(group, result) else "")
+def cover(group: Group, result: Result) -> Cover | None:
+    """None if the group has no verdict."""
+    return result.cover_of(group) if isinstance(result, Report) and ruling(group.id, result) else None
 
 
-def about(group: str, result: Result) -> Iterator[str]:
-    if track := result.tracking.get(group):
+def verdict(group: Group, result: Result) -> str:
+    """Such as "coordinated (16 of 56)"."""
+    if not ((standing := ruling(group.id, result)) and (covered := cover(group, result))):
+        return "was benign" if outdated(group.id, result) else ""
+    share = f"{len(covered.ruled):,} of {len(group.members):,}" if covered.is_known else "on whom is unknown"
+    return f"{standing.verdict} ({share})" if covered.unruled else f"{standing.verdict}"
+
+
+def _cover_lines(covered: Cover, most_names: int) -> Iterator[str]:
+    if not covered.is_known:
+        yield "It cannot be read just now, or was never kept, whom the verdict covers. So nobody counts as ruled on."
+        return
+    unseen = sorted(set(covered.unruled) - set(covered.excepted))
+    for names, why in ((covered.excepted, "it left them out"), (unseen, "they were not shown when it was given")):
+        if names:
+            yield harmless(f"It does not cover {counted(len(names), 'member')}, since {why}: {some(names, most_names)}")
+
+
+def about(group: Group, result: Result, *, full: bool = False) -> Iterator[str]:
+    if track := result.tracking.get(group.id):
         yield f"{track.status.capitalize()}; first seen in the range that ends at {moment(track.first_seen)}."
         earlier = f"version {track.compared_with}" if track.compared_with else "its verdict"
         for verb, names in (("joined", track.joined), ("left", track.left)):
             if names:
                 yield harmless(f"{len(names):,} {verb} since {earlier}: {some(names, 10)}")
-    if standing := ruling(group, result):
+    if (standing := ruling(group.id, result)) and (covered := cover(group, result)):
         yield harmless(f"Verdict: {standing.verdict} ({standing.reason})")
-    if old := outdated(group, result):
+        yield from _cover_lines(covered, len(group.members) if full else 10)
+    if old := outdated(group.id, result):
         change = "says something else or has doubled"
         yield harmless(f"It was ruled benign ({old.reason}), but now {change}, and needs a new verdict.")
 

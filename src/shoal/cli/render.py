@@ -145,7 +145,7 @@ def _groups_table(result: Result) -> str:
             group.score,
             len(group.members),
             annotations.history(group.id, result),
-            annotations.verdict(group.id, result),
+            annotations.verdict(group, result),
             some(group.keywords, 5),
             some(group.rooms, 2),
             some(group.members, 3),
@@ -163,7 +163,7 @@ def _in_full(group: Group, result: Result) -> str:
         f"{name} (also {', '.join(other_names[name])})" if name in other_names else name for name in group.members
     ]
     lines = [f"{group.id}: {counted(len(members), 'member')}, score {group.score:,.2f}"]
-    lines += (f"  {line}" for line in [*reason_lines(group), *annotations.about(group.id, result)])
+    lines += (f"  {line}" for line in [*reason_lines(group), *annotations.about(group, result, full=True)])
     for label, items in (("keywords", group.keywords), ("rooms", group.rooms), ("members", members)):
         lines += textwrap.wrap(
             harmless(", ".join(items)),

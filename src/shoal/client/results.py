@@ -9,13 +9,15 @@ from http import HTTPStatus
 import msgspec
 
 from shoal.casework.decisions import Allowlist, Verdicts
-from shoal.casework.report import report_of
+from shoal.casework.member_list import MemberList
+from shoal.casework.report import report_of, with_covers
 from shoal.client.cluster import PATIENCE_S, Cluster, Refused
 from shoal.refresh.result import Result
 from shoal.runtime.terminal import progress
 
 POLL_S = 0.05
 LONGEST_POLL_S = 2.0
+GROUPS_A_CALL = 1000  # their ids go in the URL
 
 
 async def published(cluster: Cluster, version: int | None, wait_s: float) -> bytes:
@@ -36,7 +38,21 @@ async def reported(cluster: Cluster, encoded: bytes) -> bytes:
         await cluster.get("/v1/allowlist", Allowlist),
         await cluster.get("/v1/verdicts", list[Verdicts]),
     )
-    return msgspec.json.encode(report_of(msgspec.json.decode(encoded, type=Result), allowlist, verdicts))
+    report = report_of(msgspec.json.decode(encoded, type=Result), allowlist, verdicts)
+    return msgspec.json.encode(with_covers(report, await _member_lists(cluster, list(report.verdicts or ()))))
+
+
+async def _member_lists(cluster: Cluster, groups: list[str]) -> list[MemberList]:
+    member_lists = list[MemberList]()
+    try:
+        for first in range(0, len(groups), GROUPS_A_CALL):
+            member_lists += await cluster.get(
+                "/v1/member-lists", list[MemberList], {"group": groups[first : first + GROUPS_A_CALL]}
+            )
+    except Refused as refusal:
+        if refusal.status != HTTPStatus.NOT_FOUND:  # the node still runs release 0.4.0
+            raise
+    return member_lists
 
 
 async def _when_ready(ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float) -> bytes:

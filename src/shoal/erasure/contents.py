@@ -9,6 +9,7 @@ from shoal.access.audit import batch_without
 from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.case_store import packed_case
 from shoal.casework.erasing import case_without
+from shoal.casework.member_list import MemberList
 from shoal.native import blobs
 from shoal.refresh.archive.entries import Published
 from shoal.refresh.archive.erasing import ResealedWindows, published_without
@@ -58,6 +59,11 @@ def predates(blob: bytes, erased: Erased) -> bool:
 def of_audit(blob: bytes, erased: Erased) -> bytes | None:
     left = batch_without(value := zstandard.decompress(blob), erased)
     return None if left is value else zstandard.compress(left)
+
+
+def of_member_list(blob: bytes, number: int, erased: Erased) -> bytes | None:
+    member_list = msgspec.json.decode(zstandard.decompress(blob), type=MemberList)
+    return None if (left := member_list.without(erased)) == member_list else packed_case(left, number)
 
 
 def of_case(

@@ -50,7 +50,7 @@ class RewriteWindows(Call[list[WindowNow]]):
 
 
 class RewriteRest(Call[list[WindowNow]]):
-    """The lane's results, cases and packed audit events. The answer is empty."""
+    """The lane's results, cases, member lists and packed audit events. The answer is empty."""
 
     is_patient = True
     lane: int
@@ -122,6 +122,11 @@ class Rewriter:
             work = partial(contents.of_case, number=item.number, erased=erased, resealed=resealed)
             if not item.holders:  # it is being made, and will be made again
                 await self._replace(item, replace(item, case=None), [])
+            elif item.member_list:
+                if blob := await self._changed(
+                    item, copy, partial(contents.of_member_list, number=item.number, erased=erased)
+                ):
+                    await self._replace(item, replace(item, digest=digest_of(blob)), [blob])
             elif left := await self._changed(item, copy, work):
                 new = replace(item, digest=digest_of(left[0]), case=left[1]) if left[1] else replace(item, case=None)
                 await self._replace(item, new, [left[0]] if left[1] else [])

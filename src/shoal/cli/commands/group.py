@@ -2,11 +2,12 @@
 
 import argparse
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from http import HTTPStatus
 
 from shoal.casework.case import KeptCase
-from shoal.casework.evidence import Evidence
+from shoal.casework.evidence import MOST_WEAKEST, Evidence, Sample
+from shoal.casework.member_list import Cover
 from shoal.casework.report import Report
 from shoal.cli import annotations, options, render, sources
 from shoal.client.cluster import Cluster, Refused
@@ -20,7 +21,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("group", metavar="ID", help="the group's id, as `shoal groups` shows it")
     sources.add_arguments(parser)
     parser.add_argument("--member", metavar="NAME", help="take the sample messages from this member only")
-    parser.add_argument("--full", action="store_true", help=f"list every member, not only the first {MOST_MEMBERS}")
+    parser.add_argument("--full", action="store_true", help=f"list every member, not only {MOST_MEMBERS}")
     options.add_json(parser)
 
 
@@ -79,12 +80,13 @@ def _describe(report: Report, evidence: Evidence | None, most_members: int | Non
         *render.reason_lines(group),
         *render.outage_lines(report.coverage.outages),
     ]
-    yield "\n".join(
-        [*lines, *annotations.about(group.id, report), *annotations.hidden_lines(report), *_notes(evidence)]
-    )
+    lines += annotations.about(group, report, full=most_members is None)
+    yield "\n".join([*lines, *annotations.hidden_lines(report), *_notes(evidence)])
     yield _keywords(group, evidence)
-    yield _samples(evidence)
-    yield _members(evidence, most_members)
+    yield _samples(each for each in evidence.samples if not each.is_weakest)
+    if weakest := [each for each in evidence.samples if each.is_weakest]:
+        yield f"The most telling message of each of the members with the least evidence:\n{_samples(weakest)}"
+    yield _members(evidence, annotations.cover(group, report), most_members)
 
 
 def _notes(evidence: Evidence) -> Iterator[str]:
@@ -108,7 +110,7 @@ def _keywords(group: Group, evidence: Evidence) -> str:
     return table(header, rows) if rows else "The group has no keywords of its own."
 
 
-def _samples(evidence: Evidence) -> str:
+def _samples(samples: Iterable[Sample]) -> str:
     rows = [
         [
             moment(each.ts),
@@ -117,16 +119,22 @@ def _samples(evidence: Evidence) -> str:
             some(each.relays, 3) or "not known",
             each.text if len(each.text) <= 200 else each.text[:197] + "...",
         ]
-        for each in evidence.samples
+        for each in samples
     ]
     return table(["TIME", "USER", "ROOM", "RELAYS", "TEXT"], rows)
 
 
-def _members(evidence: Evidence, most: int | None) -> str:
+def _members(evidence: Evidence, cover: Cover | None, most: int | None) -> str:
+    """The strongest first. A list that is too long loses its middle, so that the weakest are always in it."""
+    members, ruled = evidence.members, set(cover.ruled if cover else ())
+    if most and len(members) > most:
+        members = [*members[: most - MOST_WEAKEST], *members[-MOST_WEAKEST:]]
     rows: list[list[str | int]] = [
-        [m.name, m.messages, m.with_keywords, m.in_bursts, some(m.keywords, 5), some(m.other_names, 5)]
-        for m in evidence.members[:most]
+        [m.name, m.messages, m.with_keywords, m.in_bursts, some(m.keywords, 5), some(m.other_names, 5)] for m in members
     ]
-    listing = table(["MEMBER", "MESSAGES", "WITH KEYWORDS", "IN BURSTS", "KEYWORDS USED", "OTHER NAMES"], rows)
-    rest = len(evidence.members) - len(rows)
-    return f"{listing}\n... and {rest:,} more; --full lists them." if rest else listing
+    if cover:
+        rows = [[*row, "yes" if m.name in ruled else "no"] for row, m in zip(rows, members, strict=True)]
+    header = ["MEMBER", "MESSAGES", "WITH KEYWORDS", "IN BURSTS", "KEYWORDS USED", "OTHER NAMES"]
+    listing, rest = table([*header, "RULED ON"] if cover else header, rows), len(evidence.members) - len(rows)
+    ending = f"\n... and {rest:,} more; --full lists them. The last {MOST_WEAKEST} above have the least evidence."
+    return listing + ending if rest else listing

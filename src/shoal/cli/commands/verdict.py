@@ -19,6 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("group", nargs="?", metavar="ID", help="a group's id; with none, every standing verdict is listed")
     add("verdict", nargs="?", choices=get_args(Finding), help="with none, the group's past verdicts are listed")
     add("--reason", metavar="TEXT", help="why; a verdict needs one")
+    add("--except", dest="excepted", nargs="+", action="extend", metavar="NAME", help="leave these members out of it")
     add("--by", default="", metavar="NAME", help="who decided, if the token is shared")
     add("--undo", action="store_true", help="withdraw the group's verdict")
     add("--revert", action="store_true", help="take the verdict back, so that the one it overruled stands again")
@@ -30,6 +31,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     if bool(arguments.verdict) != bool(arguments.reason):
         raise CommandError("a verdict and its --reason go together")
+    if arguments.excepted and not arguments.verdict:
+        raise CommandError("--except goes with a verdict, and after it: ID VERDICT --except NAME...")
     if arguments.undo and arguments.revert:
         raise CommandError("give --undo or --revert, not both")
     if (arguments.undo or arguments.revert) and (arguments.verdict or not arguments.group):
@@ -45,7 +48,7 @@ def run(arguments: argparse.Namespace) -> int:
     else:
         every = msgspec.json.decode(encoded, type=list[Verdicts])
         rows = [_row(each.group, each.standing) for each in every if each.standing and each.group == each.current_id]
-    print(table(["GROUP", "VERDICT", "AT", "BY", "REASON"], rows) if rows else "No verdicts.")
+    print(table(["GROUP", "VERDICT", "AT", "BY", "COVERS", "REASON"], rows) if rows else "No verdicts.")
     return 0
 
 
@@ -54,6 +57,7 @@ def _call(arguments: argparse.Namespace) -> bytes:
     seen = {} if arguments.seen is None else {"seen": arguments.seen}
     if arguments.verdict:
         new = {"verdict": arguments.verdict, "reason": arguments.reason, "by": arguments.by}
+        new |= {"except": arguments.excepted} if arguments.excepted else {}
         return ask(arguments.cluster, "PUT", path, {**sources.parameters(arguments), **seen}, new)
     if arguments.revert:
         seen = seen or {"seen": msgspec.json.decode(ask(arguments.cluster, "GET", path), type=Verdicts).revision}
@@ -63,4 +67,20 @@ def _call(arguments: argparse.Namespace) -> bytes:
 
 def _row(group: str, ruling: Ruling) -> list[str]:
     again = f" (restored by {ruling.restored.by} at {moment(ruling.restored.at)})" if ruling.restored else ""
-    return [group, ruling.verdict or "undone", moment(ruling.at), author(ruling), ruling.reason + again]
+    return [
+        group,
+        ruling.verdict or "undone",
+        moment(ruling.at),
+        author(ruling),
+        _covered(ruling),
+        ruling.reason + again,
+    ]
+
+
+def _covered(ruling: Ruling) -> str:
+    if not (ruling.verdict and ruling.basis):
+        return ""
+    place = f"version {ruling.basis.version}" if ruling.basis.version else "a query"
+    if not (size := ruling.member_list):
+        return f"those in {place}"
+    return f"{size.members:,}{f' of {size.members + size.excepted:,}' if size.excepted else ''} in {place}"

@@ -27,6 +27,18 @@ class AuditAsked(msgspec.Struct, forbid_unknown_fields=True):
     limit: Annotated[int, msgspec.Meta(ge=1, le=MOST_EVENTS)] = USUAL_EVENTS
 
 
+class Caller(msgspec.Struct):
+    """The name that this token's verdicts and audit events have."""
+
+    name: str
+
+
+@routes.get("/v1/me")
+@allow("analyst", "admin")
+async def read_caller(request: web.Request) -> web.Response:
+    return json(Caller(caller(request)))
+
+
 @routes.get("/v1/tokens")
 @allow("admin")
 async def list_tokens(request: web.Request) -> web.Response:

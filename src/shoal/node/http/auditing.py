@@ -15,6 +15,7 @@ UNAUDITED = {
     "/v1/records",
     "/v1/listeners",
     "/v1/status",
+    "/v1/me",
     "/metrics",
     "/v1/results",
 }

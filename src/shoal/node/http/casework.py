@@ -17,9 +17,10 @@ from shoal.casework.evidence import Evidence
 from shoal.casework.filters import Filter, Text
 from shoal.casework.history import PAGE_VERSIONS
 from shoal.casework.keeping import Found
-from shoal.casework.report import Report
+from shoal.casework.report import Report, fingerprint
 from shoal.casework.search import Term
 from shoal.identity.names import as_shown
+from shoal.node.http.auditing import BODY
 from shoal.node.http.records import Epoch
 from shoal.node.http.results import Range, published
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
@@ -30,6 +31,7 @@ from shoal.runtime.network import RetryLater
 
 T = TypeVar("T")
 
+MOST_VERDICT_BYTES = 16 << 20  # it may list all the members that were shown
 GROUP_ID = "g-[0-9a-f]{1,32}"
 GroupId = Annotated[str, msgspec.Meta(pattern=f"^{GROUP_ID}$")]
 Number = Annotated[int, msgspec.Meta(ge=1, lt=10**12)]
@@ -80,12 +82,18 @@ class ResultAsked(Filter, kw_only=True):
         return Filter(**{name: getattr(self, name) for name in Filter.__struct_fields__})
 
 
-class ReportAsked(ResultAsked, kw_only=True):
+class ExportAsked(ResultAsked, kw_only=True):
+    """With a `fingerprint`, the call is refused unless it would show the same as the answer that had that one."""
+
+    fingerprint: str | None = None
+
+
+class ReportAsked(ExportAsked, kw_only=True):
     group: GroupId | None = None
     format: Literal["json", "csv", "graphml"] = "json"
 
 
-class CaseAsked(ResultAsked, kw_only=True):
+class CaseAsked(ExportAsked, kw_only=True):
     group: GroupId
 
 
@@ -112,6 +120,10 @@ class UndoAsked(msgspec.Struct, forbid_unknown_fields=True):
 class EvidenceAsked(ResultAsked, kw_only=True):
     group: GroupId
     member: Text | None = None
+
+
+class MemberListsAsked(msgspec.Struct, forbid_unknown_fields=True):
+    group: tuple[GroupId, ...]
 
 
 class Paging(msgspec.Struct, forbid_unknown_fields=True):
@@ -195,10 +207,14 @@ async def _or_kept(
         raise
 
 
-def _file(report: Report, body: bytes, content_type: str, ending: str) -> web.Response:
+async def _file(
+    asked: ExportAsked, report: Report, write: Callable[[], bytes], content_type: str, ending: str
+) -> web.Response:
+    if asked.fingerprint not in (None, shown := await asyncio.to_thread(fingerprint, report)):
+        raise Refusal(412, "nothing was exported: the groups, their members or their verdicts have changed since")
     name = f"shoal-{f'v{report.version}' if report.version else 'query'}{ending}"
     headers = {"Content-Type": content_type, "Content-Disposition": f'attachment; filename="{name}"'}
-    return web.Response(body=body, headers=headers)
+    return web.Response(body=await asyncio.to_thread(write), headers=headers | {"Shoal-Fingerprint": shown})
 
 
 @routes.get("/v1/report")
@@ -215,7 +231,7 @@ async def read_report(request: web.Request) -> web.Response:
         report = await casework.report(await _result(request, asked), None)
     report = await casework.filtered(report, asked.filter)
     ending = f"{f'-{asked.group}' if asked.group else ''}.{asked.format}"
-    return _file(report, await asyncio.to_thread(write, report), content_type, ending)
+    return await _file(asked, report, partial(write, report), content_type, ending)
 
 
 @routes.get("/v1/case")
@@ -231,8 +247,11 @@ async def read_case(request: web.Request) -> web.Response:
         return case if case.evidence else await _kept(request, asked, asked.group) or case
 
     case = await _or_kept(request, asked, asked.group, read, from_anywhere=True)
-    body = await asyncio.to_thread(lambda: msgspec.json.format(msgspec.json.encode(case), indent=1))
-    return _file(case.report, body, "application/json", f"-{case.group}-case.json")
+    return await _file(asked, case.report, partial(_indented, case), "application/json", f"-{case.group}-case.json")
+
+
+def _indented(case: CaseFile) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(case), indent=1)
 
 
 @routes.get("/v1/evidence")
@@ -299,6 +318,17 @@ async def read_verdicts(request: web.Request) -> web.Response:
     return json(await parts_of(request).casework.decisions.verdicts_on(request.match_info["group"]))
 
 
+@routes.get("/v1/member-lists")
+@allow("analyst", "admin")
+async def read_member_lists(request: web.Request) -> web.Response:
+    casework, groups = (
+        parts_of(request).casework,
+        set(read_parameters(request, MemberListsAsked, repeated="group").group),
+    )
+    verdicts = (each for each in await casework.decisions.verdicts() if each.group in groups)
+    return json(await casework.member_lists.standing(verdicts))
+
+
 async def _newest(request: web.Request, id: str) -> Found | None:
     """None for a group that has expired since an earlier ruling, or that may be in a version which cannot be read.
 
@@ -316,13 +346,25 @@ async def _newest(request: web.Request, id: str) -> Found | None:
     return found
 
 
+async def _read_verdict(request: web.Request) -> NewVerdict:
+    """The audit log passes through the ledger, so it is told only how many names were given."""
+    try:
+        verdict = await read_json(request, NewVerdict, MOST_VERDICT_BYTES)
+    finally:
+        body, request[BODY] = request.get(BODY, b""), b""
+    fields = msgspec.json.decode(body)
+    counts = {name: len(fields[name]) for name in ("except", "shown") if fields.get(name) is not None}
+    request[BODY] = msgspec.json.encode(fields | counts) if counts else body
+    return verdict
+
+
 @routes.put(f"/v1/verdicts/{{group:{GROUP_ID}}}")
 @allow("analyst", "admin")
 async def give_verdict(request: web.Request) -> web.Response:
     casework, id = parts_of(request).casework, request.match_info["group"]
-    asked, verdict = read_parameters(request, VerdictAsked, repeated="room"), await read_json(request, NewVerdict)
+    asked, verdict = read_parameters(request, VerdictAsked, repeated="room"), await _read_verdict(request)
     found: Found | CaseFile | None
-    ended = casework.keeping.erasures_ended
+    ended = casework.cases.erasures_ended
     if asked.is_named or asked.kept:
         found = await _or_kept(request, asked, id, partial(_found, request, asked, id))
     else:

@@ -30,6 +30,7 @@ _ERRORS = {
     408: "The body stopped arriving",
     409: "A window is open or missing (see `Retry-After`), somebody ruled since `seen`, or the change cannot be made",
     410: "The messages are no longer retained",
+    412: "The answer would no longer have the `fingerprint` that was asked for",
     413: "The body is too large",
     415: "The body's `Content-Encoding` is neither `identity` nor `gzip`",
     422: "Every line is rejected, and the body has a receipt's fields too; or the range cannot be analysed",

@@ -11,16 +11,18 @@ from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, NewVerdict, Verdicts
 from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
+from shoal.casework.member_list import MemberList
 from shoal.casework.report import Report
 from shoal.casework.webhooks import Webhook
 from shoal.erasure.service import ErasedPerson
 from shoal.node.addresses import Addresses
-from shoal.node.http.access import AuditAsked
+from shoal.node.http.access import AuditAsked, Caller
 from shoal.node.http.backup import LaneAsked, LedgerAsked
 from shoal.node.http.casework import (
     CaseAsked,
     EvidenceAsked,
     LookUp,
+    MemberListsAsked,
     Paging,
     ReportAsked,
     UndoAsked,
@@ -92,12 +94,12 @@ OPERATIONS = [
     Operation("runQuery", "POST /v1/queries", "Find the groups in a sealed range, maybe inside some rooms",
               READERS, Result, body=Query, errors=(409, 410, 422)),
     Operation("readReport", "GET /v1/report", "Read or export a version or a query, with the allowlist and verdicts",
-              READERS, Report, query=ReportAsked, errors=(404, 409, 410, 422),
+              READERS, Report, query=ReportAsked, errors=(404, 409, 410, 412, 422),
               also_answers=("text/csv", "application/graphml+xml")),
     Operation("readEvidence", "GET /v1/evidence", "Recount one group's messages, with samples",
               READERS, Evidence, query=EvidenceAsked, errors=(404, 409, 410, 422)),
     Operation("readCase", "GET /v1/case", "Export one group's case file, with all its messages",
-              READERS, CaseFile, query=CaseAsked, errors=(404, 409, 410, 422)),
+              READERS, CaseFile, query=CaseAsked, errors=(404, 409, 410, 412, 422)),
     Operation("listCases", "GET /v1/cases", "List the case files that are kept with verdicts",
               READERS, list[KeptCase]),
     Operation("forgetCases", "DELETE /v1/cases/{group}", "Delete the kept cases of a group that has no verdict",
@@ -112,6 +114,8 @@ OPERATIONS = [
               READERS, Verdicts, query=VerdictAsked, body=NewVerdict, errors=(404, 409, 410, 422)),
     Operation("undoVerdict", "DELETE /v1/verdicts/{group}", "Withdraw a verdict, or go back to the one before",
               READERS, Verdicts, query=UndoAsked, errors=(404, 409)),
+    Operation("readMemberLists", "GET /v1/member-lists", "Read whom these groups' standing verdicts cover",
+              READERS, list[MemberList], query=MemberListsAsked),
     Operation("readAllowlist", "GET /v1/allowlist", "Read the allowlist",
               READERS, Allowlist),
     Operation("changeAllowlist", "PATCH /v1/allowlist", "Add names to the allowlist, or take them off",
@@ -154,6 +158,8 @@ OPERATIONS = [
               ADMIN, Snapshot, query=LedgerAsked),
     Operation("readBackupSeals", "GET /v1/backup/seals", "Read the same for one lane's retained windows",
               ADMIN, Snapshot, query=LaneAsked),
+    Operation("readCaller", "GET /v1/me", "Read the name of the token that the call came with",
+              READERS, Caller),
     Operation("listTokens", "GET /v1/tokens", "List the tokens that work",
               ADMIN, list[ListedToken]),
     Operation("addToken", "PUT /v1/tokens/{token}", "Add a token, by the SHA-256 of a random secret",

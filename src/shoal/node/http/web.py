@@ -232,9 +232,9 @@ async def _unzipped(zipped: bytearray, most_bytes: int, hold: Hold) -> bytes:
     return bytes(body)
 
 
-async def read_json(request: web.Request, shape: type[T]) -> T:
+async def read_json(request: web.Request, shape: type[T], most_bytes: int = MOST_JSON_BYTES) -> T:
     try:
-        request[BODY] = body = await read_body(request, MOST_JSON_BYTES)
+        request[BODY] = body = await read_body(request, most_bytes)
         return msgspec.json.decode(body, type=shape)
     except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise Refusal(400, _own_words(error) or f"the body is not what this call takes: {error}") from error

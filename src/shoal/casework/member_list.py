@@ -1,0 +1,150 @@
+"""The people whom a verdict covers: those who were shown when it was given. No I/O."""
+
+from collections.abc import Iterable, Mapping, Sequence, Set
+from typing import Literal
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from shoal.detector.findings import Group
+from shoal.identity.names import founding_name
+from shoal.refresh.archive.continuity import Continuity, NameNote, notes_on
+from shoal.refresh.archive.tracking import Appearance, Known
+from shoal.refresh.result import Result
+from shoal.windows.erasures import Erased
+
+MOST_LABELS = 8  # for one person: the one at the verdict, and the newest
+
+
+class Label(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the range that ends at `to` calls a person, `since` when the name was theirs, and their `other_names`."""
+
+    name: str
+    end: int = msgspec.field(name="to")
+    since: float = 0.0
+    other_names: tuple[str, ...] = ()
+
+    def adds_to(self, earlier: "Label") -> bool:
+        return self.name != earlier.name or not set(self.other_names) <= set(earlier.other_names)
+
+
+class Listed(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One person. The first label is from the verdict's range, and the rest follow their renames since."""
+
+    labels: tuple[Label, ...]
+    is_excepted: bool = False
+
+    def also(self, label: Label) -> "Listed":
+        first, *rest = self.labels
+        if label.end < self.labels[-1].end or not label.adds_to(self.labels[-1]):
+            return self
+        return replace(self, labels=(first, *[*rest, label][1 - MOST_LABELS :]))
+
+
+class Cover(msgspec.Struct):
+    """Which of a group's members its verdict is on. The `excepted` are those of the `unruled` whom it left out by name.
+
+    The rest of the unruled were not shown when it was given. Unless it `is_known` who was, everybody is unruled.
+    """
+
+    ruled: list[str]
+    unruled: list[str]
+    excepted: list[str] = []
+    is_known: bool = True
+
+    @property
+    def unseen(self) -> int:
+        """How many members nobody has looked at."""
+        return len(self.unruled) - len(self.excepted)
+
+
+class Lineup:
+    """A group's members as one range shows them."""
+
+    def __init__(self, group: Group, notes: Mapping[str, NameNote], held_since: Mapping[str, float], end: int) -> None:
+        self.labels = {name: Label(name, end, *notes.get(name, NameNote())) for name in group.members}
+        self._end, since = end, {name: held_since[name] for name in group.members if name in held_since}
+        self._people = Continuity([group], since, end)
+        self._speakers = dict[str, list[str]]()
+        for label in self.labels.values():
+            for name in label.other_names:
+                self._speakers.setdefault(name, []).append(label.name)
+
+    @classmethod
+    def in_result(cls, result: Result, group: Group) -> "Lineup":
+        theirs = replace(
+            result,
+            other_names={name: result.other_names[name] for name in group.members if name in result.other_names},
+            held_since={name: result.held_since[name] for name in group.members if name in result.held_since},
+        )
+        return cls(group, notes_on(theirs), theirs.held_since, result.end)
+
+    @classmethod
+    def remembered(cls, known: Known, appearance: Appearance) -> "Lineup":
+        held_since = {name: note.since for name, note in known.notes.items() if note.since}
+        return cls(known.as_group(appearance), known.notes, held_since, appearance.end)
+
+    def names_of(self, person: Listed) -> set[str]:
+        """The members who are this person. A name that they took later may have been somebody else's in this range."""
+        labels = [each for each in person.labels if each.end <= self._end]
+        return {name for each in labels or [replace(person.labels[0], other_names=())] if (name := self._named(each))}
+
+    def _named(self, label: Label) -> str | None:
+        name = self._people.name_now(label.name, label.end, NameNote(label.since, label.other_names))
+        if name in self.labels:
+            return name
+        # A late alias has told whose the messages were that this same range had under the label.
+        speakers = self._speakers.get(label.name, ()) if label.end == self._end else ()
+        return speakers[0] if len(speakers) == 1 else None
+
+
+class MemberList(msgspec.Struct, frozen=True, kw_only=True):
+    """The `people` who were shown with a verdict on a `group`. The ruling refers to it by its `id`."""
+
+    id: str
+    group: str
+    people: list[Listed]
+    format: Literal[1] = 1
+
+    @classmethod
+    def of(cls, result: Result, group: Group, excepted: Set[str] = frozenset()) -> "MemberList":
+        """The same people in the same range give the same id, so a repeated verdict is known for one."""
+        labels = Lineup.in_result(result, group).labels
+        people = [Listed((label,), name in excepted) for name, label in labels.items()]
+        return cls(id=xxhash.xxh3_128_hexdigest(msgspec.json.encode(people)), group=group.id, people=people)
+
+    @property
+    def names(self) -> set[str]:
+        """Every name whose passing to somebody else would matter."""
+        labels = [label for person in self.people for label in person.labels]
+        return {name for label in labels for name in (founding_name(label.name), *label.other_names)}
+
+    def cover(self, lineup: Lineup) -> Cover:
+        def among(people: Iterable[Listed]) -> set[str]:
+            return {name for person in people for name in lineup.names_of(person)}
+
+        excepted = among(each for each in self.people if each.is_excepted)
+        ruled = among(each for each in self.people if not each.is_excepted) - excepted
+        return Cover(sorted(ruled), sorted(lineup.labels.keys() - ruled), sorted(excepted))
+
+    def following(self, lineups: Sequence[Lineup]) -> "MemberList":
+        """With the names that its people have in these ranges, for when the aliases that link them have expired."""
+
+        def followed(person: Listed) -> Listed:
+            for lineup in lineups:
+                for name in sorted(lineup.names_of(person))[:1]:
+                    person = person.also(lineup.labels[name])
+            return person
+
+        return replace(self, people=list(map(followed, self.people)))
+
+    def without(self, erased: Erased) -> "MemberList":
+        def cleared(label: Label) -> Label:
+            theirs = erased.maybe_members(label.other_names)
+            return replace(label, other_names=tuple(name for name in label.other_names if name not in theirs))
+
+        if not erased:
+            return self
+        others = (one for one in self.people if not any(erased.is_member(each.name, each.end) for each in one.labels))
+        return replace(self, people=[replace(one, labels=tuple(map(cleared, one.labels))) for one in others])

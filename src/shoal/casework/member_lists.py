@@ -1,0 +1,163 @@
+"""Stores, finds and keeps up the member list of each verdict.
+
+From format level 5 a member list is stored before its verdict, beside the kept cases, so that the ledger holds no name.
+A verdict that has none covers the members of the case that was kept with it.
+"""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from functools import partial
+
+from msgspec.structs import replace
+
+from shoal.casework.case import KeptCase
+from shoal.casework.case_store import UNFINISHED_S, CasePointer, CaseStore
+from shoal.casework.decisions import Decisions, Ruling, Verdicts
+from shoal.casework.member_list import Lineup, MemberList
+from shoal.refresh.archive.tracking import Known
+from shoal.refresh.archive.versions import Archive
+from shoal.runtime.tasks import Once, first_done, keep_trying, or_none, together
+from shoal.windows.calendar import Calendar
+
+MEMBER_LIST_LEVEL = (
+    5  # a node of release 0.4.0 would take a member list for a case, and would drop a ruling's reference to it
+)
+LANE = 2  # its crew's first member follows renames, as it looks after the cases
+READS_AT_ONCE = 4
+PATIENCE_S = 10.0
+LONGEST_PAUSE_S = 60.0
+CASE_MADE_WITHIN_S = 60
+
+Pointed = tuple[CasePointer, KeptCase]
+
+
+class MemberLists:
+    def __init__(
+        self, calendar: Calendar, decisions: Decisions, archive: Archive, store: CaseStore, wall: Callable[[], float]
+    ) -> None:
+        self._calendar, self._decisions, self._archive, self._store = calendar, decisions, archive, store
+        self._wall, self._room = wall, asyncio.Semaphore(READS_AT_ONCE)
+        self._cache, self._reading = dict[str, MemberList](), Once[str, MemberList]()  # by the object's digest
+        self._followed = dict[str, Hashable]()  # what each group's member list was last compared with
+
+    @property
+    def can_store(self) -> bool:
+        return self._calendar.page.level >= MEMBER_LIST_LEVEL
+
+    def forget(self) -> None:
+        self._cache.clear()
+
+    async def add(self, member_list: MemberList, summary: KeptCase, verdicts: Verdicts, ended: int) -> None:
+        """Returns once two nodes have it. One that no ruling refers to is not used again, since it is about to go."""
+        is_referred_to = any(each.member_list_id == member_list.id for each in verdicts.rulings)
+        own = (await self._by_group())[verdicts.current_id] if is_referred_to else ()
+        same = [pointer for pointer, _ in own if pointer.member_list == member_list.id]
+        if not (same and await or_none(self._store.read_member_list(same[-1]))):
+            await self._store.add_member_list(member_list, summary, ended)
+
+    async def standing(self, verdicts: Iterable[Verdicts]) -> list[MemberList]:
+        """Those of the standing verdicts, but for any that is not known, or cannot be read just now."""
+        if not (ruled := [(each, each.standing) for each in verdicts if each.standing]):
+            return []
+        stored = await self._by_group()
+
+        async def read(verdicts: Verdicts, ruling: Ruling) -> MemberList | None:
+            with contextlib.suppress(TimeoutError):
+                if source := self._source(ruling, stored[verdicts.current_id]):
+                    member_list = await or_none(asyncio.wait_for(self._read(source[0]), PATIENCE_S))
+                    return member_list and replace(member_list, id=ruling.member_list_id, group=verdicts.group)
+            return None
+
+        return [each for each in await together(read(*each) for each in ruled) if each]
+
+    async def _by_group(self) -> defaultdict[str, list[Pointed]]:
+        """The member lists and cases under each current id, oldest first."""
+        stored, same = await asyncio.gather(self._store.with_member_lists(), self._archive.restored.read())
+        self._cache = {each.digest: self._cache[each.digest] for each, _ in stored if each.digest in self._cache}
+        by_group = defaultdict[str, list[Pointed]](list)
+        for pointer, kept in sorted(stored, key=lambda each: each[0].number):
+            by_group[same.current(kept.group)].append((pointer, kept))
+        return by_group
+
+    def _source(self, ruling: Ruling, stored: Sequence[Pointed]) -> Pointed | None:
+        if own := [each for each in stored if each[0].member_list == ruling.member_list_id]:
+            return own[-1]
+        return (
+            None
+            if ruling.member_list
+            else self._case_kept_with(ruling, [each for each in stored if not each[0].member_list])
+        )
+
+    def _case_kept_with(self, ruling: Ruling, cases: Sequence[Pointed]) -> Pointed | None:
+        """A verdict keeps no case if the last one of its result has all that it would.
+
+        A basis or a case that was found long after the verdict may have people who were not there to be shown.
+        """
+        if not (basis := ruling.basis) or (basis.end > ruling.at and self._calendar.settings.clock is None):
+            return None
+        alike = [each for each in cases if each[1].is_of(basis) and each[1].size <= (basis.size or each[1].size)]
+        before = [each for each in alike if each[1].kept_at < ruling.at]
+        since = [each for each in alike if each[1].kept_at >= ruling.at]
+        if since and (not before or since[0][1].kept_at <= ruling.at + CASE_MADE_WITHIN_S):
+            return since[0]
+        return before[-1] if before else None
+
+    async def _read(self, pointer: CasePointer) -> MemberList:
+        async def load() -> MemberList:
+            async with self._room:
+                if pointer.member_list:
+                    member_list = await self._store.read_member_list(pointer)
+                else:
+                    report = (await self._store.read(pointer)).report
+                    member_list = await asyncio.to_thread(MemberList.of, report, report.groups[0])
+            self._cache[pointer.digest] = member_list
+            return member_list
+
+        return self._cache.get(pointer.digest) or await self._reading.run(pointer.digest, load)
+
+    async def keep_up(self, name: str) -> None:
+        """After each version. An alias expires, so a list must learn a member's new name while results show it."""
+        version = 0
+        while True:
+            counts = self._archive.changed.count, self._calendar.changed.count
+            crews, newest = self._calendar.placement().crews, self._archive.head.version
+            if crews[LANE % len(crews)][0] == name and self.can_store and newest > version:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(LONGEST_PAUSE_S):
+                        await keep_trying(self._follow_all, "follow the renames of ruled members", LONGEST_PAUSE_S)
+                version = newest
+            await first_done(self._archive.changed.after(counts[0]), self._calendar.changed.after(counts[1]))
+
+    async def _follow_all(self) -> None:
+        ended, stored = self._store.erasures_ended, await self._by_group()
+        every = {each.group: each for each in await self._decisions.verdicts() if each.group == each.current_id}
+        await self._drop_unused(stored, every)
+        if not any(each.standing for each in every.values()):
+            return
+        for known in (await self._archive.memory(self._archive.head)).groups:
+            ruling = every[known.id].standing if known.id in every else None
+            if ruling and (source := self._source(ruling, stored[known.id])):
+                await or_none(self._follow(known, ruling, source, ended))
+
+    async def _follow(self, known: Known, ruling: Ruling, source: Pointed, ended: int) -> None:
+        (pointer, kept), state = source, (ruling.member_list_id, *known.appearances)
+        if self._followed.get(known.id) == state:
+            return
+        ranges = sorted(each for each in known.appearances if each.end in (kept.end, known.last_seen))
+        old = replace(await self._read(pointer), id=ruling.member_list_id)
+        lineups = map(partial(Lineup.remembered, known), ranges)
+        if (new := await asyncio.to_thread(lambda: old.following(list(lineups)))) != old:
+            await self._store.add_member_list(new, replace(kept, kept_at=int(self._wall())), ended)
+        self._followed[known.id] = state
+
+    async def _drop_unused(self, stored: dict[str, list[Pointed]], every: dict[str, Verdicts]) -> None:
+        """Those that a newer one has replaced, and those of verdicts that were refused or are no longer listed."""
+        for group, own in stored.items():
+            used = {each.member_list_id for each in every[group].rulings} if group in every else set()
+            newest = {pointer.member_list: pointer for pointer, _ in own}
+            for pointer, kept in own:
+                is_wanted = pointer.member_list in used and pointer is newest[pointer.member_list]
+                if pointer.member_list and not is_wanted and self._wall() - kept.kept_at > UNFINISHED_S:
+                    await self._store.forget_one(pointer)
