@@ -1,47 +1,7 @@
 // Calls to the node that served this page.
 
 import { el, search } from "./dom.js";
-
-// Each token that has signed in has a slot in the browser's storage, and each tab remembers which slot is its own.
-const slot = () => sessionStorage.getItem("slot") ?? localStorage.getItem("slot") ?? "";
-
-function forgetTab() {
-  sessionStorage.clear();
-  dispatchEvent(new Event("forgotten"));
-}
-
-/** The signature and whatever else the browser has kept belong to the token's holder, and go with the token. */
-export const token = {
-  get() {
-    const value = localStorage.getItem(`token${slot()}`);
-    if (value) sessionStorage.setItem("slot", slot());
-    return value;
-  },
-  set(value) {
-    if (value === token.get()) return;
-    const known = Object.keys(localStorage).find((key) => key.startsWith("token") && localStorage.getItem(key) === value);
-    const own = known?.slice("token".length) ?? ` ${Math.random()}`;
-    forgetTab();
-    localStorage.setItem(`token${own}`, value);
-    for (const storage of [localStorage, sessionStorage]) storage.setItem("slot", own);
-  },
-  /** This tab's token only. */
-  drop() {
-    const own = slot();
-    for (const key of ["token", "by"]) localStorage.removeItem(key + own);
-    forgetTab();
-    sessionStorage.setItem("slot", own);
-  },
-  forgetAll() {
-    localStorage.clear();
-    forgetTab();
-  },
-};
-
-export const signature = {
-  get: () => localStorage.getItem(`by${slot()}`) ?? "",
-  set: (value) => localStorage.setItem(`by${slot()}`, value),
-};
+import { token } from "./identity.js";
 
 /** A `status` of 0 means that the node did not answer. */
 export class Refusal extends Error {
@@ -66,6 +26,13 @@ async function call(method, path, body, signal) {
 export const send = async (...request) => (await call(...request)).json().catch(silent);
 
 export const get = (path, parameters = {}, signal) => send("GET", path + search(parameters), undefined, signal);
+
+/** With the `fingerprint` by which an export can demand to be of the same. */
+export async function getReport(parameters) {
+  const response = await call("GET", `report${search(parameters)}`);
+  const report = await response.json().catch(silent);
+  return { hidden: [], verdicts: {}, covers: {}, outdated: {}, ...report, fingerprint: response.headers.get("Shoal-Fingerprint") };
+}
 
 /** Every page of a look-up, as one answer. */
 export async function lookUp(parameters) {

@@ -1,12 +1,15 @@
 // Verdicts and the allowlist.
 
-import { get, send, signature } from "./api.js";
+import { get, send } from "./api.js";
 import { action, askingAction, badge, choice, el, field, fill, filtered, form, later, link, problem, said } from "./dom.js";
-import { named, search, section, table, unspelled } from "./dom.js";
+import { address, named, place, search, section, table, unspelled } from "./dom.js";
+import { draftOn, dropDraft, moveDraft, retype } from "./drafts.js";
 import { count, counted, moment } from "./format.js";
-import { userLink } from "./report.js";
+import { signature, tokenName } from "./identity.js";
+import { successorOf, userLink } from "./report.js";
 
 const VERDICTS = ["coordinated", "watch", "benign"];
+const MOST_REMEMBERED = 200; // of a query's group, this many members are enough to know it again by
 const READING_MS = 1500; // a key pressed sooner after a warning was not an answer to it
 
 /** The author is the token's name. Those who share a token may sign too. */
@@ -25,9 +28,6 @@ function withReason(values) {
   }
   return values;
 }
-
-/** As if the analyst had typed it, so that her draft has it too. */
-const retype = (control, value) => Object.assign(control, { value }).dispatchEvent(new Event("input", { bubbles: true }));
 
 const author = ({ by, signed }) => (signed ? `${by} (${signed})` : by);
 
@@ -59,7 +59,7 @@ function ruler(shown, draw, onChange) {
     }
     redraw(warning);
     warning?.focus();
-    await onChange(shown, Boolean(warning));
+    await onChange(shown, warning ? "refused" : method === "PUT" ? "saved" : "undone");
   }
   function redraw(conflict) {
     const isMine = sessionStorage.getItem(path) === String(shown.revision);
@@ -88,9 +88,31 @@ function holdsEnter(entry) {
   return () => (warnedAt = Date.now());
 }
 
-/** `source` is the result on screen, whose evidence is kept with the verdict. If the last verdict `hasLapsed`, the form
- * starts blank. The form holds the revision that she saw, so a draft that comes back later overrules nobody unseen. */
-export function verdictPanel(group, source, hasLapsed, onChange) {
+/** Shows the group that this page's has become, with her draft. */
+export function goOnTo(successor) {
+  const parameters = place()[1];
+  const was = parameters.get("group");
+  moveDraft(was, successor);
+  location.replace(address("group", { ...Object.fromEntries(parameters), room: parameters.getAll("room"), group: successor, was }));
+}
+
+/** For a query's group that has another id by now. If a colleague has ruled under that one, she is shown it first. */
+async function ruleOnSuccessor(id, source, verdict, refusal) {
+  const successor = refusal.status === 404 && !source.version && (await successorOf(source, verdict.shown));
+  if (!successor) throw refusal;
+  try {
+    await send("PUT", `verdicts/${successor}${search({ ...source, seen: 0 })}`, verdict);
+    dropDraft(id);
+  } catch (error) {
+    if (error.status !== 409) throw error;
+  }
+  goOnTo(successor);
+}
+
+/** The verdict is on the `members` on screen. `source` is their result, whose evidence is kept with it. If the last
+ * verdict `hasLapsed`, the form starts blank. The form holds the revision that she saw, so a draft that comes back
+ * later overrules nobody unseen. */
+export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange) {
   function draw(rulings, undo) {
     const earlier = rulings.toReversed();
     return [
@@ -100,21 +122,31 @@ export function verdictPanel(group, source, hasLapsed, onChange) {
   }
   function panel(verdicts) {
     const seen = el("input", { name: "seen", type: "hidden", value: verdicts.revision });
-    function changed({ revision }, isConflict) {
-      if (isConflict) {
-        seen.value = revision; // not in her draft until she edits it, since the hold does not outlast the page
-        hold();
-      } else retype(seen, revision);
+    const remembered = el("input", { name: "members", type: "hidden", value: JSON.stringify(members.slice(0, MOST_REMEMBERED)) });
+    const typed = () => JSON.stringify([...new FormData(entry)]);
+    let submitted;
+    function changed({ revision }, outcome) {
+      if (outcome === "saved" && typed() === submitted) dropDraft(id);
+      if (outcome === "refused") hold(); // that does not outlast the page, so her draft keeps the revision that she had seen
+      if (outcome !== "refused" && draftOn(id)) retype(seen, revision);
+      else seen.value = revision;
       return onChange();
+    }
+    function save(values) {
+      const verdict = { verdict: values.verdict, reason: values.reason, by: values.by, except: JSON.parse(values.except), shown: members };
+      submitted = typed();
+      return rule("PUT", source, withReason(verdict), Number(values.seen)).catch((error) => ruleOnSuccessor(id, source, verdict, error));
     }
     const [[holder, rule], last] = [ruler(verdicts, draw, changed), hasLapsed ? null : verdicts.rulings.at(-1)];
     const finding = Object.assign(choice("verdict", VERDICTS, last?.verdict, "Choose…"), { required: true });
-    const fields = [field("Verdict", finding), signing(), reason(last?.reason), seen];
-    const entry = form("Save the verdict", fields, ({ seen, ...values }) => rule("PUT", source, withReason(values), Number(seen)));
+    const fields = [field("Verdict", finding), signing(), reason(last?.reason), seen, cover.field, !source.version && remembered];
+    const entry = form("Save the verdict", fields, save);
+    entry.append(cover.intent(), el("p.note.intent", "It will be recorded under the name ", el("strong", said(tokenName.get())), "."));
+    entry.dataset.about = id;
     const hold = holdsEnter(entry);
     return el("div.verdict", holder, entry);
   }
-  return later(get(`verdicts/${group}`).then(panel));
+  return later(get(`verdicts/${id}`).then(panel));
 }
 
 /** Adds these users, or else those that the analyst types. `done` is given the allowlist, with notes on the names. */

@@ -150,7 +150,7 @@ export function filtered(label, rows, words, show, value = "") {
   return [box, holder];
 }
 
-export const problem = (error) => el("p.callout.bad", { role: "alert" }, spelled(error.message));
+export const problem = ({ message, remedy }) => el("p.callout.bad", { role: "alert" }, spelled(message), remedy && [" ", remedy]);
 
 /** Stands in for what a promise will make, so that a slow part holds up no other. */
 export function later(promise) {

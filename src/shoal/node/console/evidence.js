@@ -39,10 +39,11 @@ export function keywordRates(group, evidence) {
 
 export const memberCell = (report, name) => [userLink(name), el("small", some(nicksOf(report, name), 3))];
 
-export function membersAndSamples(evidence, source, report) {
-  const holder = el("div", samples(evidence.samples));
+export function membersAndSamples(evidence, source, report, cover) {
+  const [strong, weak] = [false, true].map((isWeakest) => evidence.samples.filter((each) => each.is_weakest === isWeakest));
+  const holder = el("div", samples(strong));
   async function showSamplesOf({ name }) {
-    const everyone = action("Show the whole group's", () => fill(holder, samples(evidence.samples)), "button.plain");
+    const everyone = action("Show the whole group's", () => fill(holder, samples(strong)), "button.plain");
     const theirs = (await get("evidence", { ...source, member: name })).samples;
     fill(holder, el("p", "From ", named(name), " only. ", everyone), samples(theirs));
     holder.parentElement.scrollIntoView({ block: "start" });
@@ -55,12 +56,15 @@ export function membersAndSamples(evidence, source, report) {
     hasKeywords && ["With keywords", (member) => count(member.with_keywords), "number"],
     ["In bursts", (member) => count(member.in_bursts), "number"],
     hasKeywords && ["Keywords used", (member) => some(member.keywords, 5), "wide"],
+    ...cover.columns((member) => member.name),
     ["", (member) => action("Samples", () => showSamplesOf(member), "button.plain"), "tight"],
   ];
   const names = (member) => [member.name, ...member.other_names];
-  const burst = `A burst is ${count(evidence.bin_s)} s in which at least 3 members spoke, and twice as many as usual.`;
+  const weakest = "These members have the least evidence, and this is the most telling message of each. Check that they belong.";
+  const burst = `The strongest come first. A burst is ${count(evidence.bin_s)} s in which at least 3 members spoke, and twice as many as usual.`;
   return [
     section("Sample messages", holder),
+    weak.length > 0 && section("The weakest members", el("p.note", weakest), samples(weak)),
     section(
       "Why each member is in it",
       el("p.note", burst),

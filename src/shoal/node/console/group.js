@@ -1,19 +1,21 @@
 // One group: its evidence, its past, and the analyst's decision.
 
-import { get, lookUp } from "./api.js";
-import { allowForm, verdictPanel } from "./decisions.js";
-import { address, badge, el, fill, joined, later, link, said, section, some, table } from "./dom.js";
+import { get, getReport, lookUp } from "./api.js";
+import { covering } from "./cover.js";
+import { allowForm, goOnTo, verdictPanel } from "./decisions.js";
+import { address, badge, el, fill, joined, later, link, place, said, section, some, table } from "./dom.js";
+import { draftOn } from "./drafts.js";
 import { keywordRates, memberCell, membersAndSamples, touches } from "./evidence.js";
 import { count, counted, moment, percent, span } from "./format.js";
 import { hiddenByAllowlist } from "./groups.js";
 import { keptCases, matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
-import { exports, filterOf, hasGaps, readReport, titleOf, userLink, wholeness } from "./report.js";
+import { exports, filterOf, hasGaps, readReport, successorOf, titleOf, userLink, wholeness } from "./report.js";
 import { PATTERNS, terms } from "./terms.js";
 
 export async function groupPage(parameters, view) {
   const id = parameters.get("group") || "none";
-  const report = await readReport(parameters, view, { group: id });
+  const report = await readReport(parameters, view, { group: id }).catch((error) => followDraft(id, parameters, error));
   const [group] = report.groups;
   const list = link("groups", { ...report.source, kept: null, ...filterOf(parameters) }, titleOf(report));
   const rooms = report.rooms && [" · only in ", some(report.source.room, 5)];
@@ -35,20 +37,30 @@ export async function groupPage(parameters, view) {
   }
   const lapse = el("div");
   const drawLapse = ({ outdated }) => fill(lapse, outdated?.[group.id] && saysSomethingElse(outdated[group.id]));
-  const onChange = () => get("report", source).then(drawLapse);
+  const [cover, here] = [covering(group, report.covers[group.id]), location.hash];
+  let onScreen = report;
+  /** The page's own ruling changes what it shows, and so what it exports. */
+  async function onChange() {
+    const now = await getReport(source);
+    if (here !== location.hash) return;
+    if (JSON.stringify(now.groups[0]?.members) !== JSON.stringify(group.members)) return view.reload();
+    drawLapse((onScreen = now));
+    cover.show(now.covers[group.id]);
+  }
   drawLapse(report);
   // Expired messages are read from the kept case, and the allowlist may have changed since it was kept.
   const showKept = () => location.replace(address("group", { ...source, ...filterOf(parameters), kept: true }));
-  const here = location.hash;
   evidence.then((found) => isOfOthers(found, group) && !parameters.has("kept") && here === location.hash && showKept(), () => {});
   return [
     back,
-    el("div.title", el("h1", id), track && badge(track.status), exports(source)),
+    el("div.title", el("h1", id), track && badge(track.status), exports(source, () => onScreen)),
     el("p", joined([...facts, el("span", "busiest in ", some(group.rooms, 6))], " · ")),
     el(group.pattern === "conversation" ? "p.callout" : "p", PATTERNS[group.pattern]),
     parameters.has("kept") && el("p.callout", "This is the case that was kept when the group was given a verdict."),
     hasGaps(report) && wholeness(report),
+    parameters.has("was") && succession(parameters.get("was"), id),
     lapse,
+    cover.warning(),
     whyReported(group),
     changes(track),
     terms(),
@@ -56,13 +68,27 @@ export async function groupPage(parameters, view) {
     el(
       "div.columns",
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
-      section("Decide", verdictPanel(id, report.source, group.id in report.outdated, onChange), allow),
+      section("Decide", verdictPanel(group, report.source, cover, group.id in report.outdated, onChange), allow),
     ),
-    whenRead((found) => membersAndSamples(found, source, report), () => plainMembers(group, report)),
+    whenRead((found) => membersAndSamples(found, source, report, cover), () => plainMembers(group, report, cover)),
     hiddenByAllowlist(report),
     section("In retained versions", later(past.then((found) => matchesTable(found, 10)))),
     later(past.then(keptCases)),
   ];
+}
+
+/** A draft knows the members of a query's group, so it is not lost with the group's id. */
+async function followDraft(id, parameters, error) {
+  const members = error.status === 404 && parameters.has("from") && draftOn(id)?.members?.value;
+  const source = Object.fromEntries(["from", "to", "room", "allow_missing"].map((name) => [name, parameters.getAll(name)]));
+  const successor = members && (await successorOf(source, JSON.parse(members)));
+  if (successor && place()[1].get("group") === id) goOnTo(successor);
+  throw error;
+}
+
+function succession(was, id) {
+  const unsaved = draftOn(id) && " Your verdict has not been saved, and is in the form below.";
+  return el("p.callout.warn", "Late records have changed the group ", said(was), ", and this is what it has become.", unsaved);
 }
 
 function saysSomethingElse({ reason, basis }) {
@@ -100,8 +126,8 @@ function changes(track) {
 }
 
 /** When the messages cannot be read, the result still has the names. */
-function plainMembers(group, report) {
+function plainMembers(group, report, cover) {
   const others = new Map(Object.entries(report.other_names));
   const columns = [["Member", (name) => memberCell(report, name)], ["Other names", (name) => some(others.get(name) ?? [], 5)]];
-  return section("Members", table(columns, group.members));
+  return section("Members", table([...columns, ...cover.columns((name) => name)], group.members));
 }

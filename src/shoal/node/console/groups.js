@@ -1,5 +1,6 @@
 // Triage: one result's groups, strongest first.
 
+import { share } from "./cover.js";
 import { address, badge, choice, clickDone, el, field, fill, link, place, problem, said, section, some } from "./dom.js";
 import { named, spelledName, table, unspelled } from "./dom.js";
 import { count, counted, percent } from "./format.js";
@@ -12,11 +13,11 @@ export async function groupsPage(parameters, view) {
   const report = await readReport(parameters, view, filterOf(parameters));
   if (!report) return noResult(view.reload);
   const groups = report.groups.length + (report.filter?.left_out ?? 0);
-  const nothing = report.failure ? "failed" : "no data";
+  const [nothing, list] = [report.failure ? "failed" : "no data", { report }];
   return [
-    heading(report, `${titleOf(report)}: ${report.messages ? counted(groups, "group") : nothing}`),
+    heading(report, `${titleOf(report)}: ${report.messages ? counted(groups, "group") : nothing}`, () => list.report),
     wholeness(report, link("coverage", report.source, "Coverage")),
-    groups ? [terms(), filterable(report, filterOf(parameters))] : nothingFound(report),
+    groups ? [terms(), filterable(report, filterOf(parameters), list)] : nothingFound(report),
     hiddenByAllowlist(report),
     nearestMisses(report),
   ];
@@ -40,8 +41,8 @@ function nothingFound(report) {
   return el("div.empty", el("h2", title), el("p", `Shoal examined ${counted(report.messages, "message")}.`));
 }
 
-/** The address holds the filter and the version, so that going back finds the same list. */
-function filterable(first, filter) {
+/** The address holds the filter and the version, so that going back finds the same list. `list` has the report to export. */
+function filterable(first, filter, list) {
   const holder = el("div.ranking", { onkeydown: stepThroughRows }, ranking(first, filter));
   const pin = () => history.replaceState(history.state, "", address("groups", { ...first.source, ...filter }));
   async function apply() {
@@ -56,7 +57,8 @@ function filterable(first, filter) {
     const mine = (filter = Object.fromEntries(typed));
     pin();
     holder.ariaBusy = "true";
-    const drawn = await readReport(place()[1], {}, mine).then((report) => ranking(report, mine), problem);
+    list.report = readReport(place()[1], {}, mine);
+    const drawn = await list.report.then((report) => ranking(report, mine), problem);
     await clickDone();
     if (mine === filter) fill(holder, drawn).ariaBusy = "false";
   }
@@ -75,7 +77,7 @@ function filterable(first, filter) {
     field("Keyword", input("keyword")),
     field("Member", input("user")),
     first.version && field("History", pick("status", "any", "new", "continuing", "returning")),
-    field("Verdict", pick("verdict", "any", "none", "coordinated", "watch", "benign")),
+    field("Verdict", pick("verdict", "any", "none", "partial", "coordinated", "watch", "benign")),
     field("Least size", input("min_size", "number")),
     first.version && field("Least growth", input("min_growth", "number")),
     field("Sort by", pick("sort", "score", "size", ...(first.version ? ["growth"] : []))),
@@ -117,9 +119,9 @@ function ranking(report, filter) {
   ];
 }
 
-function verdictOf({ verdicts, outdated }, id) {
+function verdictOf({ verdicts, covers, outdated }, id) {
   if (id in outdated) return [el("span.badge.bad", "changed"), el("small", "was benign")];
-  return id in verdicts && badge(verdicts[id].verdict);
+  return id in verdicts && [badge(verdicts[id].verdict), el("small", share(covers[id]))];
 }
 
 const kindOf = ({ pattern }) =>

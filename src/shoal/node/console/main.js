@@ -1,15 +1,17 @@
 // Shows the page that the address names: #/PAGE?PARAMETERS. `#token=` signs in, and is then taken out.
 // A page is given the parameters and a `view`, with which it can `reload`, and on which it notes its `version`.
 
-import { token } from "./api.js";
+import { get } from "./api.js";
 import { coveragePage } from "./coverage.js";
 import { decisionsPage } from "./decisions.js";
-import { action, address, el, field, fill, form, link, place, problem } from "./dom.js";
+import { action, address, el, field, fill, form, joined, link, place, problem, said } from "./dom.js";
+import { restoreDrafts, unpackDrafts } from "./drafts.js";
 import { groupPage } from "./group.js";
 import { groupsPage } from "./groups.js";
 import { lookUpPage, searchForm, versionsPage } from "./history.js";
+import { signedIn, token, tokenName } from "./identity.js";
 import { elsewhere, notices, nowViewing } from "./notices.js";
-import { arrive, leave, restore, restoreDrafts } from "./places.js";
+import { arrive, leave, restore } from "./places.js";
 import { queryPage } from "./query.js";
 import { live, poll, redrawLive } from "./status.js";
 
@@ -31,7 +33,8 @@ function route() {
   const [page, parameters] = place();
   if (parameters.has("token")) {
     token.set(parameters.get("token"));
-    parameters.delete("token");
+    unpackDrafts(parameters.get("drafts") ?? "[]");
+    for (const name of ["token", "drafts"]) parameters.delete(name);
     history.replaceState(history.state, "", `#/${page}${parameters.size ? `?${parameters}` : ""}`);
   }
   return [PAGES.has(page) ? page : "groups", parameters];
@@ -46,7 +49,7 @@ async function show() {
   drawNav(page);
   poll();
   const view = { reload: show };
-  const content = await PAGES.get(page)(parameters, view).catch((error) => error);
+  const content = await learnName().then(() => PAGES.get(page)(parameters, view)).catch((error) => error);
   if (mine !== turn) return;
   if ([401, 403].includes(content.status)) return signIn(whyRefused(content));
   fill(main, content instanceof Error ? failed(content) : content);
@@ -56,6 +59,14 @@ async function show() {
   document.title = `${main.querySelector("h1").textContent} · Shoal`;
   redrawLive();
   return true;
+}
+
+/** No page is shown before it can say whom it acts as. */
+async function learnName() {
+  if (tokenName.get()) return;
+  const [secret, { name }] = [token.get(), await get("me")];
+  if (secret === token.get()) tokenName.set(name);
+  fill(nav.querySelector(".me"), said(tokenName.get()));
 }
 
 function whyRefused({ status, message }) {
@@ -73,7 +84,8 @@ function drawNav(page) {
     return el(`a.${kind}`, { href: address("coverage"), title: failure?.message ?? summary }, label);
   });
   fill(aside, notices());
-  fill(nav, tabs, searchForm(), health, action("Sign out", signOut, "button.plain")).hidden = false;
+  const me = el("strong.me", { title: "Verdicts and changes are recorded under this name" }, said(tokenName.get()));
+  fill(nav, tabs, searchForm(), health, me, action("Sign out", signOut, "button.plain")).hidden = false;
 }
 
 function signOut() {
@@ -86,12 +98,14 @@ function signIn(reason) {
   turn += 1;
   fill(aside);
   const input = el("input", { name: "token", type: "password", required: true, autocomplete: "current-password" });
-  const entry = form("Sign in", field("Token", input), (values) => {
-    token.set(values.token.trim());
+  function enter(secret) {
+    token.set(secret);
     return show();
-  });
+  }
+  const entry = form("Sign in", field("Token", input), (values) => enter(values.token.trim()));
+  const others = signedIn().map(({ name, secret }) => action(["Continue as ", said(name)], () => enter(secret)));
   const hint = el("p.note", "Use your own token. An admin makes one with: shoal token add NAME --role analyst");
-  fill(main, el("div.sign-in", el("h1", "Sign in"), hint, entry, reason && problem({ message: reason })));
+  fill(main, el("div.sign-in", el("h1", "Sign in"), others.length > 0 && el("p", joined(others)), hint, entry, reason && problem({ message: reason })));
   [nav.hidden, main.ariaBusy, document.title] = [true, "false", "Shoal"];
   input.focus();
 }

@@ -1,8 +1,10 @@
 // What every page must say at once: that its node is not answering, or that there is a newer result.
 
-import { get, token } from "./api.js";
+import { get } from "./api.js";
 import { action, address, el, joined, link, place, spelled } from "./dom.js";
+import { packedDrafts } from "./drafts.js";
 import { moment, span } from "./format.js";
+import { token } from "./identity.js";
 import { filterOf } from "./report.js";
 import { live, otherNodes, redrawLive } from "./status.js";
 
@@ -22,7 +24,7 @@ export function elsewhere() {
   const at = (url, ...more) => `${url}/#/${page}?${new URLSearchParams([...parameters, ...more])}`;
   const moveTo = (url) => (event) => {
     event.preventDefault();
-    const there = at(url, ["token", token.get()]);
+    const there = at(url, ["token", token.get()], ["drafts", packedDrafts()]);
     dispatchEvent(new Event("leaving"));
     location.assign(there);
   };

@@ -1,52 +1,15 @@
-// Where the analyst was on each page, so that Back finds the same version, place and typed text.
+// Where the analyst was on each page, so that Back finds the same version and place.
 
 import { address, place } from "./dom.js";
-
-const FIELDS = "input:not([type=password]), textarea, select";
+import { FIELDS, pause } from "./drafts.js";
 
 const visits = new Map(); // by history entry; and by address, for a link to a page that has been seen
-const drafts = new Map(); // by history entry: what has been typed, by field
 let entry = null;
-let onScreen = null; // the entry whose page is shown, which is the last one while the next is loading
 let isRestoring = false;
 
-addEventListener("forgotten", () => [visits, drafts].forEach((each) => each.clear()));
+addEventListener("forgotten", () => visits.clear());
 
 const all = (main, selector) => [...main.querySelectorAll(selector)];
-
-const nameOf = (field) => `${field.form?.querySelector("button.primary")?.textContent} ${field.name || field.ariaLabel}`;
-
-/** The filters of a list are in its address already. */
-const keptFields = (main) => all(main, FIELDS).filter((field) => !field.closest(".filters"));
-
-/** Each keystroke is noted at once, with the rest of its form, so no way of leaving or drawing a page can lose it. */
-function noteDraft({ target }) {
-  const main = target.closest("main");
-  if (!main) return;
-  const draft = drafts.get(onScreen) ?? drafts.set(onScreen, new Map()).get(onScreen);
-  for (const field of keptFields(main).filter((each) => (each.form ?? each) === (target.form ?? target))) {
-    if (field === target || !draft.has(nameOf(field))) draft.set(nameOf(field), { value: field.value, checked: field.checked });
-  }
-}
-
-for (const kind of ["input", "submit"]) addEventListener(kind, noteDraft, true);
-
-const pause = () => new Promise((done) => setTimeout(done, 20));
-
-/** For a page that has just been drawn. Each field gets its text as soon as it is there. */
-export async function restoreDrafts(main) {
-  const [page, restored] = [main.firstChild, new WeakSet()];
-  onScreen = entry;
-  while (page === main.firstChild) {
-    for (const field of keptFields(main).filter((each) => !restored.has(each))) {
-      const typed = drafts.get(onScreen)?.get(nameOf(field));
-      restored.add(field);
-      if (typed) Object.assign(field, typed).dispatchEvent(new Event("input", { bubbles: true }));
-    }
-    if (!main.querySelector(".loading")) return;
-    await pause();
-  }
-}
 
 export function leave(main, hash, version) {
   if (isRestoring || main.ariaBusy === "true" || main.querySelector(".sign-in")) return;

@@ -1,7 +1,7 @@
 // What the pages of one result share: where it comes from, how fresh and whole it is, and its exports.
 
-import { download, get } from "./api.js";
-import { action, address, el, joined, link, named, place, said, some } from "./dom.js";
+import { download, getReport } from "./api.js";
+import { action, address, el, joined, link, named, place, said, some, visit } from "./dom.js";
 import { clock, count, counted, duration, span } from "./format.js";
 import { live } from "./status.js";
 
@@ -15,14 +15,20 @@ export async function readReport(parameters, view, more = {}) {
   const asked = Object.fromEntries(names.map((name) => [name, parameters.getAll(name)]));
   const isLatest = !parameters.has("version") && !parameters.has("from");
   try {
-    const report = await get("report", { ...asked, ...more });
+    const report = await getReport({ ...asked, ...more });
     const source = report.version ? { version: report.version, kept: parameters.get("kept") } : asked;
     view.version = report.version;
-    return { hidden: [], verdicts: {}, outdated: {}, ...report, source };
+    return { ...report, source };
   } catch (error) {
     if (error.status === 404 && isLatest && !more.group) return null;
     throw error;
   }
+}
+
+/** A query's group may get another id when late records change it. This is the one that has most of these members now. */
+export async function successorOf(source, members) {
+  const [{ groups }, known] = [await getReport(source), new Set(members)];
+  return groups.find((each) => 2 * each.members.filter((name) => known.has(name)).length > known.size)?.id;
 }
 
 export const titleOf = (report) => (report.version ? `Version ${report.version}` : "Query");
@@ -36,13 +42,14 @@ export function nextRefresh({ now, next_refresh: next }) {
   return `next refresh at ${clock(next)}, ${next > now ? `in ${duration(next - now)}` : "under way"}`;
 }
 
-export function heading(report, title) {
+/** `onScreen` gives the report that the page shows now, for its exports. */
+export function heading(report, title, onScreen = () => report) {
   const rooms = report.source.room?.length > 0 && ["in ", some(report.source.room, 5)];
   const age = live("span", (status, failure) =>
     failure ? " · age unknown" : ` · ended ${duration(status.now - report.to)} ago · ${nextRefresh(status)}`);
   const totals = `${counted(report.messages, "message")} from ${counted(report.users, "user")}`;
   return [
-    el("div.title", el("h1", title), exports(report.source)),
+    el("div.title", el("h1", title), exports(report.source, onScreen)),
     el("p.note", joined([`${span(report)} UTC`, rooms && el("span", rooms), totals], " · "), age),
     emptyRooms(report),
   ];
@@ -59,12 +66,17 @@ function emptyRooms({ rooms = {}, source }) {
   return el("p.callout.warn", el("strong", "No such room in this range: "), some(empty, 9), hint, retry);
 }
 
-/** A list is exported as it is filtered, and a case file records the filter that led to it. */
-export function exports(source) {
-  const filter = () => filterOf(place()[1]);
-  const asked = (name) => ({ ...source, ...(!source.group && filter()), format: name.toLowerCase() });
-  const buttons = ["JSON", "CSV", "GraphML"].map((name) => action(name, () => download("report", asked(name))));
-  const whole = source.group && action("Case file", () => download("case", { ...source, ...filter() }));
+/** An export is of what the page shows, or is refused. A case file records the filter that led to it. */
+export function exports(source, onScreen) {
+  async function save(path, more) {
+    const { fingerprint, filter } = await onScreen();
+    await download(path, { ...source, ...filter?.by, ...more, fingerprint }).catch((error) => {
+      const remedy = error.status === 412 && action("Show them as they are now", () => visit(location.hash), "button.plain");
+      throw Object.assign(error, { remedy });
+    });
+  }
+  const buttons = ["JSON", "CSV", "GraphML"].map((name) => action(name, () => save("report", { format: name.toLowerCase() })));
+  const whole = source.group && action("Case file", () => save("case", filterOf(place()[1])));
   return el("div.exports", el("span.note", "Export"), whole, buttons);
 }
 

@@ -1,7 +1,8 @@
 // The cluster's status, polled in the background, and the parts of a page that follow it.
 
-import { get, token } from "./api.js";
+import { get } from "./api.js";
 import { el, fill } from "./dom.js";
+import { token } from "./identity.js";
 
 const POLL_MS = 5000;
 const PATIENCE_MS = 8000; // a node itself waits up to 3 s for the ledger, and 2 s for a hung peer

@@ -16,6 +16,7 @@ const TERMS = {
   ...PATTERNS,
   "new, continuing, returning": "In no earlier result; in the one before; or back after a gap.",
   changed: "The group was ruled benign, but now has mostly other keywords or links to another site. It needs a new verdict.",
+  partial: "The group has a verdict, and also members who were not shown when it was given. It does not cover them.",
   Growth: "Members who joined, less those who left, since the group was last seen. A new group has grown by its size.",
   Version: "One published result. A reissue is a later version of the same range, with records that came late.",
   "Window, lane": "A window is one lane, an even share of the users, for one slot of time. Once sealed, it never changes.",

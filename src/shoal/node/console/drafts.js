@@ -1,0 +1,87 @@
+// What the analyst has typed. It is in the tab's storage, so it outlasts a reload, and it goes with her to another node.
+// A form that is `about` a group has one draft, whichever result shows the group. Any other belongs to its history entry.
+
+export const FIELDS = "input:not([type=password]), textarea, select";
+
+const MOST_DRAFTS = 50;
+
+let onScreen = null; // the history entry whose page is shown, which is the last one while the next is loading
+
+const stored = () => new Map(JSON.parse(sessionStorage.getItem("drafts")));
+
+function change(edit) {
+  const drafts = stored();
+  edit(drafts);
+  sessionStorage.setItem("drafts", JSON.stringify([...drafts].slice(-MOST_DRAFTS)));
+}
+
+const keyOf = (field) => field.form?.dataset.about ?? onScreen;
+
+const nameOf = (field) => (field.form?.dataset.about ? field.name : `${field.form?.querySelector("button.primary")?.textContent} ${field.name || field.ariaLabel}`);
+
+/** The filters of a list are in its address already. */
+const keptFields = (main) => [...main.querySelectorAll(FIELDS)].filter((field) => !field.closest(".filters, .undrafted"));
+
+/** Each keystroke is noted at once, with the rest of its form, so no way of leaving or drawing a page can lose it. */
+function noteDraft({ target }) {
+  const main = target.closest("main");
+  const fields = main ? keptFields(main).filter((each) => (each.form ?? each) === (target.form ?? target)) : [];
+  if (!fields.length) return;
+  change((drafts) => {
+    const [key, draft] = [keyOf(fields[0]), drafts.get(keyOf(fields[0])) ?? {}];
+    for (const field of fields.filter((each) => each === target || !Object.hasOwn(draft, nameOf(each)))) {
+      draft[nameOf(field)] = { value: field.value, checked: field.checked };
+    }
+    drafts.delete(key); // so that it is the newest
+    drafts.set(key, draft);
+  });
+}
+
+for (const kind of ["input", "submit"]) addEventListener(kind, noteDraft, true);
+
+export const pause = () => new Promise((done) => setTimeout(done, 20));
+
+/** For a page that has just been drawn. Each field gets its text as soon as it is there. */
+export async function restoreDrafts(main) {
+  const [page, restored] = [main.firstChild, new WeakSet()];
+  onScreen = history.state.entry;
+  while (page === main.firstChild) {
+    const drafts = stored();
+    for (const field of keptFields(main).filter((each) => !restored.has(each))) {
+      const typed = drafts.get(keyOf(field))?.[nameOf(field)];
+      restored.add(field);
+      if (typed) Object.assign(field, typed).dispatchEvent(new Event("input", { bubbles: true }));
+    }
+    if (!main.querySelector(".loading")) return;
+    await pause();
+  }
+}
+
+/** As if the analyst had typed it, so that her draft has it too. */
+export const retype = (control, value) => Object.assign(control, { value }).dispatchEvent(new Event("input", { bubbles: true }));
+
+export const draftOn = (group) => stored().get(group);
+
+export const dropDraft = (group) => change((drafts) => drafts.delete(group));
+
+/** For a group that has got another id. She has seen no verdict under that one. */
+export function moveDraft(group, successor) {
+  const draft = draftOn(group);
+  if (draft) change((drafts) => drafts.set(successor, { ...draft, seen: { value: 0 } }).delete(group));
+}
+
+/** This page's drafts and those about groups, for another node's storage. */
+export function packedDrafts() {
+  const wanted = [...stored()].filter(([key]) => key === onScreen || typeof key === "string");
+  return JSON.stringify(wanted.map(([key, draft]) => [key === onScreen ? null : key, draft]));
+}
+
+/** They come in the address, so only a field's text is taken from them. */
+export function unpackDrafts(packed) {
+  const plain = (draft) => Object.entries(draft).map(([name, { value, checked }]) => [name, { value: String(value), checked: Boolean(checked) }]);
+  try {
+    change((drafts) => JSON.parse(packed).forEach(([key, draft]) => drafts.set(key ?? history.state.entry, Object.fromEntries(plain(draft)))));
+  } catch {
+    // The address has been cut or edited, and the page is shown without them.
+  }
+}
