@@ -175,7 +175,9 @@ def test_a_result_outlives_its_messages():
 
 def test_the_samples_have_the_members_with_the_least_evidence_however_many_have_more():
     spam = [Message(f"bot{n}", "1", START + 1.0, "#a", "cheap coins at dawn") for n in range(60)]
-    chat = [Message(f"regular{n}", str(turn), START + 9.0 * turn, "#b", "at home") for n in range(3) for turn in range(9)]
+    chat = [
+        Message(f"regular{n}", str(turn), START + 9.0 * turn, "#b", "at home") for n in range(3) for turn in range(9)
+    ]
     table = Table.of(list(map(encode, [*spam, *chat])))
     group = Group(members=sorted(table.names), keywords=["cheap", "coins", "at"], rooms=[], score=1)
     tally = EvidenceTally.of(table, group, START, END)

@@ -177,7 +177,7 @@ def test_a_draft_outlasts_a_reload_a_reissue_and_a_move_to_another_node_but_not_
 
 
 def test_the_page_shows_the_weakest_members_beside_the_plainest_spam(cluster, page):
-    fainter = itertools.islice(acting(1, BOTS[:1], text="pitch0a pitch0b and so on"), 5)
+    fainter = itertools.islice(acting(1, BOTS[:1], text="pitch0a pitch0b pitch0c pitch0d and so on"), 5)
     spam = [each for each in acting(1, BOTS) if each["user"] != BOTS[0]]
     publish(cluster, 1, fainter, spam, [sighting("other", END + 1, BOTS[0], "good morning")])
     page.goto(f"{cluster.url('n0')}/#/group?version=2&group={cluster.id}")

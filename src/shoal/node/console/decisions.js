@@ -98,7 +98,7 @@ export function goOnTo(successor) {
 
 /** For a query's group that has another id by now. If a colleague has ruled under that one, she is shown it first. */
 async function ruleOnSuccessor(id, source, verdict, refusal) {
-  const successor = refusal.status === 404 && !source.version && (await successorOf(source, verdict.shown));
+  const successor = refusal.status === 404 && source.from && (await successorOf(source, verdict.shown));
   if (!successor) throw refusal;
   try {
     await send("PUT", `verdicts/${successor}${search({ ...source, seen: 0 })}`, verdict);
@@ -139,7 +139,7 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
     }
     const [[holder, rule], last] = [ruler(verdicts, draw, changed), hasLapsed ? null : verdicts.rulings.at(-1)];
     const finding = Object.assign(choice("verdict", VERDICTS, last?.verdict, "Choose…"), { required: true });
-    const fields = [field("Verdict", finding), signing(), reason(last?.reason), seen, cover.field, !source.version && remembered];
+    const fields = [field("Verdict", finding), signing(), reason(last?.reason), seen, cover.field, source.from && remembered];
     const entry = form("Save the verdict", fields, save);
     entry.append(cover.intent(), el("p.note.intent", "It will be recorded under the name ", el("strong", said(tokenName.get())), "."));
     entry.dataset.about = id;

@@ -44,7 +44,7 @@ export const pause = () => new Promise((done) => setTimeout(done, 20));
 /** For a page that has just been drawn. Each field gets its text as soon as it is there. */
 export async function restoreDrafts(main) {
   const [page, restored] = [main.firstChild, new WeakSet()];
-  onScreen = history.state.entry;
+  onScreen = history.state?.entry; // the address may have just moved on
   while (page === main.firstChild) {
     const drafts = stored();
     for (const field of keptFields(main).filter((each) => !restored.has(each))) {

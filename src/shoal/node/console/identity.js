@@ -10,6 +10,10 @@ const handovers = () => (JSON.parse(localStorage.getItem("handovers")) ?? []).fi
 function slotOfNewTab() {
   const opening = handovers().filter(({ hash }) => hash === location.hash).map((each) => each.slot);
   const possible = new Set(opening.length ? opening : slots());
+  if (opening.length && possible.size === 1) {
+    const used = handovers().findIndex(({ hash }) => hash === location.hash);
+    localStorage.setItem("handovers", JSON.stringify(handovers().toSpliced(used, 1)));
+  }
   return possible.size === 1 ? [...possible][0] : null;
 }
 
