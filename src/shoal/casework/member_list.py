@@ -29,13 +29,13 @@ class Label(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.name != earlier.name or not set(self.other_names) <= set(earlier.other_names)
 
 
-class Listed(msgspec.Struct, frozen=True, omit_defaults=True):
+class ShownPerson(msgspec.Struct, frozen=True, omit_defaults=True):
     """One person. The first label is from the verdict's range, and the rest follow their renames since."""
 
     labels: tuple[Label, ...]
     is_excepted: bool = False
 
-    def also(self, label: Label) -> "Listed":
+    def also(self, label: Label) -> "ShownPerson":
         first, *rest = self.labels
         if label.end < self.labels[-1].end or not label.adds_to(self.labels[-1]):
             return self
@@ -85,7 +85,7 @@ class Lineup:
         held_since = {name: note.since for name, note in known.notes.items() if note.since}
         return cls(known.as_group(appearance), known.notes, held_since, appearance.end)
 
-    def names_of(self, person: Listed) -> set[str]:
+    def names_of(self, person: ShownPerson) -> set[str]:
         """The members who are this person. A name that they took later may have been somebody else's in this range."""
         labels = [each for each in person.labels if each.end <= self._end]
         return {name for each in labels or [replace(person.labels[0], other_names=())] if (name := self._named(each))}
@@ -104,14 +104,14 @@ class MemberList(msgspec.Struct, frozen=True, kw_only=True):
 
     id: str
     group: str
-    people: list[Listed]
+    people: list[ShownPerson]
     format: Literal[1] = 1
 
     @classmethod
     def of(cls, result: Result, group: Group, excepted: Set[str] = frozenset()) -> "MemberList":
         """The same people in the same range give the same id, so a repeated verdict is known for one."""
         labels = Lineup.in_result(result, group).labels
-        people = [Listed((label,), name in excepted) for name, label in labels.items()]
+        people = [ShownPerson((label,), name in excepted) for name, label in labels.items()]
         return cls(id=xxhash.xxh3_128_hexdigest(msgspec.json.encode(people)), group=group.id, people=people)
 
     @property
@@ -121,7 +121,7 @@ class MemberList(msgspec.Struct, frozen=True, kw_only=True):
         return {name for label in labels for name in (founding_name(label.name), *label.other_names)}
 
     def cover(self, lineup: Lineup) -> Cover:
-        def among(people: Iterable[Listed]) -> set[str]:
+        def among(people: Iterable[ShownPerson]) -> set[str]:
             return {name for person in people for name in lineup.names_of(person)}
 
         excepted = among(each for each in self.people if each.is_excepted)
@@ -131,7 +131,7 @@ class MemberList(msgspec.Struct, frozen=True, kw_only=True):
     def following(self, lineups: Sequence[Lineup]) -> "MemberList":
         """With the names that its people have in these ranges, for when the aliases that link them have expired."""
 
-        def followed(person: Listed) -> Listed:
+        def followed(person: ShownPerson) -> ShownPerson:
             for lineup in lineups:
                 for name in sorted(lineup.names_of(person))[:1]:
                     person = person.also(lineup.labels[name])

@@ -54,7 +54,7 @@ class MemberLists:
         is_referred_to = any(each.member_list_id == member_list.id for each in verdicts.rulings)
         own = (await self._by_group())[verdicts.current_id] if is_referred_to else ()
         same = [pointer for pointer, _ in own if pointer.member_list == member_list.id]
-        if not (same and await or_none(self._store.read_member_list(same[-1]))):
+        if not same or await or_none(self._store.read_member_list(same[-1])) is None:
             await self._store.add_member_list(member_list, summary, ended)
 
     async def standing(self, verdicts: Iterable[Verdicts]) -> list[MemberList]:
