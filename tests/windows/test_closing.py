@@ -5,13 +5,13 @@ from unittest.mock import patch
 
 import pytest
 
-from shoal.windows.calendar import Page
-from shoal.windows.outages import _noting_outage
 from shoal.windows.save.crew import Fence
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
+from tests.simulation.faults import in_force
 from tests.simulation.ledger import LedgerLink
 from tests.simulation.stage import WINDOW, perform
+from tests.simulation.weather import Storm
 from tests.simulation.world import World
 
 
@@ -80,7 +80,32 @@ def test_nobody_reads_seals_from_the_ledger_while_a_slot_is_being_sealed():
     assert not [key for at, key in reads if key.startswith("seal/") and 2 <= at < 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a close that lands late counts as a sign of life")
-def test_an_outage_is_listed_although_a_close_that_was_sent_during_it_lands_at_its_end():
-    page = Page(settings=Settings(lanes=1, window_s=2, grace_s=0), first=0, closed=49, floor=0, clock=None)
-    assert _noting_outage(100.0, 112.0, page.closing_at(104.0)).outages
+@pytest.mark.parametrize("has_traffic", [False, True])
+@pytest.mark.parametrize("begins_after_s", [40.0, 40.7, 41.4, 42.1])
+def test_an_outage_is_listed_although_a_close_that_was_sent_during_it_lands_at_its_end(begins_after_s, has_traffic):
+    async def send(world):
+        clients = Clients(world)
+        while has_traffic:
+            await clients.send(world.ready()[0], [clients.line(clients.now())])
+            await asyncio.sleep(0.2)
+
+    async def play(world):
+        sending = asyncio.create_task(send(world))
+        await asyncio.sleep(begins_after_s)
+        world.promises.faulty.update(machine.name for machine in world.listed())
+        ends_at, usual = world.loop.now + 12, world.weather.ledger_delay_s
+
+        def delay_s(machine):
+            """What is sent to a paused ledger lands when it wakes, and here the newest first."""
+            return 1.001 * max(ends_at - world.loop.now, 0) + usual(machine)
+
+        with (
+            in_force(world.weather.ledger, Storm(None, shortest_s=0.001, longest_s=0.001)),
+            patch.object(world.weather, "ledger_delay_s", delay_s),
+        ):
+            await asyncio.sleep(12)
+        await asyncio.sleep(10)
+        sending.cancel()
+        assert [each.end - each.start >= 10 for each in world.promises.history.page.outages] == [True]
+
+    World(0, Settings(lanes=1, window_s=2, every_s=4, horizon_s=4, grace_s=0), 3).run(play)

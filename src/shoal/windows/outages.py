@@ -75,12 +75,18 @@ class OutageWatch:
             await asyncio.sleep(pause_s)
 
     async def account_for(self, now: float) -> bool:
-        """Whether every outage up to that time is listed. It asks the ledger only if there has been room for one."""
-        if self._alive_at < now and self._has_saved_through(self._alive_at, now):
+        """Whether slots may be closed as of that time: every outage is listed, and the cluster outlived those slots.
+
+        A close may land long after it is sent, and then counts as a sign of life up to the end of its slots. So the
+        ledger must have answered since then, or a batch must have been saved. Only otherwise is the ledger asked now.
+        """
+        settings = self._calendar.settings
+        end = settings.slot(now - settings.grace_s) * settings.window_s
+        if self._alive_at < now and self._saved_at >= end and self._has_saved_through(self._alive_at, now):
             return True
-        if abs(now - self._alive_at) > DOWN_AFTER_S:
+        if abs(now - self._alive_at) > DOWN_AFTER_S or self._looked_at < end:
             await self.beat()
-        return now - self._alive_at <= DOWN_AFTER_S
+        return now - self._alive_at <= DOWN_AFTER_S and self._looked_at >= end
 
     async def beat(self) -> None:
         """Afterwards the calendar lists the outage that has just ended, if there was one."""
