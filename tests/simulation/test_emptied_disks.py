@@ -216,7 +216,7 @@ def test_an_absent_mate_that_confirms_again_is_needed_again(hears_the_ledger):
     perform(script)
 
 
-@pytest.mark.xfail(strict=True, reason="a restarted disk cannot be told from an older image of the same life")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted disk looks like an older image of itself")
 def test_a_window_seals_when_a_member_restarts_just_as_a_mate_goes_down():
     async def script(stage):
         assert await stage.save(stage.record())

@@ -18,12 +18,14 @@ from shoal.records.record import Heard, encode
 from shoal.records.reported import notes_on
 from shoal.records.stamps import Sampler
 from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.clock import MachineClock
 from shoal.windows.save.batching import Limit, Parcels, Unsaved
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
 from shoal.windows.save.quota import accounts_of, exemptions_for, reason_for
+from shoal.windows.save.reserve import by_sender
 from shoal.windows.save.routing import Router
 from shoal.windows.settings import MOST_SKIPPED, Window
 
@@ -63,18 +65,23 @@ class Intake:
         if refused:
             parsed = parsed.only(np.delete(np.arange(len(parsed.rows)), [*untimely, *erased]))
         late, over = await self._save_rows(parsed, self._router.entering.submit)
-        full = sorted(row for row, limit in over.items() if limit == "lane")
-        if full and token:
-            to_reserves = partial(self._router.to_reserves, token=token)
-            more_late, still = await self._save_rows(parsed.only(np.array(full, np.intp)), to_reserves)
-            late, over = late + more_late, {row: limit for row, limit in over.items() if limit != "lane"}
-            over |= {full[place]: limit for place, limit in still.items()}
+        if token and (full := sorted(row for row, limit in over.items() if limit == "lane")):
+            over = {row: limit for row, limit in over.items() if limit != "lane"}
+            senders = by_sender(token, full, parsed.only(np.array(full, np.intp)).relays)
+            for more_late, still in await together(self._save_in_reserve(parsed, *each) for each in senders.items()):
+                late += more_late
+                over |= still
         settings = self._calendar.settings
         for row, limit in over.items():
             reason = reason_for(limit, settings, settings.slot(parsed.ts.item(row)))
             refused.append(RejectedLine(parsed.rows["line"].item(row), reason))
         rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
         return Receipt(len(parsed.rows) - len(over), late, rejected, len(untimely), len(over))
+
+    async def _save_in_reserve(self, parsed: Parsed, sender: str, rows: list[int]) -> tuple[int, dict[int, Limit]]:
+        to_reserves = partial(self._router.to_reserves, token=sender)
+        late, over = await self._save_rows(parsed.only(np.array(rows, np.intp)), to_reserves)
+        return late, {rows[place]: limit for place, limit in over.items()}
 
     async def _save_rows(self, parsed: Parsed, submit: Submit) -> tuple[int, dict[int, Limit]]:
         while True:

@@ -25,11 +25,11 @@ class Save(Call[Unsaved]):
 
 
 class SaveInReserve(Call[Unsaved]):
-    """For records that met a full lane. They are batched with no others, since each token has its own share."""
+    """For records that met a full lane. They are batched with no others, since each sender has its own share."""
 
     traffic = "ingest"
     parcels: Parcels
-    token: str
+    token: str  # and any relay; see reserve.py
 
 
 class Owner:

@@ -4,7 +4,7 @@
 |---|---|---|
 | is under half full | once it has saved `name_bytes` | name |
 | is over half full | if it would pass `FAIR_BYTES` | crowded |
-| is full | unless its token has a share of the reserve left | lane |
+| is full | unless its sender has a share of the reserve left | lane |
 
 A message is charged to its name once, however many relays report it. Each of its sightings takes its own few bytes of
 the lane. At level 4 a copy with another time is a whole record, and if it is in another second, a row in a table too.
@@ -13,13 +13,12 @@ The note of an alias's relay takes only its own bytes. It is refused with its ac
 So loud senders, under however many names, take only half of a lane, and ordinary users keep the rest.
 
 Very many quiet names can still fill it. So it is full a little early, and has a reserve for records that are sent again
-with their token's name. A token may take as much of that as is left, so one that floods gets half, and is then refused.
+with their sender's name (reserve.py).
 
 Aliases stay in memory for their whole life, so a window may also take only half of the room that its lane's earlier
 windows have left for them.
 """
 
-from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -37,6 +36,7 @@ from shoal.records.seconds import messages_at
 from shoal.records.sightings import Sightings
 from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, are_sighted, joined, rows_of, tags_of
 from shoal.windows.save.batching import Limit
+from shoal.windows.save.reserve import Reserve
 from shoal.windows.seal.contents import DECODED_ALIAS_BYTES
 from shoal.windows.settings import Settings
 
@@ -47,7 +47,7 @@ ROW_BYTES = 512  # what the analysis needs for a record, beyond the record itsel
 COPY_BYTES = 128  # a copy's columns and keys, until counting drops it
 TIMES_HELD = 4  # a record's bytes are in memory for three horizons, and once more in the analysis
 SLOT_SHARE = 1 / 6  # of a node's memory, since a horizon usually has six slots
-RESERVE_SHARE = 1 / 4  # of a lane's limit, half of it within the limit: so one token alone can save just that
+RESERVE_SHARE = 1 / 4  # of a lane's limit, half of it within the limit: so one sender alone can save just that
 ALIAS_SHARE = 1 / 8  # of a node's memory
 LEAST_ALIAS_BYTES = 256 << 10  # a window takes about 800 aliases, however little room is left
 MOST_COST_A_BYTE = TIMES_HELD + ROW_BYTES // 15 + 1  # no record that is charged is shorter
@@ -188,7 +188,7 @@ class Quota:
 
     def __init__(self, slot: int, most_of_name: int, most_of_lane: int, reserve: int = 0) -> None:
         self._slot, self._most_of_name, self._most_of_lane = slot, most_of_name, most_of_lane
-        self._full_at, self._reserve_left, self._reserved = most_of_lane - reserve // 2, reserve, Counter[str]()
+        self._full_at, self._reserve = most_of_lane - reserve // 2, Reserve(reserve)
         self._lane_bytes = self._loudest_bytes = 0
         self._accounts = np.array([2**64 - 1], np.uint64)  # ascending, and ending in one that every search can find
         self._spent = np.zeros((1, 2), np.int64)  # each one's bytes, and held bytes
@@ -222,9 +222,9 @@ class Quota:
             self._met = RecordSet()
         return Bill(blob, self._slot, partial(unmet, self._met))
 
-    def refusals(self, bill: Bill, token: str = "") -> tuple[NDArray[np.bool_], Limit]:
-        """Which of the bill's accounts are refused, and why. With a token, the bill may draw on the reserve."""
-        has_share = token and self._reserved[token] + bill.lane_bytes <= self._reserve_left - bill.lane_bytes
+    def refusals(self, bill: Bill, sender: str = "") -> tuple[NDArray[np.bool_], Limit]:
+        """Which of the bill's accounts are refused, and why. With a sender, the bill may draw on the reserve."""
+        has_share = sender and self._reserve.has_room(sender, bill.lane_bytes)
         if self._lane_bytes >= self._full_at and not has_share:
             return np.ones(len(bill.accounts), np.bool_), "lane"
         places = self._accounts.searchsorted(bill.accounts)
@@ -233,11 +233,10 @@ class Quota:
             return held + bill.held_bytes > FAIR_BYTES, "crowded"
         return (spent >= self._most_of_name) & (bill.bytes > 0), "name"
 
-    def charge(self, blob: bytes, token: str = "") -> Bill:
+    def charge(self, blob: bytes, sender: str = "") -> Bill:
         bill = self._bill(blob, RecordSet.add)
-        if token and self._lane_bytes >= self._full_at:
-            self._reserved[token] += bill.lane_bytes
-            self._reserve_left -= bill.lane_bytes
+        if sender and self._lane_bytes >= self._full_at:
+            self._reserve.take(sender, bill.lane_bytes)
         self._lane_bytes += bill.lane_bytes
         places, costs = self._accounts.searchsorted(bill.accounts), np.column_stack([bill.bytes, bill.held_bytes])
         is_new = self._accounts[places] != bill.accounts

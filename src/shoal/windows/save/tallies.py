@@ -73,28 +73,28 @@ class SlotTally:
             self.alias_bytes += self.quota.charge(self._inherited.add(new)).alias_bytes
 
     def admit(
-        self, records: bytes, is_put_off: bool, has_alias_room: bool, token: str
+        self, records: bytes, is_put_off: bool, has_alias_room: bool, sender: str
     ) -> tuple[bytes, dict[int, Limit]]:
         """The records that are to be saved, and the accounts that are refused."""
         if not (fresh := self.saved.lacking(records)):
             return b"", {}
         refused: dict[int, Limit] = {}
-        if token or is_put_off or not has_alias_room or not self.quota.surely_takes(len(self._unbilled) + len(fresh)):
+        if sender or is_put_off or not has_alias_room or not self.quota.surely_takes(len(self._unbilled) + len(fresh)):
             self._charge()
             unpaid = fresh if self._inherited is None else self._inherited.lacking(fresh)
-            taken, refused = self._within_limits(self.quota.bill(unpaid), is_put_off, has_alias_room, token)
+            taken, refused = self._within_limits(self.quota.bill(unpaid), is_put_off, has_alias_room, sender)
             if refused and not is_put_off:
                 refused |= exemptions(records, unpaid, taken, self.slot, refused)
             fresh = taken if len(unpaid) == len(fresh) else taken + _without(fresh, unpaid)
         self._unbilled += self.saved.meet(fresh)  # the others are under way already, or were in a save that failed
-        if token or len(self._unbilled) > MOST_UNBILLED_BYTES:
-            self._charge(token)
+        if sender or len(self._unbilled) > MOST_UNBILLED_BYTES:
+            self._charge(sender)
         return fresh, refused
 
     def _within_limits(
-        self, bill: Bill, is_put_off: bool, has_alias_room: bool, token: str
+        self, bill: Bill, is_put_off: bool, has_alias_room: bool, sender: str
     ) -> tuple[bytes, dict[int, Limit]]:
-        is_refused, limit = self.quota.refusals(bill, token)
+        is_refused, limit = self.quota.refusals(bill, sender)
         if is_put_off:
             is_refused, limit = np.ones_like(is_refused), "later"
         refused = dict.fromkeys(bill.accounts[is_refused].tolist(), limit)
@@ -103,9 +103,9 @@ class SlotTally:
             refused.update((account, "aliases") for account in bill.accounts[bill.of_aliases].tolist())
         return bill.without(is_refused, but_copies=limit == "name"), refused
 
-    def _charge(self, token: str = "") -> None:
+    def _charge(self, sender: str = "") -> None:
         if self._unbilled:
-            self.alias_bytes += self.quota.charge(bytes(self._unbilled), token).alias_bytes
+            self.alias_bytes += self.quota.charge(bytes(self._unbilled), sender).alias_bytes
             self._unbilled.clear()
 
 
@@ -155,7 +155,7 @@ class SlotTallies:
         self._memory, self._bytes, self._closed = memory_limit(), 0, calendar.page.closed
         self._one_at_a_time = asyncio.Lock()
 
-    async def admit(self, window: Window, records: bytes, token: str = "") -> tuple[list[Admitted], dict[int, Limit]]:
+    async def admit(self, window: Window, records: bytes, sender: str = "") -> tuple[list[Admitted], dict[int, Limit]]:
         """What is to be saved of each slot, and the refused accounts."""
         self._forget()
         state, settings = self._windows[window], self._calendar.settings
@@ -172,7 +172,7 @@ class SlotTallies:
         has_alias_room = self._has_alias_room(window, state)
         for tally, blob in offers.items():
             is_backlog, before, aliases_before = tally.slot < window.slot - 1, tally.nbytes, tally.alias_bytes
-            admitted, its_refused = tally.admit(blob, is_backlog and is_full, has_alias_room, token)
+            admitted, its_refused = tally.admit(blob, is_backlog and is_full, has_alias_room, sender)
             state.alias_bytes += tally.alias_bytes - aliases_before
             refused |= its_refused
             if admitted:
