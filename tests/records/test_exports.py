@@ -7,7 +7,6 @@ import itertools
 import json
 import os
 import random
-import tempfile
 import tracemalloc
 from unittest import mock
 
@@ -19,35 +18,11 @@ from shoal.records.pool import pooled
 from shoal.records.readers import files, jsonlines
 from shoal.records.readers.files import BadFile, chunks
 from shoal.records.readers.jsontext import JsonText
-from shoal.records.readers.layout import Layout
 from shoal.records.record import decode
 from shoal.records.times import epoch_seconds
 from shoal.records.workers import Workers
+from tests.records.reading import ISO, OWN, TS, row
 from tests.support.cluster import json_lines, shoal_json
-
-TS = 1768471200.0
-ISO = "2026-01-15T10:00:00Z"
-OWN = {"id": "1", "ts": TS, "room": "#a", "user": "ann", "text": "hi you"}
-
-
-@pytest.fixture
-def notes():
-    return []
-
-
-@pytest.fixture
-def read(tmp_path, notes):
-    def read(content, name="export", rejected=(), **layout):
-        (tmp_path / name).write_bytes(content.encode() if isinstance(content, str) else content)
-        messages, reasons = [], []
-        for chunk in chunks(str(tmp_path / name), 1 << 16, Layout(**layout), notes.append):
-            messages += map(decode, (parsed := parse(chunk.body)).records)
-            reasons += [each.reason for each in parsed.rejected + chunk.rejected]
-        assert len(reasons) == len(rejected), reasons
-        assert all(part in reason for part, reason in zip(rejected, reasons, strict=True)), reasons
-        return messages
-
-    return read
 
 
 def said(messages):
@@ -235,9 +210,10 @@ def test_an_odd_first_line_does_not_make_json_lines_a_document(read, first, reas
 
 
 def test_a_file_whose_texts_are_all_empty_is_warned_of(read, notes):
-    read(json_lines([OWN | {"text": ""}] * 3000 + [OWN]))
+    blank = [OWN | {"text": "", "ts": TS + number} for number in range(3000)]
+    read(json_lines([*blank, OWN]))
     assert notes == []
-    assert len(read(json_lines([OWN | {"text": ""}] * 3000))) == 3000
+    assert len(read(json_lines(blank))) == 3000
     assert "every text" in notes[0]
 
 
@@ -287,10 +263,6 @@ def test_chat_with_no_words_is_counted_and_has_no_group(text):
     rows = [f"{TS + rng.uniform(0, 899):.2f},u{rng.randrange(300)},r{n % 8},{text}\n" for n in range(3000)]
     result = shoal_json("analyze", "-", "--central", stdin="ts,user,room,text\n" + "".join(rows))
     assert (result["messages"], result["groups"]) == (3000, [])
-
-
-def row(number, **more):
-    return {"ts": TS + number, "user": f"u{number}", "text": f"line {number}"} | more
 
 
 def piped(*arrivals):
@@ -351,8 +323,7 @@ def test_a_document_is_read_the_same_in_pieces_of_any_size(size):
     source = io.BytesIO(" ".join([*map(json.dumps, expected), '"é😀"']).encode())
     text, values = JsonText(b"", lambda _: source.read(size)), []
     while text.peek():
-        values.append(text.peek_value())
-        text.pass_value()
+        values.append(text.take_value())
     assert values == [*expected, "é😀"]
 
 
@@ -396,16 +367,6 @@ def test_dates_with_dots_or_a_short_year_follow_the_day_order_or_are_rejected(re
     assert days("26-01-15", rejected=["may start with the year"]) == days("01.13.2026", rejected=["mdy"]) == []
 
 
-def test_two_stray_quotes_cost_one_row(read):
-    lines = [f"{TS + n}\tu\t{text}" for n, text in enumerate(['"as she said', "one", "two", 'it is 27"'])]
-    assert [each.text for each in read("\n".join(["ts\tuser\ttext", *lines]), rejected=["quote"])] == [
-        "one",
-        "two",
-        'it is 27"',
-    ]
-    assert [each.text for each in read(f'ts,user,text\n{TS},u,"count:\n1, 2, 3"\n')] == ["count:\n1, 2, 3"]
-
-
 def test_each_of_two_joined_files_is_read_by_its_own_header(read):
     joined = f"ts,user,room,text\n{TS},ann,#a,hi\n\ufeffroom;user;ts;text\n#a;ann;{TS};hi\n"
     joined += f"ts,room,user,text\n{TS},#a,ann,hi\n"
@@ -417,11 +378,6 @@ def test_each_of_two_joined_files_is_read_by_its_own_header(read):
 def test_a_column_may_be_there_both_flattened_and_plain(read):
     content = "ts,author_id,author.id,text\n5,7,8,hi\n"
     assert [read(content, names={"user": name})[0].user for name in ("author_id", "author.id")] == ["7", "8"]
-
-
-@pytest.mark.xfail(strict=True, reason="a name is folded before it is saved, and its spelling is not kept")
-def test_an_id_keeps_its_case(read):
-    assert len({each.user for each in read(json_lines([row(0, user="UCab"), row(1, user="UCAB")]))}) == 2
 
 
 def test_documents_and_lines_may_follow_each_other_in_any_order(read):
@@ -460,15 +416,6 @@ def test_a_text_of_several_lines_is_read_whole_in_any_column(read, columns, quot
     assert [(each.user, each.text) for each in read(table.getvalue())] == [("ann", text) for text in texts]
 
 
-@pytest.mark.parametrize("between", [0, 1, 5])
-@pytest.mark.parametrize("columns", itertools.permutations(["ts", "user", "text"]), ids="-".join)
-def test_two_stray_quotes_cost_one_row_in_any_column(read, columns, between):
-    texts = ['"as she said', *["more"] * between, 'it is 27"']
-    rows = [{"ts": str(TS + n), "user": "ann", "text": text} for n, text in enumerate(texts)]
-    lines = ["\t".join(columns), *("\t".join(each[name] for name in columns) for each in rows)]
-    assert [each.text for each in read("\n".join(lines), rejected=["quote"])] == texts[1:]
-
-
 @pytest.mark.parametrize("key", ["reactions", "edits", "fwd_messages"])
 def test_only_replies_count_among_what_is_inside_a_message(read, notes, key):
     assert [each.text for each in read(json.dumps([row(0, **{key: [row(1)]})]))] == ["line 0"]
@@ -494,13 +441,6 @@ def test_a_row_that_is_nearly_a_message_is_no_document(read):
 def test_a_row_with_an_empty_id_for_its_room_goes_by_the_rooms_name(read, column, name, value):
     assert read(json_lines([row(0, **{column: value, name: "general"})]))[0].room == "general"
     assert read(f"ts,user,text,{column},{name}\n5,u,x,{value or ''},general\n")[0].room == "general"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 sent the room's name, and a copy needs its room")
-def test_a_document_that_an_earlier_release_sent_counts_once_when_it_is_sent_again(read):
-    message = {"id": "1", "ts": TS, "user": "ann", "text": "hi"}
-    sent_before = read(json_lines([message | {"room": "general"}]))
-    assert read(json.dumps({"channel": {"id": "8", "name": "general"}, "messages": [message]})) == sent_before
 
 
 @pytest.mark.parametrize(
@@ -545,14 +485,6 @@ def test_the_id_of_an_export_that_names_its_room_apart_is_no_room(read, beside):
     exports = [json.dumps({"id": job, "name": "Weekly export", **beside, "messages": [row(0)]}) for job in "12"]
     assert read(exports[0]) == read(exports[1])
     assert read(exports[0])[0].room == "general"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare channel may be a medium, and the id a room's")
-@pytest.mark.parametrize(
-    "export", [{"id": 7, "name": "Weekly", "channel": "a", "messages": [row(0)]}, [row(0, chat_id="x1", channel="a")]]
-)
-def test_a_bare_channel_is_the_room_beside_an_id_that_is_no_rooms(read, export):
-    assert read(json.dumps(export))[0].room == "a"
 
 
 @pytest.mark.parametrize(
@@ -607,12 +539,6 @@ def test_replies_that_cannot_be_read_are_named(read, notes, replies):
 def test_slacks_pointers_to_replies_are_not_said_to_be_left_out(read, notes):
     assert len(read(json.dumps([row(0, replies=[{"user": "u1", "ts": TS + 1}]), row(1)]))) == 2
     assert not notes
-
-
-def test_two_stray_quotes_cost_one_row_among_rows_that_leave_out_their_last_cell(read):
-    texts = ['"one', "two", "three", 'four"', "five"]
-    table = "ts,user,text,likes\n" + "".join(f"{TS + n},u,{text}\n" for n, text in enumerate(texts))
-    assert [each.text for each in read(table, rejected=["quote"])] == texts[1:]
 
 
 def test_a_rows_own_room_is_settled_before_any_other_is_given(read):
@@ -686,11 +612,6 @@ def test_a_reply_that_has_a_line_of_its_own_and_a_preview_without_an_id_counts_o
     assert "left out 1 item inside other messages, for want of an id" in notes[-1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a preview of another line")
-def test_a_reply_without_an_id_in_a_line_of_shoals_own_is_read(read):
-    assert len(read(json_lines([OWN | {"replies": [row(1)]}]))) == 2
-
-
 def test_a_reply_that_several_relays_saw_counts_once(read):
     threads = [OWN | {"relay": relay, "replies": [row(1)]} for relay in "xyz"]
     assert len({each.id for each in read(json.dumps(threads))}) == 2
@@ -717,7 +638,7 @@ def test_the_room_in_a_path_comes_before_an_outer_one(read):
 def test_chats_by_one_medium_stay_apart(read, written):
     chats = [{"id": id_, "name": "Support", "channel": "web", "messages": [row(0)]} for id_ in (11, 12)]
     assert [each.room for each in read(written(chats))] == ["11", "12"]
-    rows = [row(0, chat_id=11, channel="web"), row(0, chat_id=12, recipient_name="Support")]
+    rows = [row(0, id=1, chat_id=11, channel="web"), row(0, chat_id=12, recipient_name="Support")]
     assert [each.room for each in read(written(rows))] == ["11", "12"]
 
 
@@ -731,19 +652,6 @@ def test_a_room_that_says_who_made_it_and_when_is_no_message(read, name, array):
 def test_a_log_that_is_pasted_into_a_text_is_no_rows(read):
     paste = "look:" + "\n2026-01-15 08:00:01,123 ERROR db: timeout, retrying" * 4
     assert [each.text for each in read(f'ts,user,text,room,id\n{ISO},ann,"{paste}",a,1\n')] == [paste]
-
-
-SHORT_ROWS_BETWEEN_QUOTES = f'ts,user,text,likes\n{TS},u,"one\n{TS},u,two\n{TS},u,three\n{TS},u,four",5\n'
-
-
-def test_short_rows_that_are_read_as_a_text_are_named(read, notes):
-    read(SHORT_ROWS_BETWEEN_QUOTES)
-    assert "3 items that may be short rows" in notes[-1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have the form of a log that was pasted into a text")
-def test_two_stray_quotes_around_rows_that_are_shorter_than_the_last_cost_one_row(read):
-    assert len(read(SHORT_ROWS_BETWEEN_QUOTES, rejected=["quote"])) == 3
 
 
 @pytest.mark.parametrize("written", ["2026-01-15 10:{:02}", "2026-01-15T10:{:02}:00Z", None])
@@ -782,22 +690,6 @@ def test_an_offset_that_may_be_in_minutes_is_rejected(read, offset, hours):
     table = f"a,b,user,text\n{ISO},,u,x\n2026-01-15 10:00:00,{offset},u,x\n"
     messages = read(table, names={"ts": "a+b"}, rejected=["minutes"] * (hours is None))
     assert [each.ts for each in messages[1:]] == ([] if hours is None else [TS + 3600 * hours])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is also how a British sheet writes 26 January 2015")
-def test_a_date_with_slashes_may_start_with_a_short_year(read):
-    assert read("ts,user,text\n26/01/15 10:00,u,x\n")[0].ts == TS
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two stray quotes among whole rows give the same bytes")
-def test_a_text_that_consists_of_whole_rows_is_one_text(read):
-    assert len(read(f'ts,user,text\n{TS},ann,"look:\n{TS},bob,one\n{TS},bob,two"\n')) == 1
-
-
-@pytest.mark.parametrize(("date", "is_named"), [("26/01/15", True), ("15/01/26", False), ("26/01/2015", False)])
-def test_a_date_that_would_be_more_recent_with_its_year_first_is_named(read, notes, date, is_named):
-    assert len(read(table := f"ts,user,text\n{date} 10:00,u,x\n")) == len(read(table, day_order="dmy")) == 1
-    assert ["may start with its year" in each for each in notes] == [True] * is_named
 
 
 @pytest.mark.parametrize("time", [" 21.45", "T21,45", " 21.45+02:00", " 21:45.5", " 21-05", "+01:00", " 21:45+05.30"])
@@ -883,25 +775,17 @@ def test_a_pipe_does_not_keep_a_row_whose_date_has_two_readings():
 
 def test_a_bare_channel_that_is_marked_as_a_room_is_the_room(read):
     assert read(json_lines([row(0, chat_id="x1", channel="#a")]))[0].room == "#a"
-    assert [each.room for each in read("chat_id,ts,user,text,channel\nx1,5,u,x,#a\n8,5,u,x,web\n")] == ["#a", "8"]
+    assert [each.room for each in read("chat_id,ts,user,text,channel\nx1,5,u,x,#a\n8,5,u,x,\n")] == ["#a", "8"]
     assert read(json.dumps({"id": 7, "name": "Weekly", "channel": "#a", "messages": [row(0)]}))[0].room == "#a"
     assert read(json_lines([row(0, chat_id="8", message_id="1", channel="#a")]))[0].room == "8"
 
 
 @pytest.mark.parametrize("missing", ["NULL", "\\N", "NA", "NaN"])
 def test_a_tables_word_for_no_value_joins_nobody(read, missing):
-    ann, bob, alias = read(f"ts,user,text,same_as\n{TS},ann,,{missing}\n{TS},bob,hi,{missing}\n{TS},guest,,Nan\n")
+    ann, bob, alias = read(
+        f"id,ts,user,text,same_as\n1,{TS},ann,,{missing}\n,{TS},bob,hi,{missing}\n,{TS},guest,,Nan\n"
+    )
     assert (ann.text, bob.text, alias.same_as) == ("", "hi", "nan")
-
-
-@pytest.mark.parametrize("sort_keys", [False, True])
-@pytest.mark.xfail(strict=True, reason="a thread or an export has an id and a title too")
-def test_listed_rooms_with_a_title_are_known_by_their_ids_if_nothing_else_names_them(read, sort_keys):
-    rooms = [{"id": f"r{n}", "title": "Lobby", "messages": [row(0)]} for n in range(2)]
-    document = json.dumps(rooms, sort_keys=sort_keys)
-    assert [each.room for each in read(document)] == ["r0", "r1"]
-    assert {each.room for each in read(document, "#threads.json")} == {"#threads"}
-    assert {each.room for each in read(document, room="#given")} == {"#given"}
 
 
 def test_a_message_that_a_titled_thread_repeats_is_in_one_room(read):
@@ -919,24 +803,7 @@ def test_replies_are_read_under_any_usual_name(read, key):
     assert len(read(json.dumps([OWN | {key: [OWN | {"id": "2"}]}]))) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a table's word for no value looks the same")
-def test_somebody_who_is_called_null_can_be_renamed():
-    table = (
-        "id,ts,room,user,text,same_as\n1,1767225601,#a,null,hi,\n,1767225610,,away,,null\n2,1767225620,#a,away,bye,\n"
-    )
-    with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
-        print(table, file=file, flush=True)
-        result = shoal.analyze(file.name)
-    assert (result.messages, result.users) == (2, 1)
-
-
 @pytest.mark.parametrize("time", ["20260115214510Z", "20260115214510+0000", "202601152145Z"])
 def test_a_time_with_no_separator_and_a_zone_is_not_misread(time):
     with pytest.raises(ValueError, match="two readings"):
         epoch_seconds(time)
-
-
-@pytest.mark.xfail(strict=True, reason="it has all that a message has, and no message inside it")
-def test_an_empty_page_of_an_api_is_no_message(read):
-    pages = [{"ts": OWN["ts"], "user": "exporter", "message": "ok", "data": data} for data in ([row(0)], [])]
-    assert len(read(json_lines(pages))) == 1

@@ -200,10 +200,12 @@ def test_linked_folders_are_read_once_and_a_broken_link_is_named(tmp_path):
         read([tmp_path / "export"])
 
 
-@pytest.mark.xfail(strict=True, reason="two rooms that hold only the same flood look like one room exported twice")
-def test_a_flood_that_fills_two_rooms_counts_in_each(tmp_path):
+def test_two_files_of_one_flood_may_be_one_room_or_two_and_count_once_unless_the_user_says(tmp_path):
     spam = table([(50, f"bot{n}", "free coins") for n in range(5)])
-    assert len(read(write(tmp_path, {"docks.csv": spam, "inn.csv": spam}))[0]) == 10
+    paths = write(tmp_path, {"docks.csv": spam, "inn.csv": spam})
+    messages, notes = read(paths)
+    assert len(messages) == 5 and "count once (5 rows); if each file is one room, give --room-from file" in notes[0]
+    assert len(read(paths, Layout(room_from="file"))[0]) == 10
 
 
 def test_a_room_whose_name_starts_with_a_dot_is_read(tmp_path):

@@ -120,9 +120,9 @@ def export(kind, odd=None, place=0):
         row, wrap = JSON_KINDS[kind]
         items = [json.dumps(row(n)) for n in range(ROWS)]
     else:
+        inches = '"' if kind == "chat.tsv" else '" wide'  # in CSV a quote at a cell's end validly closes a stray one
         items = [
-            CSV_KINDS[kind].join((f"{START + n}", f"u{n % 7}", f"line {n}{chr(34) * (n % 9 == 8)}"))
-            for n in range(ROWS)
+            CSV_KINDS[kind].join((f"{START + n}", f"u{n % 7}", f"line {n}{inches * (n % 9 == 8)}")) for n in range(ROWS)
         ]
         wrap = lambda rows: "\n".join([CSV_KINDS[kind].join(("ts", "user", "text")), *rows])  # noqa: E731
     items[place:place] = [] if odd is None else [odd]

@@ -2,8 +2,9 @@
 
 import argparse
 import re
+from typing import get_args
 
-from shoal.records.readers.layout import FIELDS, Layout
+from shoal.records.readers.layout import FIELDS, DayOrder, Layout, RoomFrom
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -23,12 +24,24 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help=f"the column or JSON field that holds each of {', '.join(FIELDS)}, as in user=author.id,text=Content",
     )
     add("--room", help="the room of rows that name none (default: the one that the export gives, or empty)")
-    add("--room-from", choices=("file", "folder"), help="take the room of such rows from the name of this")
-    add("--day-order", choices=("dmy", "mdy"), help="how to read 01/02/2026 (default: as the file's other dates show)")
+    add(
+        "--room-from",
+        choices=get_args(RoomFrom),
+        help="take the room of such rows from the name of the file or folder, or from the id beside a JSON array",
+    )
+    add(
+        "--day-order", choices=get_args(DayOrder), help="how to read 01/02/26 (default: as the file's other dates show)"
+    )
+    add(
+        "--quotes",
+        choices=("yes", "no"),
+        help="whether a table quotes its cells (default: yes, but between tabs a quote never takes in a whole row)",
+    )
 
 
 def layout(arguments: argparse.Namespace) -> Layout:
-    return Layout(dict(arguments.map), arguments.room, arguments.day_order, arguments.room_from)
+    quotes = arguments.quotes and arguments.quotes == "yes"
+    return Layout(dict(arguments.map), arguments.room, arguments.day_order, arguments.room_from, quotes)
 
 
 def _pairs(text: str) -> list[tuple[str, str]]:

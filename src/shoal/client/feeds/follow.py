@@ -14,13 +14,13 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, Cursor, FileMark, LogFile
+from shoal.client.feeds.repeats import LogRepeats
 from shoal.client.feeds.spool import Spool
 from shoal.client.sender import CHUNK_BYTES
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.readers.remarks import Remarks
-from shoal.records.readers.repeats import Repeats
 from shoal.records.readers.rows import Converter
 from shoal.records.receipt import RejectedLine
 from shoal.runtime.children import raise_open_file_limit
@@ -70,7 +70,7 @@ class LogFollower:
         if path.suffix.lower() in (".csv", ".tsv", *PACKED_SUFFIXES):
             raise CommandError(f"--follow reads plain JSON Lines; send {path} without it")
         self._path, self._spool = path, spool
-        self._repeats = Repeats.going_on_from(spool.repeats)
+        self._repeats = LogRepeats.going_on_from(spool.repeats)
         self._json_lines = JsonLines(Converter(str(path), layout, CHUNK_BYTES, Remarks(note), repeats=self._repeats))
         self._failing_since: dict[Path, float] = {}
         self._files: dict[int, LogFile] = {}  # by inode

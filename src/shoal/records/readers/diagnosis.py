@@ -1,4 +1,4 @@
-"""Speaks once for a whole file that has no readable line, or no text, in place of once for each line."""
+"""Speaks once for a whole file that has no readable line, no text or no usable times, not once for each line."""
 
 import time
 from collections.abc import Iterator
@@ -13,25 +13,40 @@ from shoal.records.record import Message, decode
 NAMED_SINGLY = 3  # so few bad lines are reported as in any other file
 HOPELESS = 100_000  # bad lines before the first good one; a pipe may never end
 SUSPECT, SUSPECT_S = 100, 2.0  # so many of them, from a pipe that has gone on for this long, earn a warning
+_TELLING_MESSAGES = 20  # fewer may well share a time
+_BEFORE_CHAT_S, _YEAR_S = 4e8, 366 * 86_400  # the first is in 1982
+_NO_TEXTS = "warning: every text in FILES is empty, so no words link its users; --map text=NAME names the texts"
+_COARSE = (
+    "warning: the times in FILES are all equal, or whole hours apart, which can hide groups; "
+    "--map ts=NAME names the times, and --map ts=DATE+TIME joins two columns"
+)
+_FAR_OFF = "warning: the times in FILES are all before 1983 or years ahead; if they are dates, write them as ISO 8601"
 
 
 def diagnosed(source: str, chunks: Iterator[Chunk], is_pipe: bool, remarks: Remarks) -> Iterator[Chunk]:
-    """The same chunks. From the first message with a text on, they cost nothing."""
-    bad, held, readable, blank = list[RejectedLine](), list[Chunk](), False, False
+    """The same chunks. Once their messages have shown each warning to be wrong, they cost nothing."""
+    bad, held, readable = list[RejectedLine](), list[Chunk](), False
     warn_at = time.monotonic() + SUSPECT_S if is_pipe else None
+    warnings, first_ts, messages = {_NO_TEXTS, _COARSE, _FAR_OFF}, 0.0, 0
     for chunk in chunks:
-        if _has_text(parse(sample(chunk.body)).records) or _has_text((parsed := parse(chunk.body)).records):
-            yield from (*held, chunk)
-            yield from chunks
-            return
-        readable |= bool(parsed.records)
-        blank = blank or any(isinstance(decode(record), Message) for record in parsed.records)
+        for body in (sample(chunk.body), chunk.body):
+            if len(ts := (parsed := parse(body)).ts[parsed.is_message]):
+                first_ts = first_ts or ts[0]
+                if ((ts - first_ts) % 3600).any():
+                    warnings.discard(_COARSE)
+                if ((ts > _BEFORE_CHAT_S) & (ts < time.time() + 2 * _YEAR_S)).any():
+                    warnings.discard(_FAR_OFF)
+                if _NO_TEXTS in warnings and _has_text(parsed.records):
+                    warnings.discard(_NO_TEXTS)
+            if not warnings:
+                yield from (*held, chunk)
+                yield from chunks
+                return
+        messages, readable = messages + len(ts), readable or bool(len(parsed.rows))
         if not readable:
-            rejected = [
-                RejectedLine(chunk.file_line(each.line), each.reason) for each in parsed.rejected
-            ] + chunk.rejected
-            bad += rejected
-            chunk = Chunk(source, b"", [], rejected)
+            rejected = [RejectedLine(chunk.file_line(each.line), each.reason) for each in parsed.rejected]
+            chunk = Chunk(source, b"", [], rejected + chunk.rejected)
+            bad += chunk.rejected
         held.append(chunk)
         if readable or len(bad) <= NAMED_SINGLY:
             yield from held
@@ -50,8 +65,9 @@ def diagnosed(source: str, chunks: Iterator[Chunk], is_pipe: bool, remarks: Rema
         raise (NoMessages if all(map(is_no_message, bad)) else BadFile)(
             f"{source} has no line that can be read, of {len(bad):,} tried. Line {first.line}: {first.reason}"
         )
-    if blank:
-        remarks.without_text.append(source)
+    for warning in sorted(warnings):
+        if messages >= (1 if warning is _NO_TEXTS else _TELLING_MESSAGES):
+            remarks.count(source, warning)
 
 
 def is_no_message(rejected: RejectedLine) -> bool:

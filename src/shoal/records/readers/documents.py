@@ -1,24 +1,21 @@
 """JSON documents of any size: an array of messages, or an object that holds such arrays."""
 
 import re
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from itertools import count
 
 from shoal.records.parse import LONGEST_LINE_BYTES
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages, Unreadable
-from shoal.records.readers.jsontext import UNDECODED, JsonText, NotJson, decoded, runs_past_first_line
+from shoal.records.readers.jsontext import UNDECODED, JsonText, NotJson, Streamed, decoded, runs_past_first_line
 from shoal.records.readers.objects import ObjectReader
 from shoal.records.readers.rows import Converter, Row
-from shoal.records.readers.traversal import USUAL_ARRAYS, Traversal, holds_chat
+from shoal.records.readers.traversal import Traversal, holds_chat
 
 ITEMS_AT_ONCE = 2000
-_TELLING_LINES = 3  # a torn line can take in the next record as its value, but not two
-_FIRST_LINES = re.compile(rb"(?:\s*+[^\n]++\n){%d}" % _TELLING_LINES)
+_FIRST_LINES = re.compile(rb"(?:\s*+[^\n]++\n){3}")  # a torn line can take in the next record as its value, but not two
 _OPENERS = (b"{", b"[")
-_HOLDS_OBJECTS = re.compile(rb'"\s*:\s*\[\s*\{')
-_HOLDS_ARRAY = re.compile(rb'"(?:%b)"\s*:\s*\[' % "|".join(USUAL_ARRAYS).encode())
-# An array, an indented object, or the objects with numbered keys that pandas writes by default.
-_OPENS_DOCUMENT = re.compile(rb'\[\s*([]{[]|$)|\{[ \t\r]*\n\s*"|\{("[^"]*":\{)?"0":')
+# An array, an object that is indented or holds an array of objects, or the numbered keys that pandas writes by default.
+_OPENS_DOCUMENT = re.compile(rb'\[\s*([]{[]|$)|\{(\s*\n\s*"|[^\n]*"\s*:\s*\[\s*[]{]|("[^"]*":\{)?"0":)')
 
 
 def is_telling(head: bytes, objects: ObjectReader) -> bool:
@@ -32,66 +29,52 @@ def is_telling(head: bytes, objects: ObjectReader) -> bool:
 
 def is_document(head: bytes, objects: ObjectReader, is_whole: bool = False) -> bool:
     """As opposed to JSON Lines, whose first line may be an odd one. `is_whole` if the file has no more."""
-    head = head[: LONGEST_LINE_BYTES + 1].lstrip()
-    if not head.startswith(_OPENERS):
+    if not (head := head[: LONGEST_LINE_BYTES + 1].lstrip()).startswith(_OPENERS):
         return False
-    first = head[: head.find(b"\n") + 1 or None]
-    is_alone = first.rstrip() == head.rstrip()
-    holds_array = _HOLDS_ARRAY.search(first) or (is_alone and _HOLDS_OBJECTS.search(first))
-    looks_it = bool(_OPENS_DOCUMENT.match(head) or (first.startswith(b"{") and holds_array))
+    first, _, rest = head.partition(b"\n")
     if (value := decoded(first)) is not UNDECODED:
-        return holds_chat(value, objects) or (is_whole and is_alone and looks_it and not objects.is_chat(value))
+        is_alone = is_whole and not rest.strip() and not objects.is_chat(value)
+        return holds_chat(value, objects) or bool(is_alone and _OPENS_DOCUMENT.match(head))
     if runs_past_first_line(lines[0] if (lines := _FIRST_LINES.match(head)) else head):
         return True
-    return looks_it and not has_record(head, objects)  # it is a broken one, and is told so
+    return bool(_OPENS_DOCUMENT.match(head)) and not has_record(head, objects)  # it is a broken one, and is told so
 
 
 def has_record(head: bytes, objects: ObjectReader) -> bool:
     return any(objects.is_chat(decoded(line)) for line in head.split(b"\n") if line.startswith(b"{"))
 
 
-def wrapping_of(head: bytes, objects: ObjectReader) -> str | None:
-    """What stands before a document that was pasted or annotated, and so is no longer JSON."""
-    for marks, wrapping in ((b"```", "a Markdown code fence"), ((b"//", b"/*", b"#"), "a comment")):
-        if head.startswith(marks) and is_document(head.partition(b"\n")[2], objects, is_whole=True):
-            return wrapping
-    return None
-
-
-def chunks(
-    converter: Converter, head: bytes, read: Callable[[int], bytes]
-) -> Generator[Chunk, None, tuple[bytes, int]]:
-    """Items are numbered from 1, in place of lines.
-
-    If JSON Lines follow a value that took one line, it returns what it has read of them, and their first line's number.
-    """
+def chunks(converter: Converter, head: bytes, read: Callable[[int], bytes]) -> Generator[Chunk, None, JsonText]:
+    """Items are numbered from 1, in place of lines. It stops where JSON Lines follow a value that took one line."""
     objects, text, numbers, batch = ObjectReader(converter), JsonText(head, read), count(1), list[Row]()
-    traversal, line_before = Traversal(objects, text, numbers), None
+    traversal = Traversal(converter, objects, numbers)
+
+    def values() -> Iterator[object]:
+        line = None
+        while text.peek() and not (line and text.line > line and _is_a_line(text.peek_line(), objects)):
+            start, value = text.line, text.take_streamed() if text.peek() == "[" else text.take_value()
+            end = None if isinstance(value, Streamed) else text.line
+            traversal.is_alone = line is None and not (end and text.has_more_ready())
+            yield value
+            line = start if (end or text.line) == start else 0
+
     try:
-        while text.peek() and not (line_before and text.line > line_before and _is_a_line(text.peek_line(), objects)):
-            line = text.line
-            for row in traversal.next_value():
-                batch.append(row)
-                if len(batch) >= ITEMS_AT_ONCE or text.runs_dry():
-                    yield from converter.chunks(batch)
-                    batch = []
-            line_before = line if text.line == line else None
-            if text.runs_dry() or not text.has_more_ready():
+        for row in traversal.rows_of(values()):
+            batch.append(row)
+            if len(batch) >= ITEMS_AT_ONCE or text.runs_dry():
                 yield from converter.chunks(batch)
                 batch = []
-    except NotJson as error:
+    except (NotJson, EOFError) as error:
         yield from converter.chunks(batch)
+        if isinstance(error, EOFError):
+            raise
         problem = f"{converter.source} is not valid JSON after item {next(numbers) - 1:,}: {error}"
         raise (Unreadable if error.is_cut else BadFile)(problem) from None
-    except EOFError:
-        yield from converter.chunks(batch)
-        raise
-    leftovers = list(traversal.leftovers())
     if not traversal.found and not text.peek():
         remedy = traversal.advice or 'save the messages as one array, in pandas with orient="records"'
         raise NoMessages(f"{converter.source} is a JSON document with no array of messages; {remedy}")
-    yield from converter.chunks(batch + leftovers)
-    return text.rest(), text.line
+    yield from converter.chunks(batch)
+    return text
 
 
 def _is_a_line(line: bytes, objects: ObjectReader) -> bool:

@@ -3,13 +3,15 @@
 import codecs
 import io
 import os
+import re
 import select
 import zlib
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from functools import partial
+from itertools import groupby
+from operator import itemgetter
 
-import numpy as np
-
+from shoal.native.lines import count_line_feeds
 from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
 from shoal.records.readers import documents, spreadsheet
 from shoal.records.readers.chunk import BadFile, Chunk, Unreadable
@@ -26,10 +28,12 @@ from shoal.runtime.terminal import counted, note
 __all__ = ["GZIP_MARK", "BadFile", "Chunk", "Inputs", "OnUnread", "chunks"]
 
 OnUnread = Callable[[BadFile], object]
+Read = Callable[[int], bytes]  # gives at most so many, and none only at the end
 
 GZIP_MARK = b"\x1f\x8b"
 _GZIP_FORMAT = 16 + zlib.MAX_WBITS
 _LEAST_READ = 4096
+_ENDS_IN_RETURN = re.compile(rb"[^\r\n]*+\r++[^\n]")
 _TEXT_MARKS = (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE, b"<")
 _OTHER_FORMATS = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "is UTF-16; save it as UTF-8",
@@ -57,8 +61,7 @@ class Inputs:
         on_unread: OnUnread | None = None,
     ) -> None:
         names = {"-": "standard input", **(names or {})}
-        self._remarks, self._size_bytes = Remarks(on_note), size_bytes
-        self._on_unread, self._unread = on_unread, list[BadFile]()
+        self._remarks, self._on_unread, self._unread = Remarks(on_note), on_unread, list[BadFile]()
         paths = list(dict.fromkeys(paths))  # a file that is named twice adds nothing
         self._overlaps = FileOverlaps() if len(paths) > 1 else None
         self.converters = [
@@ -84,11 +87,13 @@ class Inputs:
             yield from converter.finish()
         self._remarks.sum_up()
         if overlaps := self._overlaps:
-            yield from overlaps.further(self._size_bytes)
+            of_source = {converter.source: converter for _, converter in self.converters}
+            for source, rows in groupby(overlaps.further(), key=itemgetter(0)):
+                yield from of_source[source].chunks((number, line + b"\n") for _, number, line in rows)
             for count, outcome in ((overlaps.apart, "count apart, as in other rooms"), (overlaps.once, "count once")):
                 if count:
-                    rows = f"equal rows in several files {outcome} ({counted(count, 'row')})"
-                    self._remarks.on_note(f"{rows}; if each file is one room, give --room-from file")
+                    equal = f"equal rows in several files {outcome} ({counted(count, 'row')})"
+                    self._remarks.on_note(f"{equal}; if each file is one room, give --room-from file")
         if self._unread:
             for error in self._unread[:-1]:
                 self._remarks.on_note(str(error))
@@ -107,7 +112,7 @@ def _converted(path: str, converter: Converter, samples: bool) -> Iterator[Chunk
     try:
         with open(0 if path == "-" else path, "rb", closefd=path != "-") as stream:
             os.set_blocking(stream.fileno(), True)  # or a quiet pipe would read as one that has ended
-            read = _Unzipped(stream).read if stream.peek(2).startswith(GZIP_MARK) else partial(_arrived, stream)
+            read = _unzipping(stream) if stream.peek(2).startswith(GZIP_MARK) else partial(_arrived, stream)
             read_chunks = _as_json_lines(converter, read, samples)
             yield from diagnosed(source, read_chunks, not stream.seekable(), remarks)
     except BadFile:
@@ -130,39 +135,30 @@ def _is_ready(stream: io.BufferedReader) -> bool:
     return bool(select.select([stream], [], [], 0)[0])
 
 
-class _Unzipped:
+def _unzipping(stream: io.BufferedReader) -> Read:
     """Reads as `_arrived` does. The gzip module would wait for a full buffer."""
+    member, zipped = zlib.decompressobj(_GZIP_FORMAT), b""
 
-    def __init__(self, stream: io.BufferedReader) -> None:
-        self._stream, self._zipped, self._member = stream, b"", zlib.decompressobj(_GZIP_FORMAT)
-
-    def read(self, most: int) -> bytes:
+    def read(most: int) -> bytes:
+        nonlocal member, zipped
         text = bytearray()
         while len(text) < most:
-            text += (piece := self._unzip(most - len(text)))
-            if piece or self._zipped:
-                continue
-            if text and not _is_ready(self._stream):
+            if member.eof and (zipped := zipped.lstrip(b"\0")):  # padding may follow a member
+                member = zlib.decompressobj(_GZIP_FORMAT)
+            if not member.eof:
+                text += (piece := member.decompress(zipped, most - len(text)))
+                if (zipped := member.unused_data if member.eof else member.unconsumed_tail) or piece:
+                    continue
+            if (text and not _is_ready(stream)) or not (zipped := stream.read1(1 << 16)):
                 break
-            self._zipped = self._stream.read1(1 << 16)
-            if not self._zipped:
-                if text or self._member.eof:
-                    break
-                raise EOFError("its end is missing")
+        if not text and not member.eof:
+            raise EOFError("its end is missing")
         return bytes(text)
 
-    def _unzip(self, most: int) -> bytes:
-        if self._member.eof:
-            self._zipped = self._zipped.lstrip(b"\0")  # padding may follow a member
-            if not self._zipped:
-                return b""
-            self._member = zlib.decompressobj(_GZIP_FORMAT)
-        piece = self._member.decompress(self._zipped, most)
-        self._zipped = self._member.unused_data if self._member.eof else self._member.unconsumed_tail
-        return piece
+    return read
 
 
-def _as_json_lines(converter: Converter, read: Callable[[int], bytes], samples: bool) -> Iterator[Chunk]:
+def _as_json_lines(converter: Converter, read: Read, samples: bool) -> Iterator[Chunk]:
     source, size_bytes, objects = converter.source, converter.size_bytes, ObjectReader(converter)
     head, is_whole = b"", False
     while len(head) < LONGEST_LINE_BYTES and not is_whole and not documents.is_telling(head, objects):
@@ -171,29 +167,32 @@ def _as_json_lines(converter: Converter, read: Callable[[int], bytes], samples: 
     for marks, problem in _OTHER_FORMATS.items():
         if head.startswith(marks) and not documents.has_record(head, objects):
             raise (BadFile if head.startswith(_TEXT_MARKS) else Unreadable)(f"{source} {problem}")
-    if wrapping := documents.wrapping_of(head, objects):
-        raise BadFile(f"{source} starts with {wrapping}, which JSON does not allow; remove it")
+    if head.startswith((b"```", b"//", b"/*", b"#")) and documents.is_document(head.partition(b"\n")[2], objects, True):
+        raise BadFile(f"{source} starts with a comment or a code fence, which JSON does not allow; remove it")
     named_csv, first_line = source.lower().removesuffix(".gz").endswith((".csv", ".tsv")), 1
     if documents.is_document(head, objects, is_whole):
-        head, first_line = yield from documents.chunks(converter, head, read)
+        text = yield from documents.chunks(converter, head, read)
+        head, first_line = text.rest(), text.line
     elif head and ((named_csv and not head.startswith(b'{"')) or spreadsheet.has_header(head, converter.layout)):
-        yield from spreadsheet.chunks(converter, _whole_lines(head, read, size_bytes, or_return=True))
+        ends_in_returns = bool(_ENDS_IN_RETURN.match(head))
+        blocks = _whole_lines(head, read, size_bytes, spreadsheet.LONGEST_ROW, ends_in_returns)
+        yield from spreadsheet.Table(converter, blocks, ends_in_returns).chunks()
         head = b""
     json_lines = JsonLines(converter, samples)
-    for chunk in _numbered(source, _whole_lines(head, read, size_bytes, or_return=False), size_bytes, first_line):
+    for chunk in _numbered(source, _whole_lines(head, read, size_bytes, LONGEST_LINE_BYTES), size_bytes, first_line):
         yield from json_lines.converted(chunk)
     yield from converter.finish()
 
 
-def _whole_lines(block: bytes, read: Callable[[int], bytes], size_bytes: int, or_return: bool) -> Iterator[bytes]:
-    """Blocks that end with a line feed, or a lone return. Of a line past the limit, only enough is kept to show it."""
+def _whole_lines(block: bytes, read: Read, size_bytes: int, longest: int, or_return: bool = False) -> Iterator[bytes]:
+    """Blocks that end with a line feed, or a lone return. Of a line past the `longest`, the middle is dropped."""
     rest = b""
     while block:
         end = block.rfind(b"\n") + 1 or (block.rfind(b"\r", 0, -1) + 1 if or_return else 0)
         if end:
             yield rest + memoryview(block)[:end]
             rest = block[end:]
-        elif len(rest) <= LONGEST_LINE_BYTES:
+        elif len(rest) <= longest:
             rest += block
         block = read(max(size_bytes - len(rest), _LEAST_READ))
     if rest:
@@ -201,27 +200,16 @@ def _whole_lines(block: bytes, read: Callable[[int], bytes], size_bytes: int, or
 
 
 def _numbered(source: str, blocks: Iterable[bytes], size_bytes: int, line: int) -> Iterator[Chunk]:
+    """Runs of whole lines that fit. A line that does not fit is alone."""
     for block in blocks:
-        for body in _cut(block, size_bytes):
-            lines = range(line, line + _line_feeds(body) + (not body.endswith(b"\n")))
-            line = lines.stop
+        end = 0
+        while (start := end) < len(block):
+            fitting = (
+                len(block) if (limit := start + size_bytes) >= len(block) else block.rfind(b"\n", start, limit) + 1
+            )
+            body = block[start : (end := fitting or block.find(b"\n", start) + 1 or len(block))]
+            lines = range(line, line := line + count_line_feeds(body, 0, len(body)) + (not body.endswith(b"\n")))
             if len(lines) == 1 and len(body.removesuffix(b"\n")) > LONGEST_LINE_BYTES:
                 yield Chunk(source, b"", [], [RejectedLine(lines.start, LINE_TOO_LONG)])
             else:
                 yield Chunk(source, body, lines)
-
-
-def _line_feeds(body: bytes) -> int:
-    """Several times as fast as `bytes.count`."""
-    return int(np.count_nonzero(np.frombuffer(body, np.uint8) == ord("\n")))
-
-
-def _cut(block: bytes, size_bytes: int) -> Iterator[bytes]:
-    """Runs of whole lines that fit. A line that does not fit is alone."""
-    start = 0
-    while len(block) - start > size_bytes:
-        end = block.rfind(b"\n", start, start + size_bytes) + 1 or block.find(b"\n", start) + 1 or len(block)
-        yield block[start:end]
-        start = end
-    if start < len(block):
-        yield block[start:]

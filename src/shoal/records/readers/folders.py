@@ -26,62 +26,39 @@ def files_in(paths: Iterable[str], layout: Layout, on_note: OnNote = note) -> li
 
 
 def _of_folder(folder: str, layout: Layout, on_note: OnNote) -> list[str]:
-    problems = {
-        path: _why_no_messages(path, layout)
-        for path in _data_files(folder, on_note)
-        if _is_wanted(path, folder, layout)
-    }
-    if not problems:
+    paths = list(_data_files(folder, on_note))
+    hidden = {path for path in paths if f"{os.sep}." in os.sep + os.path.relpath(path, folder)}
+    # Hidden files are mostly other programs', but a room's name may start with a dot too.
+    paths = [path for path in paths if path not in hidden or (os.path.isfile(path) and _may_be_chat(path, layout))]
+    if not paths:
         raise BadFile(f"the folder {folder} has no file that ends in {', '.join(ENDINGS)}, gzipped or not")
-    passed_over = {path: why for path, why in problems.items() if why}
-    # The largest is the likeliest to be messages that need --map.
-    by_size = sorted(passed_over, key=os.path.getsize, reverse=True)
-    if len(passed_over) == len(problems):
+    passed_over = {path: why for path in paths if (why := _why_no_messages(path, layout))}
+    by_size = sorted(passed_over, key=os.path.getsize, reverse=True)  # the largest is the likeliest to need --map
+    if not (paths := [path for path in paths if path not in passed_over]):
         raise BadFile(f"no file in {folder} holds messages: {passed_over[by_size[0]]}")
     if passed_over:
         on_note(f"passed over {some_files(by_size)}, in which no message was found")
-    found = [path for path in problems if path not in passed_over]
-    if copies := _hidden_copies(found, folder, layout):
+    # Editors and backup tools hide copies, whose paths would put the same messages in another room.
+    said = {path: set(_said(path, layout)) for path in paths if path in hidden}
+    shown = (set(_said(path, layout)) for path in paths if said and path not in hidden)
+    if copies := sorted({path for whole in shown for path, part in said.items() if part and part <= whole}):
         on_note(f"passed over {some_files(copies)}, hidden and with only another file's messages")
-    return [path for path in found if path not in copies]
-
-
-def _is_hidden(path: str, folder: str) -> bool:
-    return any(name.startswith(".") for name in os.path.relpath(path, folder).split(os.sep))
-
-
-def _is_wanted(path: str, folder: str, layout: Layout) -> bool:
-    """Hidden files are mostly other programs', but a room's name may start with a dot too."""
-    return not _is_hidden(path, folder) or (os.path.isfile(path) and _may_be_chat(path, layout))
-
-
-def _hidden_copies(paths: list[str], folder: str, layout: Layout) -> list[str]:
-    """Editors and backup tools hide copies, whose paths would put the same messages in another room."""
-    if not (hidden := [path for path in paths if _is_hidden(path, folder)]):
-        return []
-    said = {path: set(_said(path, layout)) for path in hidden}
-    wanted, copies = set().union(*said.values()), set[str]()
-    for shown in (path for path in paths if path not in said):
-        shared = wanted.intersection(_said(shown, layout))
-        copies.update(path for path in hidden if shared and said[path] and said[path] <= shared)
-    return [path for path in hidden if path in copies]
+    return [path for path in paths if path not in copies]
 
 
 def _said(path: str, layout: Layout) -> Iterator[object]:
     """Its records, with no id or room. Damage ends them with a mark that no other file has."""
     try:
-        with contextlib.closing(chunks(path, LOOK_BYTES, layout, lambda _: None)) as read:
-            for chunk in read:
-                for each in map(decode, parse(chunk.body).records):
-                    yield (each.ts, each.user, each.text) if isinstance(each, Message) else repr(each)
+        for chunk in chunks(path, LOOK_BYTES, layout, lambda _: None):
+            for each in map(decode, parse(chunk.body).records):
+                yield hash((each.ts, each.user, each.text) if isinstance(each, Message) else repr(each))
     except BadFile:
         yield path
 
 
 def _data_files(folder: str, on_note: OnNote) -> Iterator[str]:
     """Links are followed, to each folder once. What cannot be listed or followed is given too, so that it is named."""
-    root, unlisted = os.path.realpath(folder), list[OSError]()
-    walked = [root]
+    walked, unlisted = [os.path.realpath(folder)], list[OSError]()
     for parent, folders, names in os.walk(folder, onerror=unlisted.append, followlinks=True):
         folders[:] = sorted(name for name in folders if name != "__MACOSX")
         for name in [name for name in folders if os.path.islink(os.path.join(parent, name))]:
@@ -93,8 +70,7 @@ def _data_files(folder: str, on_note: OnNote) -> Iterator[str]:
             else:
                 walked.append(target)
         for name in sorted(name for name in names if not name.startswith("._")):  # those are what macOS adds to a copy
-            path = os.path.join(parent, name)
-            is_wanted = name.lower().removesuffix(".gz").endswith(ENDINGS)
+            path, is_wanted = os.path.join(parent, name), name.lower().removesuffix(".gz").endswith(ENDINGS)
             if (is_wanted and os.path.isfile(path)) or ((is_wanted or "." not in name) and not os.path.exists(path)):
                 yield path
     yield from (error.filename for error in unlisted)
@@ -106,9 +82,8 @@ def _why_no_messages(path: str, layout: Layout) -> str | None:
     try:
         with contextlib.closing(chunks(path, LOOK_BYTES, layout, lambda _: None)) as read:
             for chunk in read:
-                parsed = parse(chunk.body)
-                rejected = chunk.rejected + parsed.rejected
-                if parsed.records or (not all(map(is_no_message, rejected)) and _may_be_chat(path, layout)):
+                rejected = chunk.rejected + (parsed := parse(chunk.body)).rejected
+                if len(parsed.rows) or (not all(map(is_no_message, rejected)) and _may_be_chat(path, layout)):
                     return None
                 reason = reason or next((f"{path}: {each.reason}" for each in rejected), None)
     except Unreadable:
@@ -126,7 +101,6 @@ def _may_be_chat(path: str, layout: Layout) -> bool:
     except (OSError, EOFError, zlib.error):
         return True
     words = set(re.findall(r"[\w.]+", head.replace(b"\0", b"").decode(errors="replace")))
-    found = OWN_LAYOUT.places(words).keys() | {
-        field for field, name in layout.names.items() if words.intersection(re.findall(r"\w+", name))
-    }
+    mapped = {field for field, name in layout.names.items() if words.intersection(re.findall(r"\w+", name))}
+    found = OWN_LAYOUT.shape(words, is_table=True).places.keys() | mapped
     return "ts" in found and not found.isdisjoint({"user", "text"})

@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterable
-from dataclasses import dataclass
 from datetime import UTC, datetime
 
 _ZONE_STEP_MINUTES = 15  # every zone is a whole number of these from UTC
@@ -16,56 +15,31 @@ _TAKES_NO_SUFFIX = re.compile(rf"^[^:]*$|:[0-9.,]+(?:\s?[AP]M)?{_ZONE}")  # it h
 _WHOLE_TIME = re.compile(r"[0-9]{10}|[0-9]{4}-[0-9]{2}-[0-9]{2}[T ][0-9]")
 
 
-@dataclass(frozen=True)
-class JoinedTime:
-    """A date on a quarter hour may be a whole time, or midnight in another zone. Only the file's other rows can tell.
-
-    Such a date is the `text`, and `if_midnight` has both cells, for the parser to reject.
-    `evidence` is 1 for a date that is surely a whole time, and -1 for one that the time beside it contradicts.
-    """
-
-    text: str
-    if_midnight: str | None = None
-    evidence: int = 0
-
-
 def joined(parts: Iterable[str]) -> str:
     return " ".join(part for part in parts if part.strip())
 
 
-def joined_time(cells: Iterable[str], is_mapped: bool) -> JoinedTime:
-    """In columns that the user has joined, what follows a clock is its zone or half of the day, or is rejected."""
-    first, *others = [cell.strip() for cell in cells if cell.strip()] or [""]
-    rest = " ".join(others)
-    time = _NO_DATE.sub("", rest)
-    is_suffix = is_mapped and not (_TAKES_NO_SUFFIX.search(first) or _CLOCK.match(time) or _WHOLE_TIME.match(time))
-    if not rest or is_suffix or _CLOCK.match(first):
-        return JoinedTime(joined([first, rest]))
-    return _dated(first, time)
+def joined_time(cells: Iterable[str], is_mapped: bool) -> tuple[str, int | None]:
+    """The time, and what it shows of its column: 1 that the dates are whole times, and -1 that they may not be.
 
-
-def _dated(date: str, time: str) -> JoinedTime:
-    """A date keeps a time of day that it has itself, unless that is midnight.
-
-    Two that do not fit are put side by side, for the parser to reject.
+    A date keeps its own time of day, unless that is midnight. One on a quarter hour may be midnight in another zone,
+    and shows -1 or 0. Cells that do not fit are put side by side, for the parser to reject.
     """
-    spelt = _spelt(date) if _EPOCH.fullmatch(date) else date
+    date, *others = [cell.strip() for cell in cells if cell.strip()] or [""]
+    time = _NO_DATE.sub("", rest := " ".join(others))
+    is_suffix = is_mapped and not (_TAKES_NO_SUFFIX.search(date) or _CLOCK.match(time) or _WHOLE_TIME.match(time))
+    if not rest or is_suffix or _CLOCK.match(date):  # a suffix is a zone or PM
+        return joined([date, rest]), None
+    spelt = date
+    if _EPOCH.fullmatch(date):  # whatever its unit, the first ten digits are its seconds, from 2001 to 2286
+        spelt = f"{datetime.fromtimestamp(int(date[:10]), UTC):%Y-%m-%d %H:%M:%S}{'.1' * bool(date[10:].strip('0.,'))}"
     midnight, other = _MIDNIGHT.search(spelt), _CLOCK.match(time)
     if not midnight and (own := _CLOCK.search(spelt)):
         if int(own["minutes"]) % _ZONE_STEP_MINUTES or (own["seconds"] or "").strip("0.,"):
-            return JoinedTime(date, evidence=1)
-        if other:
-            return JoinedTime(date, f"{date} {time}", -bool(int(other["minutes"]) % _ZONE_STEP_MINUTES))
-        return JoinedTime(date)
+            return date, 1
+        return date, -bool(int(other["minutes"]) % _ZONE_STEP_MINUTES) if other else None
     if _WHOLE_TIME.match(time):
-        return JoinedTime(time)
+        return time, None
     if midnight and other:
-        zone = "" if re.search(_ZONE, time) else spelt[midnight.end() :]
-        return JoinedTime(f"{spelt[: midnight.start()]} {time}{zone}")
-    return JoinedTime(f"{date} {time}")
-
-
-def _spelt(epoch: str) -> str:
-    """Whatever its unit, the first ten digits are its seconds, from 2001 to 2286."""
-    fraction = ".1" if epoch[10:].strip("0.,") else ""
-    return f"{datetime.fromtimestamp(int(epoch[:10]), UTC):%Y-%m-%d %H:%M:%S}{fraction}"
+        return f"{spelt[: midnight.start()]} {time}{'' if re.search(_ZONE, time) else spelt[midnight.end() :]}", None
+    return f"{date} {time}", None

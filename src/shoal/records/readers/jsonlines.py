@@ -8,7 +8,7 @@ from itertools import repeat
 
 from shoal.records.parse import LONGEST_LINE_BYTES, parse
 from shoal.records.readers.chunk import Chunk
-from shoal.records.readers.jsontext import UNDECODED, JsonText, decoded
+from shoal.records.readers.jsontext import UNDECODED, decoded
 from shoal.records.readers.objects import ObjectReader, may_hold_replies
 from shoal.records.readers.rows import Converter, Row
 from shoal.records.readers.traversal import Traversal, holds_chat
@@ -50,13 +50,12 @@ class JsonLines:
         line = line.removeprefix(codecs.BOM_UTF8)  # as the parser does on any line
         if is_sound:
             replies = self._objects.replies_in(decoded(line)) if _may_have_replies(line) else []
-            return [(number, line + b"\n"), *self._objects.numbered(number, replies)]
+            return [(number, line + b"\n"), *((number, each) for each in replies)]
         value = UNDECODED if len(line) > LONGEST_LINE_BYTES else decoded(line)
         if holds_chat(value, self._objects):
-            traversal = Traversal(self._objects, JsonText(line), repeat(number))
-            return [*traversal.next_value(), *traversal.leftovers()]
+            return list(Traversal(self._converter, self._objects, repeat(number)).rows_of([value]))
         if isinstance(value, dict):
-            return self._objects.numbered(number, self._objects.outcomes(value))
+            return [(number, each) for each in self._objects.outcomes(value)]
         return [(number, line + b"\n")]
 
 

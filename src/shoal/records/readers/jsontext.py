@@ -7,17 +7,18 @@ so it costs at most the row that needs that value.
 import codecs
 import json
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from decimal import Decimal, InvalidOperation
 from typing import Any
 
 from shoal.records.parse import LONGEST_LINE_BYTES
 
-UNDECODED = object()
-"""In place of a value that is too large or too deep to decode whole, or is not JSON."""
+UNDECODED = object()  # in place of what is not JSON
+DEEPEST = 12  # containers around a message
 
 _LONGEST_TOKEN = 16  # but for strings and numbers; an error this near the end may only mean that more is to come
 _MOST_DIGITS = 4000  # Python refuses to read many more
+_KEPT_ITEMS, _KEPT_MEMBERS = 10, 1000
 _READ_BYTES = 1 << 20
 _SPACE = re.compile(r"[ \t\r\n]*")
 _BETWEEN_VALUES = re.compile(r"[ \t\r\n,\]}]*")
@@ -31,22 +32,18 @@ def _fraction(text: str) -> Decimal | None:
         return None
 
 
-def _decoder(strict: bool) -> json.JSONDecoder:
-    return json.JSONDecoder(
-        parse_float=_fraction,
-        parse_int=lambda digits: int(digits) if len(digits) < _MOST_DIGITS else None,
-        parse_constant=lambda _: None,  # NaN, which is how Python writes an empty cell
-        strict=strict,
-    )
+_HOOKS: dict[str, Any] = {
+    "parse_float": _fraction,
+    "parse_int": lambda digits: int(digits) if len(digits) < _MOST_DIGITS else None,
+    "parse_constant": lambda _: None,  # NaN, which is how Python writes an empty cell
+}
+_LENIENT, _STRICT = json.JSONDecoder(strict=False, **_HOOKS), json.JSONDecoder(**_HOOKS)
 
 
-_LENIENT, _STRICT = _decoder(strict=False), _decoder(strict=True)
-
-
-def decoded(line: bytes) -> Any:
+def decoded(line: bytes | str) -> Any:
     """The line's one value, or UNDECODED."""
     try:
-        return _STRICT.decode(line.decode(errors="surrogateescape"))
+        return _STRICT.decode(line if isinstance(line, str) else line.decode(errors="surrogateescape"))
     except (ValueError, RecursionError):
         return UNDECODED
 
@@ -74,14 +71,36 @@ class NotJson(Exception):
         self.is_cut = is_cut
 
 
+class Streamed:
+    """An array or an object that is too large to decode whole, or is broken. It must be read to its end, once.
+
+    An array gives its items, and an object each key with its value. The first few are `kept` as they pass.
+    """
+
+    def __init__(self, is_array: bool, members: Iterator[tuple[str, Any]]) -> None:
+        self.kept: Any = [] if is_array else {}
+        self._members = members
+
+    def __iter__(self) -> Iterator[Any]:
+        for key, value in self._members:
+            if type(self.kept) is list and len(self.kept) < _KEPT_ITEMS:
+                self.kept.append(kept(value))
+            elif type(self.kept) is dict and len(self.kept) < _KEPT_MEMBERS:
+                self.kept[key] = kept(value)
+            yield value if type(self.kept) is list else (key, value)
+
+
+def kept(value: Any) -> Any:
+    return value.kept if isinstance(value, Streamed) else value
+
+
 class JsonText:
     """It reads on only when it must, so a pipe's values are given as they arrive."""
 
     def __init__(self, head: bytes, read: Callable[[int], bytes] = lambda _: b"") -> None:
         self._read, self._utf8 = read, codecs.getincrementaldecoder("utf-8")("surrogateescape")
         self._text, self._has_ended = self._utf8.decode(head), False
-        self._at = self._value_end = self._counted = 0
-        self._line = 1
+        self._at, self._counted, self._line = 0, 0, 1
         self._decoded: tuple[int, Any, int] | None = None  # where it starts, a value, and where it ends
         self._dry_at: int | None = None
 
@@ -118,81 +137,78 @@ class JsonText:
                 break
         return self._text[self._at : end or None].encode(errors="surrogateescape")
 
-    def peek_value(self) -> Any:
-        """The next value, which `pass_value` then passes. Only an object or an array can be UNDECODED."""
+    def take_value(self, depth: int = DEEPEST) -> Any:
+        """The next one. Only `depth` containers are streamed, and what lies deeper in them is passed over."""
         is_container = self.peek() in ("{", "[")
         while True:
             try:
-                value, self._value_end = self._decode(self._at)
-                is_open = not is_container and _NUMBER_GOES_ON.match(self._text, self._value_end)
-                if not is_open or not self._read_more():
+                value, end = self._decode(self._at)
+                if is_container or not _NUMBER_GOES_ON.match(self._text, end) or self._has_ended:
+                    self._at = end
                     return value
-                continue
+                self._read_more()
             except json.JSONDecodeError as error:
-                is_cut, cause = _is_cut(error), error.msg.lower()
-                was_at_end = error.pos >= len(self._text) or error.msg.startswith("Unterminated")
+                is_at_end = error.pos >= len(self._text) or error.msg.startswith("Unterminated")
+                if _is_cut(error) and (not is_container or self._waiting() < LONGEST_LINE_BYTES) and self._read_more():
+                    continue
+                if not is_container:
+                    raise NotJson(f"{error.msg.lower()} on line {self.line:,}", is_at_end) from None
+                break
             except RecursionError:
-                return UNDECODED
-            if is_cut and (not is_container or self._waiting() < LONGEST_LINE_BYTES) and self._read_more():
-                continue
-            if is_container:
-                return UNDECODED
-            raise NotJson(f"{cause} on line {self.line:,}", was_at_end)
+                break
+        if depth:
+            return self.take_streamed(depth)
+        self._skip_container()
+        return None
 
-    def ends_after_value(self) -> bool:
-        """Whether nothing follows the value that `peek_value` gave."""
-        while _SPACE.fullmatch(self._text, self._value_end):
-            if not self._read_more():
-                return True
-        return False
+    def take_streamed(self, depth: int = DEEPEST) -> Streamed:
+        is_array = self._take("[{") == "["
+        return Streamed(is_array, ((key, self.take_value(depth - 1)) for key in self._keys("]" if is_array else "}")))
 
-    def pass_value(self) -> None:
-        self._at = self._value_end
+    def elements(self) -> Iterator[bytes]:
+        """Of a text that is one array, each as it is written."""
+        self._take("[")
+        for _ in self._keys("]"):
+            self.peek()
+            try:
+                start, self._at = self._at, self._decode(self._at)[1]
+            except (json.JSONDecodeError, RecursionError):
+                raise NotJson(f"a value on line {self.line:,} is broken", is_cut=False) from None
+            yield self._text[start : self._at].encode(errors="surrogateescape")
+        if self.peek():
+            raise NotJson("there is more after the array", is_cut=False)
 
-    def take_as_written(self) -> bytes:
-        """The next value."""
-        if self.peek_value() is UNDECODED:
-            raise NotJson(f"a value on line {self.line:,} is broken", is_cut=False)
-        written = self._text[self._at : self._value_end]
-        self.pass_value()
-        return written.encode(errors="surrogateescape")
+    def _keys(self, closing: str) -> Iterator[str]:
+        """Passes what stands before each of a container's members, and then its end."""
+        if self.peek() == closing:
+            self._take(closing)
+            return
+        while True:
+            key = ""
+            if closing == "}":
+                key = self.take_value() if self.peek() == '"' else self._take('"')
+                self._take(":")
+            yield key
+            if self._take("," + closing) == closing:
+                return
+            if self.peek() == closing:
+                raise NotJson(f"there is a comma too many on line {self.line:,}", is_cut=False)
 
-    def take(self, expected: str) -> str:
+    def _take(self, expected: str) -> str:
         """One of these characters."""
         if not (found := self.peek()) or found not in expected:
             raise NotJson(f"expecting {' or '.join(map(repr, expected))} on line {self.line:,}", not found)
         self._at += 1
         return found
 
-    def goes_on(self, closing: str, is_first: bool) -> bool:
-        """Passes what stands before a container's next member, or else its end."""
-        if self.peek() == closing:
-            self._at += 1
-            return False
-        if not is_first:
-            self.take("," + closing)
-            if self.peek() == closing:
-                raise NotJson(f"there is a comma too many on line {self.line:,}", is_cut=False)
-        return True
-
-    def take_key(self) -> str:
-        if self.peek() != '"':
-            self.take('"')
-        key: str = self.peek_value()
-        self.pass_value()
-        self.take(":")
-        return key
-
-    def skip_container(self) -> None:
-        """However deep it is."""
+    def _skip_container(self) -> None:
         depth = 0
         while True:
             if (found := self.peek()) and found in "[{]},:":
                 depth += (found in "[{") - (found in "]}")
                 self._at += 1
             else:
-                self.peek_value()
-                self.pass_value()
+                self.take_value()
             if not depth:
                 return
 
@@ -214,17 +230,9 @@ class JsonText:
         more = self._read(max(_READ_BYTES, self._waiting()))
         self._has_ended, self._line = not more, self.line
         self._text = self._text[self._at :] + self._utf8.decode(more, final=not more)
-        self._value_end, self._at, self._counted = self._value_end - self._at, 0, 0
-        self._decoded = self._dry_at = None
+        self._at, self._counted, self._decoded, self._dry_at = 0, 0, None, None
         return bool(more)
 
 
 def elements_of(array: bytes) -> list[bytes]:
-    """Each as it is written. Raises NotJson unless the text is one array."""
-    text, elements = JsonText(array), list[bytes]()
-    text.take("[")
-    while text.goes_on("]", is_first=not elements):
-        elements.append(text.take_as_written())
-    if text.peek():
-        raise NotJson("there is more after the array", is_cut=False)
-    return elements
+    return list(JsonText(array).elements())

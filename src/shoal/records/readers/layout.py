@@ -3,17 +3,20 @@
 import re
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal, get_args
 
-from shoal.records.readers.paths import RoomFrom
+from shoal.records.readers.exporters import NO_EXPORTER, Exporter, exporter_of
+from shoal.records.readers.jsontext import decoded
 
-DayOrder = Literal["dmy", "mdy"]
-Places = dict[str, tuple[str, ...]]  # for each field, the names whose values are joined to give it
+DayOrder = Literal["dmy", "mdy", "ymd"]
+RoomFrom = Literal["file", "folder", "id"]
+Fields = dict[str, Any]  # a time in several columns is a tuple of their cells
+Outcome = Fields | str  # of a row: its fields, or why it is rejected
 
-# Best first, as Slack, Discord, Telegram, Twitch, YouTube, Matrix and Zulip exports name them.
-# An id outlasts a name.
+PADDING = " \t\n\v\f\r\u00a0"  # around a name, an id or a room, in any format; the parser looks for the same
+# Best first. An id outlasts a name.
 _SHOWN_NAMES = "username author.name author commenter.name from sender.name sender user.name"
-_USUAL_NAMES = {
+_PLAIN_NAMES = {
     "id": "id message_id msg_id comment_id event_id",
     "ts": "ts date_unixtime timestamp origin_server_ts created_at created_utc published_at sent_at date_sent "
     "datetime date time",
@@ -24,10 +27,49 @@ _USUAL_NAMES = {
     "relay": "relay",
     "same_as": "same_as",
 }
-FIELDS = tuple(_USUAL_NAMES)
-SPARE_ROOM = "spare_room"  # the next best place, for a row that leaves the best one empty
-MARKED_ROOM = "a room that starts with #"  # a place that may hold something else, unless its value has that mark
+FIELDS = (*_PLAIN_NAMES, "record")  # the last is for an envelope, which holds the whole row in one of its fields
+_SPARE_ROOM = "spare room"  # for a row that leaves the best place empty
+_BARE_CHANNEL = "bare channel"  # beside a `chat_id` that may be the message's own; it may be a medium such as "web"
 _TIMES_OF_DAY = ("time", "timeutc", "timegmt", "utctime", "timeofday")  # beside a date
+
+
+@dataclass(frozen=True, eq=False)
+class Shape:
+    """How rows with certain names are read. Each field's `places` are the names whose values are joined to give it.
+
+    `lacking` has the name under which each missing field was sought. The text's name is an `envelope` if it may hold
+    a whole record instead.
+    """
+
+    names: Collection[str]
+    places: dict[str, tuple[str, ...]]
+    lacking: dict[str, str]
+    exporter: Exporter
+    envelope: str
+
+    def advice(self, noun: str) -> str:
+        present = ", ".join(name[:40] for name in list(self.names)[:20] if name) or "none"
+        return (
+            f"no {noun} named {', '.join(self.lacking.values())}; "
+            f"say which it is with --map {next(iter(self.lacking), 'text')}=NAME (there are: {present})"
+        )
+
+    def outcome(self, fields: Fields) -> Outcome:
+        """Given the value in each place."""
+        if self.envelope and holds_record(fields.get("text")):
+            return (
+                f'"{self.envelope}" holds a whole record; give --map record={self.envelope} to read that, '
+                f"or --map text={self.envelope} if it is what was said"
+            )
+        spare, channel = fields.pop(_SPARE_ROOM, None), fields.pop(_BARE_CHANNEL, None)
+        if str(channel).lstrip(PADDING).startswith("#"):
+            fields["room"] = channel
+        elif fields.get("room") in (None, "") and spare not in (None, ""):
+            fields["room"] = spare
+        elif channel not in (None, "") and str(channel) != str(fields.get("room")):
+            (one,), (other,) = self.places["room"], self.places[_BARE_CHANNEL]
+            return f'"{one}" or "{other}" may be the room; give --map room={one} or --map room={other}'
+        return fields
 
 
 @dataclass(frozen=True)
@@ -38,67 +80,101 @@ class Layout:
     room: str | None = None
     day_order: DayOrder | None = None
     room_from: RoomFrom | None = None
+    quotes: bool | None = None
 
     def __post_init__(self) -> None:
         if unknown := sorted(self.names.keys() - FIELDS):
             raise ValueError(f"{unknown[0]!r} is not one of Shoal's fields: {', '.join(FIELDS)}")
-        if self.day_order not in (None, "dmy", "mdy"):
-            raise ValueError(f"the day order is dmy or mdy, not {self.day_order!r}")
-        if self.room_from not in (None, "file", "folder"):
-            raise ValueError(f"the room is from the file or the folder, not {self.room_from!r}")
+        if self.day_order not in (None, *get_args(DayOrder)):
+            raise ValueError(f"the day order is dmy, mdy or ymd, not {self.day_order!r}")
+        if self.room_from not in (None, *get_args(RoomFrom)):
+            raise ValueError(f"the room is from the file, the folder or the id, not {self.room_from!r}")
 
     @property
     def names_room(self) -> bool:
-        return self.room is not None or self.room_from is not None
+        return self.room is not None or self.room_from in ("file", "folder")
 
-    def places(self, names: Collection[str]) -> Places:
-        """Where a row with these names has each field. A field that it lacks is left out."""
+    @property
+    def paths(self) -> list[str]:
+        return [part for name in self.names.values() for part in name.split("+") if part]
+
+    def shape(self, names: Collection[str], is_table: bool = False) -> Shape:
+        """A field is where the user says, under its own name, where its exporter puts it, or under a plain one."""
         spelt = {plain(name): name for name in names} | {name: name for name in names}
-        places: Places = {}
-        times = [spelt[name] for name in _TIMES_OF_DAY if name in spelt]
+        exporter, places = NO_EXPORTER if is_table else exporter_of(set(names)), dict[str, tuple[str, ...]]()
         for each, wanted in self.names.items():
             parts = [wanted] if plain(wanted) in spelt else wanted.split("+")
-            if wanted and all(plain(part) in spelt for part in parts):
-                places[each] = tuple(spelt.get(part) or spelt[plain(part)] for part in parts)
-        for each, usual in _USUAL_NAMES.items():
-            own_user = each == "nick" and plain(places.get("user", ("user",))[0]) == "user"
-            for name in [] if each in self.names else [each] if own_user else usual.split():
-                if (found := spelt.get(name) or spelt.get(plain(name))) and (found,) not in places.values():
-                    places[each] = (found, *times[:1]) if name == "date" else (found,)
+            found = tuple(name for part in parts if (name := spelt.get(part, spelt.get(plain(part)))) is not None)
+            if wanted and found and (len(found) == len(parts) or not (is_table or each == "ts")):
+                places[each] = found
+        if is_table and (record := self.names.get("record")):
+            return Shape(names, places, {} if "record" in places else {"record": record}, exporter, "")
+        declared = {} if "user" in self.names else exporter.names
+        times = [spelt[name] for name in _TIMES_OF_DAY if name in spelt]
+        for each, usual in _PLAIN_NAMES.items():
+            is_own_user = each == "nick" and plain(places.get("user", ("user",))[0]) == "user"
+            others = [] if is_own_user else [*declared.get(each, "").split("|"), *usual.split()]
+            for name in [] if each in self.names else filter(None, [each, *others]):
+                if (place := spelt.get(name) or spelt.get(plain(name))) and (place,) not in places.values():
+                    places[each] = (place, *times[:1]) if name == "date" else (place,)
                     break
         if "room" in places and "room" not in self.names:
-            rooms = [(spelt[name],) for name in map(plain, _USUAL_NAMES["room"].split()) if name in spelt]
-            if spare := [each for each in rooms if each not in places.values()]:
-                places[SPARE_ROOM] = spare[-1]
-                # A live chat calls a message a chat. A bare `channel` may be a medium, such as "web".
-                by_name = (spelt.get("channelname", ""),)
-                if plain(places["room"][0]) == "chatid" and "id" not in places:
-                    if by_name in spare:
-                        places["room"], places[SPARE_ROOM] = by_name, places["room"]
-                    elif (bare := (spelt.get("channel", ""),)) in spare:
-                        places[MARKED_ROOM] = bare
-        return places
-
-    def lacking(self, places: Places) -> list[str]:
-        needed = [
-            "ts",
-            "user",
-            *["text"] * ("same_as" not in places),
-            *(each for each in FIELDS if self.names.get(each)),
-        ]
-        return [each for each in dict.fromkeys(needed) if each not in places]
-
-    def advice(self, places: Places, names: Collection[str], noun: str) -> str:
-        """For a file or a row that lacks a field."""
-        lacking = self.lacking(places)
-        sought = ", ".join(self.names.get(each) or each for each in lacking)
-        present = ", ".join(name[:40] for name in list(names)[:20] if name) or "none"
-        return f"no {noun} named {sought}; say which it is with --map {lacking[0]}=NAME (there are: {present})"
+            places |= _other_rooms(places, spelt)
+        needed = ["ts", "user", *["text"] * ("same_as" not in places), *filter(self.names.get, _PLAIN_NAMES)]
+        lacking = {each: self.names.get(each) or each for each in needed if each not in places}
+        text = places.get("text", ("text",))[0]
+        may_wrap = exporter is NO_EXPORTER and "text" not in self.names and plain(text) != "text"
+        return Shape(names, places, lacking, exporter, text if may_wrap else "")
 
 
 OWN_LAYOUT = Layout()
 
 
+def _other_rooms(places: dict[str, tuple[str, ...]], spelt: dict[str, str]) -> dict[str, tuple[str, ...]]:
+    rooms = {name: (spelt[name],) for name in map(plain, _PLAIN_NAMES["room"].split()) if name in spelt}
+    if not (spare := {name: place for name, place in rooms.items() if place not in places.values()}):
+        return {}
+    others: dict[str, tuple[str, ...]] = {_SPARE_ROOM: [*spare.values()][-1]}
+    if plain(places["room"][0]) == "chatid" and "id" not in places:  # a live chat calls a message a chat
+        if "channelname" in spare:
+            return {"room": spare["channelname"], _SPARE_ROOM: places["room"]}
+        if "channel" in spare:
+            return others | {_BARE_CHANNEL: spare["channel"]}
+    return others
+
+
 def plain(name: str) -> str:
-    """The form in which names compare, so that AuthorID, author_id and author.id are one."""
-    return re.sub(r"[\W_]+", "", name).lower()
+    """The form in which AuthorID, author_id and author.id are one. A type tag such as `from_id._` keeps its own."""
+    return name if re.search(r"\.[\W_]+$", name) else re.sub(r"[\W_]+", "", name).lower()
+
+
+def leaves(value: dict[str, Any]) -> list[str]:
+    """An object's names, as far down as author.id. Deeper fields are found only by --map."""
+    names = list[str]()
+    for key, inner in value.items():
+        if type(inner) is dict:
+            names += [f"{key}.{name}" for name, leaf in inner.items() if type(leaf) is not dict]
+        else:
+            names.append(key)
+    return names
+
+
+def at(value: Any, path: str) -> Any:
+    """What a path such as a.0.b leads to, through strings that hold JSON too. a.*.b gives every item's words."""
+    if type(value) is str:
+        value = decoded(value)
+    if type(value) is dict and path in value:
+        return value[path]
+    step, _, rest = path.partition(".")
+    if type(value) is not list:
+        return at(value.get(step), rest) if rest and type(value) is dict else None
+    if step == "*":
+        found = (at(each, rest) if rest else each for each in value)
+        return " ".join(each for each in found if each and type(each) is str) or None
+    inner = value[int(step)] if step.isdecimal() and int(step) < len(value) else None
+    return at(inner, rest) if rest else inner
+
+
+def holds_record(text: object) -> bool:
+    is_object = type(text) is str and text.startswith("{") and type(value := decoded(text)) is dict
+    return is_object and not OWN_LAYOUT.shape(leaves(value)).lacking

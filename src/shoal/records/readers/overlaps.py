@@ -4,20 +4,18 @@ Two exports of one room share many different texts over their common time. Two r
 A row's made id ends in its number among its equals, so a file that is sent again alone still counts nothing twice.
 """
 
-import tempfile
 from array import array
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import combinations
-from typing import IO
 
 import msgspec
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from shoal.records.readers.chunk import Chunk
+from shoal.records.readers.waiting import HeldBack
 
 SAME_ROOM = 0.2  # of the texts in their common time; logs from two sides of a netsplit may share only a part
 
@@ -46,40 +44,24 @@ class FileOverlaps:
 
     def __init__(self) -> None:
         self._sources: dict[str, int] = {}
-        self._files, self._numbers, self._ends = array("q"), array("q"), array("q", [0])
-        self._digests, self._texts, self._ts = array("Q"), array("Q"), array("d")
-        self._lines: IO[bytes] | None = None
+        self._files, self._digests, self._texts, self._ts = array("q"), array("Q"), array("Q"), array("d")
+        self._lines = HeldBack[tuple[str, int, bytes]]()
         self.apart = self.once = 0
 
     def note(self, source: str, number: int, digest: int, ts: float, text: str, line: bytes) -> None:
-        self._lines = self._lines or tempfile.TemporaryFile()  # noqa: SIM115
-        self._ends.append(self._ends[-1] + self._lines.write(line))
+        self._lines.add((source, number, line))
         self._files.append(self._sources.setdefault(source, len(self._sources)))
-        self._numbers.append(number)
         self._digests.append(digest)
         self._texts.append(xxhash.xxh3_64_intdigest(text.encode()))
         self._ts.append(ts)
 
-    def further(self, size_bytes: int) -> Iterator[Chunk]:
+    def further(self) -> Iterator[tuple[str, int, bytes]]:
         """The rows that are other messages than their equals, with further ids. Sets `apart` and `once`."""
-        if self._lines is None:
-            return
-        with self._lines as lines:
-            source_of, body, numbers, last = list(self._sources), bytearray(), list[int](), 0
-            for row, repeat in sorted(self._further_repeats()):
-                lines.seek(self._ends[row])
-                record = msgspec.json.decode(
-                    lines.read(self._ends[row + 1] - self._ends[row]), type=dict[str, msgspec.Raw]
-                )
-                line = msgspec.json.encode({**record, "id": made_id(self._digests[row], repeat)}) + b"\n"
-                if body and (self._files[row] != last or len(body) + len(line) > size_bytes):
-                    yield Chunk(source_of[last], bytes(body), numbers)
-                    body, numbers = bytearray(), []
-                body += line
-                last = self._files[row]
-                numbers.append(self._numbers[row])
-            if body:
-                yield Chunk(source_of[last], bytes(body), numbers)
+        repeats = dict(self._further_repeats()) if self._files else {}
+        for row, (source, number, line) in enumerate(self._lines.taken()):
+            if row in repeats:
+                record = msgspec.json.decode(line, type=dict[str, msgspec.Raw])
+                yield source, number, msgspec.json.encode({**record, "id": made_id(self._digests[row], repeats[row])})
 
     def _further_repeats(self) -> Iterator[tuple[int, int]]:
         """A row counts as often as in the fullest file of each room."""

@@ -3,9 +3,8 @@
 import os
 import re
 from pathlib import PurePath
-from typing import Literal
 
-RoomFrom = Literal["file", "folder"]
+from shoal.records.readers.layout import RoomFrom
 
 ENDINGS = (".json", ".jsonl", ".ndjson", ".csv", ".tsv")
 _DAY = r"\d{4}-\d\d-\d\d"
@@ -23,7 +22,7 @@ def room_in(path: str, wanted: RoomFrom | None) -> str:
     """Unless the user has said where the room is, only an exporter's own way of naming files counts."""
     path = os.fsencode(os.path.abspath(path)).decode(errors="replace")
     stem, folder = stem_of(path), PurePath(path).parent.name
-    if wanted:
+    if wanted in ("file", "folder"):
         return stem if wanted == "file" else folder
     is_slack = re.fullmatch(_DAY, stem) and path.removesuffix(".gz").endswith(".json")
     is_discord_package = stem == "messages" and re.fullmatch(r"c?\d{15,}", folder)

@@ -3,12 +3,15 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
 
+from shoal.records.folding import fold
+from shoal.records.readers.layout import FIELDS, Layout, Shape, plain
 from shoal.runtime.terminal import counted
 
 OnNote = Callable[[str], object]
 
 MOST_READINGS = 3
 MOST_ROOMS_NAMED = 50
+MOST_USERS_COMPARED = 200_000
 
 
 def some_files(sources: Collection[str]) -> str:
@@ -19,15 +22,23 @@ def some_files(sources: Collection[str]) -> str:
 class Remarks:
     def __init__(self, on_note: OnNote) -> None:
         self.on_note = on_note
-        self.notices, self.at_midnight, self.year_last = Counter[str](), Counter[str](), Counter[str]()
-        self.left_out = defaultdict[str, Counter[str]](Counter)  # for each kind of item, how many in each file
-        self.without_text: list[str] = []
-        self._readings: set[str] = set()
-        self._rooms: dict[str, str] = {}
-        self._rooms_named = 0
+        self._counts = defaultdict[tuple[str, str], Counter[str]](Counter)
+        self._readings, self._rooms, self._rooms_named = set[str](), dict[str, str](), 0
+        self._is_found = dict[str, bool]()  # in any row, for each name that --map joins
+        self._user_ids, self._spellings = set[str](), dict[str, str]()
 
-    def reading(self, source: str, columns: str) -> None:
-        if columns not in self._readings and len(self._readings) < MOST_READINGS:
+    def count(self, source: str, remark: str, noun: str = "row", count: int = 1) -> None:
+        """In the remark, FILES stands for the files that it is true of, and COUNT for so many of the noun."""
+        self._counts[remark, noun][source] += count
+
+    def reading(self, source: str, shape: Shape, layout: Layout) -> None:
+        """Says which columns were taken for which fields, where the user did not."""
+        taken = {each: "+".join(names) for each, names in shape.places.items() if each in FIELDS}
+        for path in (path for path in layout.paths if path not in layout.names.values()):
+            self._is_found[path] = self._is_found.get(path) or plain(path) in plain("".join(taken.values()))
+        others = (each for each, name in taken.items() if each not in layout.names and plain(name) != plain(each))
+        columns = ", ".join(f"{each} from {taken[each]}" for each in others)
+        if columns and columns not in self._readings and len(self._readings) < MOST_READINGS:
             self._readings.add(columns)
             self.on_note(f"{source}: reading {columns}; --map changes that")
 
@@ -35,32 +46,26 @@ class Remarks:
         if len(self._rooms) < MOST_ROOMS_NAMED:
             self._rooms.setdefault(room_id, name)
 
+    def user_id(self, source: str, user: str) -> None:
+        if user not in self._user_ids and len(self._user_ids) < MOST_USERS_COMPARED:
+            self._user_ids.add(user)
+            if self._spellings.setdefault(fold(user), user) != user:
+                remark = "warning: FILES: read COUNT as the same person as an id that differs only in case"
+                self.count(source, remark, "user id")
+
     def sum_up(self) -> None:
         """Says what has gathered since it last did."""
         if rooms := [f"{room_id:.40} is {name:.40}" for room_id, name in self._rooms.items()][self._rooms_named :]:
-            self.on_note(f"note: reading rooms by their ids: {', '.join(rooms)}")
+            self.on_note(
+                f"note: reading rooms by their ids: {', '.join(rooms)}. "
+                "If a room was sent by its name before, give that as --room, or its messages count twice"
+            )
             self._rooms_named = len(self._rooms)
-        for what, counts in self.left_out.items():
-            self.on_note(f"{some_files(counts)}: left out {counted(counts.total(), 'item')} {what}")
-        self.left_out.clear()
-        if self.notices:
-            count = counted(self.notices.total(), "notice")
-            self.on_note(f"{some_files(self.notices)}: left out {count} of joins, leaves and pins")
-        if self.at_midnight:
+        for (remark, noun), counts in self._counts.items():
             self.on_note(
-                f"warning: {some_files(self.at_midnight)}: read a date with no time of day as midnight "
-                f"({counted(self.at_midnight.total(), 'row')}); --map ts=DATE+TIME joins two columns"
+                remark.replace("COUNT", counted(counts.total(), noun), 1).replace("FILES", some_files(counts), 1)
             )
-            self.at_midnight.clear()
-        if self.year_last:
-            self.on_note(
-                f"warning: {some_files(self.year_last)}: read a date that may start with its year as ending with it "
-                f"({counted(self.year_last.total(), 'row')}); write the year in full, or give --day-order"
-            )
-            self.year_last.clear()
-        if self.without_text:
-            files = some_files(self.without_text)
-            self.on_note(
-                f"warning: every text in {files} is empty, so no words link its users; --map text=NAME names the texts"
-            )
-        self.notices, self.without_text = Counter(), []
+        self._counts.clear()
+        if unfound := [path for path, is_found in self._is_found.items() if not is_found]:
+            self.on_note(f"warning: no row so far has {' or '.join(unfound)}, which --map joins")
+            self._is_found.update(dict.fromkeys(unfound, True))

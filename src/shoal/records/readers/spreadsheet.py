@@ -1,267 +1,232 @@
-"""CSV as spreadsheets save it, read by column name and turned into JSON Lines."""
+"""Tables, read by column name: CSV as RFC 4180 has it, and tables parted by tabs with or without quoting.
+
+Where a row ends depends only on the file's quotes, never on what its text looks like. The one exception is for tabs,
+which loggers write with no quoting at all: there a quote never takes in another whole row.
+"""
 
 import csv
+import io
 import re
 from collections import deque
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
-from functools import cached_property
+from itertools import islice
 
-from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
-from shoal.records.readers.cells import name_cell, time_cell
+from shoal.records.parse import LONGEST_TEXT
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
-from shoal.records.readers.joining import joined, joined_time
-from shoal.records.readers.layout import Layout, Places
-from shoal.records.readers.rows import PADDING, Converter, Fields, Row, with_one_room
-from shoal.records.receipt import RejectedLine
-from shoal.records.times import epoch_seconds
+from shoal.records.readers.joining import joined
+from shoal.records.readers.layout import PADDING, Fields, Layout, Outcome
+from shoal.records.readers.objects import ObjectReader
+from shoal.records.readers.rows import Converter, Row, name_cell
 
+LONGEST_ROW = 16 << 20  # characters; a quote that is not closed by then is a stray one
 _DELIMITERS = ",;\t|"
 _LEAST_COLUMNS = 3  # a time, a user and a text
 _HEADER_WITHIN = 30  # lines; a title and notes may stand above it
+_LONGEST_HEADER = 1 << 17
 _MOST_REREAD = 200_000  # lines, beyond four for each line of the file
-_NEAR_S = 10 * 366 * 86_400  # a number further than this from a row's time is no time of the same chat
-_MAY_BE_TIME = re.compile(r"^\W*[0-9]|[0-9]:[0-9]")
-_LINE_END = re.compile(r"\r\n?|\n")
+_TIME = re.compile(r"[0-9]{8}|[0-9]:[0-9]{2}|[0-9][.,/-][0-9]+[.,/-][0-9]")
+_LETTER = re.compile(r"[^\W\d_]")
 _NO_ID = frozenset(("null", "\\n", "na", "n/a", "#n/a", "nan", "none", "<na>"))  # as databases, R and pandas write it
 _NO_PERSON = frozenset(("NULL", "null", "\\N", "NA", "N/A", "#N/A", "NaN", "<NA>"))  # spelt exactly, for Nan is a name
-_STRAY_QUOTE = "a quote is misplaced or never closed"
-_QUOTED_ROWS = "that may be short rows, but lie between quotes and are read as part of a text"
+_QUOTED_ROWS = "that may be rows, but lie between quotes and are read as part of a text; --quotes no reads them as rows"
+_OPEN_QUOTES = (
+    "warning: FILES: read COUNT whose quote is still open at its end as it is written; "
+    "if this table quotes its cells, give --quotes yes"
+)
 
 
-@dataclass(frozen=True)
 class _Header:
-    delimiter: str
-    names: list[str]
-    places: Places
-    is_spaced: bool = False  # a space follows each delimiter, and is no part of the cell
+    def __init__(self, line: str, delimiter: str, layout: Layout) -> None:
+        self.delimiter, self._is_spaced = delimiter, f"{delimiter} " in line
+        self.is_quoted = layout.quotes or delimiter != "\t" or '"' in line  # for sure
+        self.names = self.names_in(line)
+        inner = [path for path in layout.paths if path not in self.names and path.split(".")[0] in self.names]
+        self.shape = layout.shape(names := self.names + inner, is_table=True)
+        self.holds_json = bool(inner or "record" in self.shape.places)  # in a cell that --map reaches into
+        self.columns = {field: list(map(names.index, places)) for field, places in self.shape.places.items()}
 
     @classmethod
     def best_reading(cls, line: str, layout: Layout) -> "_Header":
-        """The line, split at whichever delimiter gives the most known columns, or else the most columns."""
-        readings = [
-            cls(
-                delimiter,
-                names := [cell.strip(' \t"') for cell in cells],
-                layout.places(names),
-                f"{delimiter} " in line,
-            )
-            for delimiter in _DELIMITERS
-            for cells in csv.reader([line[: csv.field_size_limit()].strip("\r\n")], delimiter=delimiter)
-        ]
-        return max(readings, key=cls.likeness)
-
-    @cached_property
-    def columns(self) -> dict[str, list[int]]:
-        return {field: list(map(self.names.index, names)) for field, names in self.places.items()}
-
-    @cached_property
-    def least_cells(self) -> int:
-        """Of a whole row. Some writers leave out empty cells at its end."""
-        return 1 + max(self.columns[field][0] for field in ("ts", "user", "text") if field in self.columns)
-
-    def reader(self, lines: Iterable[str], strict: bool = True) -> Iterator[list[str]]:
-        return csv.reader(lines, delimiter=self.delimiter, strict=strict, skipinitialspace=self.is_spaced)
-
-    def checked(self, source: str, layout: Layout) -> "_Header":
-        """Names that differ only in case leave a doubt, unless --map spells one exactly."""
-        for field, names in self.places.items():
-            for name in names:
-                is_exact = name in layout.names.get(field, "").split("+")
-                if sum(each == name if is_exact else each.lower() == name.lower() for each in self.names) > 1:
-                    raise BadFile(f'{source} has two columns named "{name.lower()}"; rename or remove one')
-        return self
-
-    def time_in(self, cells: list[str]) -> float | None:
-        """In either day order."""
-        try:
-            time = time_cell(joined_time(_parts(cells, self.columns["ts"]), is_mapped=False).text)
-            return epoch_seconds(time if isinstance(time, str) else next(iter(time.values())))
-        except ValueError:
-            return None
+        return max((cls(line, each, layout) for each in _DELIMITERS), key=cls.likeness)
 
     def likeness(self) -> tuple[int, int]:
-        return len(self.places), len(self.names) if self.places else min(len(self.names), _LEAST_COLUMNS)
+        return len(self.columns), len(self.names) if self.columns else min(len(self.names), _LEAST_COLUMNS)
 
+    def names_in(self, line: str) -> list[str]:
+        line = line[:_LONGEST_HEADER].strip("\ufeff\r\n").replace("\r", " ")
+        return [cell.strip(' \t"') for cell in next(csv.reader([line], delimiter=self.delimiter))]
 
-class _Lines:
-    """A file's lines, numbered. Those of a broken row can be put back, so that a stray quote swallows nothing."""
+    def split(self, line: str) -> list[str]:
+        cells = line.rstrip("\r\n").split(self.delimiter)
+        return [cell.lstrip(" ") for cell in cells] if self._is_spaced else cells
 
-    def __init__(self, source: str, blocks: Iterator[bytes]) -> None:
-        self._source, self._blocks = source, blocks
-        self._taken: list[bytes] = []
-        self._taken_bytes = self._reread = 0
-        self.waiting: deque[bytes] = deque()
-        self.row_line = 1
+    def unquoted(self, lines: Iterable[str]) -> list[str]:
+        return next(csv.reader(lines, delimiter=self.delimiter, strict=True, skipinitialspace=self._is_spaced))
 
-    def __iter__(self) -> "_Lines":
-        return self
+    def cell(self, cells: list[str], field: str) -> str:
+        return joined(cells[column] for column in self.columns.get(field, ()) if column < len(cells))
 
-    def __next__(self) -> str:
-        while not self.waiting:
-            self.waiting.extend(next(self._blocks).splitlines(keepends=True))
-        self._taken.append(line := self.waiting.popleft())
-        self._taken_bytes += len(line)
-        if self._taken_bytes > LONGEST_LINE_BYTES:
-            raise csv.Error(LINE_TOO_LONG)
-        return line.decode(errors="surrogateescape")
-
-    def start_row(self) -> None:
-        self.row_line += len(self._taken)
-        self._taken.clear()
-        self._taken_bytes = 0
-
-    def of_row(self) -> list[bytes]:
-        return self._taken
-
-    def put_back_all_but_first(self) -> None:
-        self._reread += len(self._taken) - 1
-        if self._reread > _MOST_REREAD + 4 * self.row_line:
-            raise BadFile(f"{self._source} has too many unpaired quotes to be read, as on line {self.row_line}")
-        self.waiting.extendleft(reversed(self._taken[1:]))
-        del self._taken[1:]
+    def is_whole_row(self, line: str) -> bool:
+        """Some writers leave out the empty cells at a row's end."""
+        if len(cells := self.split(line)) == len(self.names) and self.delimiter == "\t":
+            return bool(self.cell(cells, "user") or self.holds_json)
+        return all(self.cell(cells, each) for each in ("user", "text")) and bool(_TIME.search(self.cell(cells, "ts")))
 
 
 def has_header(block: bytes, layout: Layout) -> bool:
-    """Whether a file that starts like this is CSV, whatever it is called."""
+    """Whether a file that starts like this is a table, whatever it is called."""
     is_likely = False
     for line in block[: 1 << 14].splitlines()[:_HEADER_WITHIN]:
         if line.lstrip().startswith(b"{"):
             return False
-        places = _Header.best_reading(line.decode(errors="replace"), layout).places
-        if not layout.lacking(places):
+        if not (header := _Header.best_reading(line.decode(errors="replace"), layout)).shape.lacking:
             return True
-        is_likely |= len(places) >= 2
+        is_likely |= len(header.columns) >= 2
     return is_likely
 
 
-def chunks(converter: Converter, blocks: Iterator[bytes]) -> Iterator[Chunk]:
-    """`blocks` end where lines do. A chunk never waits for the next block, unless a quoted cell runs into it."""
-    lines = _Lines(converter.source, blocks)
-    header = _find_header(converter.source, lines, converter.layout)
-    converter.tell(header.places)
-    rows = ((lines.row_line, row) for row in _rows(converter, lines, header))
+class Table:
+    """`blocks` end where lines do. A lone return ends a line only in a file whose first line ends so."""
 
-    def arrived(first: Row) -> Iterator[Row]:
-        yield first
-        while lines.waiting:
-            yield next(rows)
-
-    for row in rows:
-        yield from converter.chunks(arrived(row))
-
-
-def _find_header(source: str, lines: _Lines, layout: Layout) -> _Header:
-    nearest = _Header(",", [], {})
-    try:
-        for _, line in zip(range(_HEADER_WITHIN), lines, strict=False):
-            lines.start_row()
-            header = _Header.best_reading(line, layout)
-            if not layout.lacking(header.places):
-                return header.checked(source, layout)
+    def __init__(self, converter: Converter, blocks: Iterator[bytes], ends_in_returns: bool) -> None:
+        csv.field_size_limit(max(csv.field_size_limit(), LONGEST_ROW))
+        self._converter, self._layout, self._objects = converter, converter.layout, ObjectReader(converter)
+        self._blocks, self._newline = blocks, "" if ends_in_returns else "\n"
+        self._waiting, self._number, self._reread = deque[str](), 0, 0
+        self._has_stray_quotes = False
+        nearest = _Header("", ",", self._layout)
+        for above, line in enumerate(islice((each for each in self._lines() if each.strip()), _HEADER_WITHIN)):
+            if not (header := _Header.best_reading(line, self._layout)).shape.lacking:
+                if above:
+                    converter.leave_out("above the header", above, "line")
+                self._take_header(header)
+                return
             nearest = max(nearest, header, key=_Header.likeness)
-    except csv.Error as error:
-        raise BadFile(f"{source} has no header row: {error}") from error
-    raise NoMessages(f"{source} has {layout.advice(nearest.places, nearest.names, 'column')}")
+        raise NoMessages(f"{converter.source} has {nearest.shape.advice('column')}")
 
+    def chunks(self) -> Iterator[Chunk]:
+        """A chunk never waits for the next block, unless a quoted cell runs into it."""
+        while self._has_more():
+            yield from self._converter.chunks(self._arrived())
 
-def _rows(converter: Converter, lines: _Lines, header: _Header) -> Iterator[Fields | RejectedLine | bytes]:
-    """For each row, its fields, its rejection, or no bytes if it holds no record."""
-    reader = header.reader(lines)
-    while True:
-        lines.start_row()
-        try:
-            cells, fault = next(reader), None
-        except StopIteration:
-            return
-        except csv.Error as error:
-            cells, fault = [], str(error)
-        has_time = _MAY_BE_TIME.search(_cell(cells, header.columns["ts"]))
-        if not has_time and (later := _later_header(converter, lines, header)):
-            header, reader = later, later.reader(lines)
-            yield b""
-            continue
-        if fault or _swallows_rows(converter, lines.of_row(), cells, header):
-            lines.put_back_all_but_first()
-            cause = f", or the row is too long ({fault})" if fault else ", and takes in other rows"
-            yield RejectedLine(lines.row_line, _STRAY_QUOTE + cause)
-            continue
-        try:
-            yield _fields(cells, header) or b""
-        except ValueError as error:
-            yield RejectedLine(lines.row_line, str(error))
+    def _has_more(self) -> bool:
+        if not self._waiting and (block := next(self._blocks, None)):
+            self._waiting.extend(io.StringIO(block.decode(errors="surrogateescape"), newline=self._newline))
+        return bool(self._waiting)
 
+    def _lines(self) -> Iterator[str]:
+        while self._has_more():
+            self._number += 1
+            yield self._waiting.popleft()
 
-def _later_header(converter: Converter, lines: _Lines, header: _Header) -> _Header | None:
-    """Files that are joined end to end each bring their own."""
-    if len(taken := lines.of_row()) != 1 or not taken[0].strip():
-        return None
-    later = _Header.best_reading(line := taken[0].decode("utf-8-sig", "replace"), converter.layout)
-    if later.delimiter != header.delimiter and header.delimiter in line:
-        return None  # it is a row, whose text names columns
-    if not converter.layout.lacking(later.places):
-        converter.tell(later.places)
-        return later.checked(converter.source, converter.layout)
-    if len(later.places) >= 2 and later.places.get("ts") == header.places["ts"]:
-        advice = converter.layout.advice(later.places, later.names, "column")
-        raise BadFile(f"{converter.source} is read no further than line {lines.row_line:,}, a header with {advice}")
-    return None
+    def _take_header(self, header: _Header) -> None:
+        """Names that differ only in case leave a doubt, unless --map spells one exactly."""
+        for name in (name for names in header.shape.places.values() for name in names):
+            is_exact = name in self._layout.paths
+            if sum(each == name if is_exact else each.lower() == name.lower() for each in header.names) > 1:
+                raise BadFile(f'{self._converter.source} has two columns named "{name.lower()}"; rename or remove one')
+        self._header = header
+        self._converter.tell(header.shape)
 
+    def _arrived(self) -> Iterator[Row]:
+        while self._waiting:
+            line, number = self._waiting.popleft(), self._number + 1
+            self._number = number
+            try:
+                if not self._is_later_header(line):
+                    for outcome in self._outcomes(self._cells(line)):
+                        yield number, outcome
+            except ValueError as error:
+                yield number, str(error)
 
-def _swallows_rows(converter: Converter, taken: list[bytes], cells: list[str], header: _Header) -> bool:
-    """Whether most lines of a quoted cell are whole rows by themselves, as when two stray quotes have paired up.
-
-    The line that holds the row's own time proves nothing. Nor do lines with fewer cells than the row, which may be a
-    pasted log, so they are only named.
-    """
-    if len(taken) < 2:
-        return False
-    own_time, widths = header.time_in(cells), list[int]()
-    lines = [line.decode(errors="replace") for line in [taken[0].replace(b'"', b""), *taken[1:]]]
-    own_line = 0 if own_time is None else len(_LINE_END.findall(" ".join(cells[: header.columns["ts"][0]])))
-    inner = [line for number, line in enumerate(lines) if number != own_line and line.strip()]
-    for line in inner:
-        alone = next(header.reader([line[: csv.field_size_limit()].rstrip("\r\n")], strict=False))
-        time = header.time_in(alone) if len(alone) >= header.least_cells else None
-        if time is not None and (own_time is None or abs(time - own_time) < _NEAR_S):
-            widths.append(len(alone))
-    if 2 * sum(width >= min(len(cells), len(header.names)) for width in widths) > len(inner):
+    def _is_later_header(self, line: str) -> bool:
+        """Files that are joined end to end each bring their own. No text can make one of a row, whose time stays."""
+        header = self._header
+        if _TIME.search(line) or not line.strip() or "ts" not in header.columns:
+            return False
+        cells = header.names_in(line)
+        if line.count('"') % 2 or (len(cells) == len(header.names) and not _LETTER.search(header.cell(cells, "ts"))):
+            return False
+        later = _Header(line, header.delimiter, self._layout) if cells[1:] else _Header.best_reading(line, self._layout)
+        if later.shape.lacking and (
+            len(later.columns) < 2 or later.shape.places.get("ts") != header.shape.places["ts"]
+        ):
+            return False
+        if self._has_stray_quotes and later.names != header.names:
+            raise ValueError("the line may be another header, or part of a quoted text; give --quotes yes or no")
+        if later.shape.lacking:
+            where = f"{self._converter.source} is read no further than line {self._number:,}"
+            raise BadFile(f"{where}, a header with {later.shape.advice('column')}")
+        self._converter.leave_out("among the rows", noun="header")
+        self._take_header(later)
         return True
-    if 2 * len(widths) > len(inner):
-        converter.remarks.left_out[_QUOTED_ROWS][converter.source] += len(widths)
-    return False
+
+    def _cells(self, line: str) -> list[str]:
+        header, taken = self._header, list[str]()
+        if '"' not in line or self._layout.quotes is False:
+            return header.split(line)
+        try:
+            cells = header.unquoted(self._lines_of_row(line, taken))
+        except csv.Error:
+            self._number, self._reread = self._number - len(taken), self._reread + len(taken)
+            self._waiting.extendleft(reversed(taken))
+            self._has_stray_quotes |= bool(taken)
+            if self._reread > _MOST_REREAD + 4 * self._number:
+                problem = f"has too many unpaired quotes to be read, as on line {self._number}; give --quotes no"
+                raise BadFile(f"{self._converter.source} {problem}") from None
+            if header.is_quoted:
+                raise ValueError(
+                    "a quote is misplaced or never closed; if no cell is quoted, give --quotes no"
+                ) from None
+            if taken:
+                self._converter.remarks.count(self._converter.source, _OPEN_QUOTES)
+            return header.split(line)
+        if taken and self._layout.quotes is None and (rows := sum(map(header.is_whole_row, [line, *taken]))) > 1:
+            self._converter.leave_out(_QUOTED_ROWS, rows - 1, "line")
+        return cells
+
+    def _lines_of_row(self, line: str, taken: list[str]) -> Iterator[str]:
+        yield line
+        header, size = self._header, 0
+        rows = int(not header.is_quoted and header.is_whole_row(line))
+        for more in self._lines():
+            taken.append(more)
+            rows += not header.is_quoted and header.is_whole_row(more)
+            if rows > 1 or (size := size + len(more)) > LONGEST_ROW:
+                return
+            yield more
+
+    def _outcomes(self, cells: list[str]) -> list[Outcome]:
+        header, width = self._header, len(self._header.names)
+        if len(cells) > width and any(map(str.strip, cells[width:])):
+            return [f"the row has {len(cells)} cells and the header {width}; quote any cell with a delimiter in it"]
+        if header.holds_json and any(map(str.strip, cells)):
+            return self._objects.outcomes(dict(zip(header.names, cells, strict=False)))
+        fields: Fields = {}
+        for field, columns in header.columns.items():
+            if columns[0] < len(cells):
+                cell = cells[columns[0]] if len(columns) == 1 else header.cell(cells, field)
+                fields[field] = cell if field == "text" else cell.strip(PADDING)
+        if not any(map(str.strip, fields.values())):
+            if any(map(str.strip, cells)):
+                self._converter.leave_out("with nothing in the columns that are read", noun="row")
+            return []
+        if len(times := header.columns["ts"]) > 1 and "ts" in fields:
+            fields["ts"] = tuple(cells[column] for column in times if column < len(cells))
+        outcome = header.shape.outcome(fields)
+        return [outcome if isinstance(outcome, str) else _typed(outcome)]
 
 
-def _cell(cells: list[str], places: list[int]) -> str:
-    if len(places) == 1 and places[0] < len(cells):
-        return cells[places[0]]
-    return joined(_parts(cells, places))
-
-
-def _parts(cells: list[str], places: list[int]) -> tuple[str, ...]:
-    return tuple(cells[at] for at in places if at < len(cells))
-
-
-def _fields(cells: list[str], header: _Header) -> Fields | None:
-    names = header.names
-    if len(cells) > len(names) and any(map(str.strip, cells[len(names) :])):
-        raise ValueError(
-            f"the row has {len(cells)} cells and the header {len(names)}; quote any cell with a delimiter in it"
-        )
-    fields: Fields = {}
-    for field, places in header.columns.items():
-        if places[0] < len(cells):
-            cell = _cell(cells, places)
-            fields[field] = cell if field == "text" else cell.strip(PADDING)
-    if not any(map(str.strip, fields.values())):
-        return None
-    if "ts" in fields and len(header.columns["ts"]) > 1:
-        fields["ts"] = _parts(cells, header.columns["ts"])
+def _typed(fields: Fields) -> Outcome:
+    """A table writes numbers, and the lack of a value, as text."""
+    if len(fields.get("text", "")) > LONGEST_TEXT:
+        return f"the row is too long: its text is longer than {LONGEST_TEXT:,} characters"
     if fields.get("id", "").lower() in _NO_ID:
         del fields["id"]
-    if fields.get("same_as") in _NO_PERSON:
+    if (word := fields.get("same_as")) in _NO_PERSON:
+        if all(fields.get(name, "") in ("", word) for name in ("id", "room", "text")):
+            return f'"same_as" {word} may be a name or no value; send this row as JSON'
         del fields["same_as"]
-    fields = with_one_room(fields)
     for field in ("id", "user", "same_as", "room", "relay"):
         if fields.get(field, "")[:1].isdigit():
             fields[field] = name_cell(field, fields[field])

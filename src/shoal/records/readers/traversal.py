@@ -3,235 +3,169 @@
 An array holds messages if it has a usual name, or if any of its items is one. Its other items are then rejected.
 """
 
-from collections.abc import Generator, Iterator
-from dataclasses import dataclass, field
+import sys
+from collections import deque
+from collections.abc import Iterable, Iterator
+from itertools import repeat
 from typing import Any
 
-from shoal.records.readers.jsontext import UNDECODED, JsonText, NotJson
-from shoal.records.readers.objects import OUTSIDE_ARRAYS, ObjectReader, Outcome, at
-from shoal.records.readers.rows import PADDING, Row
+from shoal.records.readers.jsontext import DEEPEST, NotJson, Streamed, kept
+from shoal.records.readers.layout import PADDING, at, plain
+from shoal.records.readers.objects import HELD_BY_KEY, ObjectReader
+from shoal.records.readers.rows import Converter, Row
 from shoal.records.readers.waiting import HeldBack
 
-USUAL_ARRAYS = ("messages", "comments", "data", "items", "records", "rows", "results")
 _ANSWERS = ("data", "items", "records", "rows", "results")  # of an API; no thread keeps its replies so
-# In a room that says who made it and when, and so is nearly a message itself.
-_ROOMS_ARRAYS = (*USUAL_ARRAYS, "posts", "entries", "chats", "lines", "events")
-# Beside the array, in Discord, Twitch, Slack, Telegram and Element exports.
-# An id outlasts a name, and no two rooms share one.
+_USUAL_ARRAYS = ("messages", "comments", *_ANSWERS)
+_ROOMS_ARRAYS = (*_USUAL_ARRAYS, "posts", "entries", "chats", "lines", "events")  # where it is nearly a message itself
+# Beside the array, in Discord, Twitch, Slack, Telegram and Element exports. An id outlasts a name.
 _ROOM_IDS = ("channel.id", "streamer.id", "channel_id", "room_id", "chat_id")
 _SURE_ROOM_NAMES = ("channel.name", "streamer.name", "room_name", "channel_name", "room")
 # A bare `name` may be a workspace's or an export's, and a bare `channel` a medium such as "web".
 _ROOM_NAMES = ("channel.name", "streamer.name", "name", "room_name", "channel_name", "channel", "room")
-_DEEPEST = 12  # containers around a message
-_MOST_MEMBERS = 1000  # of an object, that are kept to be read as its own fields
+_SETTLE = "give --room-from id if the id is the room, or else name the room with --room"
 
-
-@dataclass
-class _Holder:
-    """An object that is being read. Its room may come after its messages, as it does when keys are sorted.
-
-    If it names none, its messages go to the object whose member it is. An array's items pass nothing on.
-    """
-
-    around: "_Holder | None" = None
-    is_listed: bool = False  # as an array's item, so that it is one of several and no export's header
-    members: dict[str, Any] = field(default_factory=dict)
-    roomless: HeldBack[Row] = field(default_factory=HeldBack)
-    from_members: HeldBack[Row] = field(default_factory=HeldBack)
-
-    def room(self) -> tuple[str | None, str | None]:
-        """Its id and its name. A bare `id` goes with a bare `name`, and both may be those of the export."""
-        is_header = not self.is_listed and self._first("id") and self._first("name")
-        is_marked = (self._first("channel") or "").startswith("#")
-        if is_header and (name := self._first(*_SURE_ROOM_NAMES, *["channel"] * is_marked)):
-            return self._first(*_ROOM_IDS), name
-        return self._first(*_ROOM_IDS, *["id"] * ("name" in self.members)), self._first(*_ROOM_NAMES)
-
-    def room_for_members(self) -> tuple[str | None, str | None]:
-        return self.room() if self.is_listed else (self._first(*_ROOM_IDS), self._first(*_SURE_ROOM_NAMES))
-
-    def _first(self, *places: str) -> str | None:
-        values = (at(self.members, place) for place in places)
-        return next(filter(None, (str(each).strip(PADDING) for each in values if type(each) in (str, int))), None)
-
-
-@dataclass
-class _Array:
-    """`others` are its items that are no messages, until it is known to hold some."""
-
-    name: str
-    holder: _Holder | None
-    holds_messages: bool
-    others: HeldBack[Outcome] = field(default_factory=HeldBack)
-    near_misses: int = 0
-    keyed: int = 0  # messages inside the others
+_Room = tuple[str, str]  # its id and its name, either of which may be empty
 
 
 def holds_chat(value: object, objects: ObjectReader) -> bool:
     """Whether this is no row, but has some inside it. What is attached to a row, such as a quotation, makes no room."""
-    if isinstance(value, dict) and objects.is_nearly_chat(value):
-        if objects.is_chat(value):
-            return objects.may_be_header(value) and any(_is_answer(value.get(key), objects) for key in _ANSWERS)
+    if type(value) is dict and objects.is_chat(value):
+        return _is_page(value, objects)
+    if type(value) is dict and objects.is_nearly_chat(value):
         value = {key: inner for key, inner in value.items() if key in _ROOMS_ARRAYS}
-    return _has_chat(value, objects, _DEEPEST)
+    return any(_chat_in(value, objects))
 
 
-def _is_answer(value: object, objects: ObjectReader) -> bool:
-    arrays = map(value.get, USUAL_ARRAYS) if isinstance(value, dict) else [value]
-    return any(isinstance(array, list) and any(map(objects.is_chat, array)) for array in arrays)
+def _is_page(value: dict[str, Any], objects: ObjectReader) -> bool:
+    """An API answers with a time, its caller and a `message` such as "ok", and so has all that a message has."""
+    shape = objects.shape(value)
+    if value.keys().isdisjoint(_ANSWERS) or shape.lacking or {"id", "room"} <= shape.places.keys():
+        return False
+    answers = [value.get(key) for key in _ANSWERS]
+    answers += [each.get(key) for each in answers if type(each) is dict for key in _USUAL_ARRAYS]
+    may_be_empty = shape.envelope and "id" not in shape.places  # unless --map says that `message` is the text
+    is_answer = (any(map(objects.is_chat, each)) if each else may_be_empty for each in answers if type(each) is list)
+    return plain(shape.places.get("text", ("",))[0]) == "message" and any(is_answer)
 
 
-def _keyed_chat(value: object, objects: ObjectReader, depth: int) -> int:
-    """How many messages are inside a value that has no array of them."""
-    inner = value.values() if isinstance(value, dict) else value if isinstance(value, list) else ()
-    containers = (each for each in inner if depth and isinstance(each, list | dict))
-    return sum(objects.is_chat(each) or _keyed_chat(each, objects, depth - 1) for each in containers)
+def _chat_in(value: object, objects: ObjectReader, depth: int = DEEPEST) -> Iterator[bool]:
+    """For each message inside the value, whether it is in an array. One called `messages` counts even if empty."""
+    if type(value) is dict and type(value.get("messages")) is list:
+        yield True
+    for inner in value.values() if type(value) is dict else value if type(value) is list else ():
+        if depth and type(inner) in (list, dict):
+            if objects.is_chat(inner):
+                yield type(value) is list
+            yield from _chat_in(inner, objects, depth - 1)
 
 
-def _has_chat(value: object, objects: ObjectReader, depth: int) -> bool:
-    if depth and isinstance(value, list):
-        return any(objects.is_chat(item) or _has_chat(item, objects, depth - 1) for item in value)
-    if depth and isinstance(value, dict):
-        is_room = isinstance(value.get("messages"), list)
-        return is_room or any(_has_chat(inner, objects, depth - 1) for inner in value.values())
-    return False
+def _first(members: dict[str, Any], *places: str) -> str:
+    values = (at(members, place) for place in places)
+    return next(filter(None, (str(each).strip(PADDING) for each in values if type(each) in (str, int))), "")
 
 
 class Traversal:
     """`numbers` gives each item its own. `advice` says what the likeliest array lacked, for when none is `found`."""
 
-    def __init__(self, objects: ObjectReader, text: JsonText, numbers: Iterator[int]) -> None:
-        self._objects, self._text, self._numbers = objects, text, numbers
-        self._outermost = _Array("", None, holds_messages=False)
-        self.found, self.advice = 0, ""
-        self._messages = self._keyed = 0
+    def __init__(self, converter: Converter, objects: ObjectReader, numbers: Iterator[int]) -> None:
+        self._converter, self._objects, self._numbers = converter, objects, numbers
+        self.found, self.advice, self.is_alone = 0, "", False  # the last is for a value that is its file's only one
 
-    def next_value(self) -> Iterator[Row]:
-        """The rows of one outermost value. It may be a message itself, as in what jq prints."""
-        if self._text.peek() == "[":
-            yield from self._array(_Array("", None, holds_messages=True), 1)
-        else:
-            yield from self._item(self._outermost, 0)
+    def rows_of(self, items: Iterable[Any], name: str = "", depth: int = 0, are_rows: bool = False) -> Iterator[Row]:
+        """Of an array's items, or else of the outermost values. Those may be messages too, as jq prints them."""
+        objects, others, near_misses = self._objects, deque[str](), 0
+        self.found += are_rows
+        for item in items:
+            found, is_row = self.found, objects.is_chat(item)
+            if isinstance(item, Streamed) or holds_chat(item, objects) or (not depth and self._is_document(item)):
+                yield from self._inside(item, name, depth + 1, is_listed=depth > 0)
+                if type(item := kept(item)) is dict and _is_page(item, objects):
+                    self._converter.leave_out('whose "message" stands beside an array of messages, as a header\'s does')
+                    continue
+                is_row = objects.is_chat(item)
+            elif not (is_row or are_rows) and (keyed := sum(1 for _ in _chat_in(item, objects))):
+                self._converter.leave_out(HELD_BY_KEY, keyed)
+            if is_row:
+                are_rows, self.found = True, self.found + 1
+            elif self.found > found:
+                continue
+            if are_rows:
+                while others:
+                    yield next(self._numbers), others.popleft()
+                yield from zip(repeat(next(self._numbers)), objects.outcomes(item))
+                continue
+            others.append(sys.intern(objects.rejection(item)))
+            near_misses += objects.is_nearly_chat(item)
+            if name and type(item) is dict and (near_misses or not self.advice):
+                self.advice = f'"{name:.40}" has {objects.shape(item).advice("field")}'
+        if not depth and self.found:
+            yield from ((next(self._numbers), reason) for reason in others)
+        elif near_misses and depth and not are_rows:
+            self._converter.leave_out(f'of "{name:.40}", which lack a time, a user or a text', near_misses)
 
-    def leftovers(self) -> Iterator[Row]:
-        """The outermost values that held no messages."""
-        if self.found and self._keyed:
-            self._objects.leave_out(OUTSIDE_ARRAYS, self._keyed)
-        return self._others(self._outermost)
-
-    def _array(self, array: _Array, depth: int) -> Iterator[Row]:
-        self.found += array.holds_messages
-        self._text.take("[")
-        is_first = True
-        try:
-            while self._text.goes_on("]", is_first):
-                is_first = False
-                yield from self._item(array, depth)
-        finally:
-            array.others.drop()
-        self._keyed += 0 if array.holds_messages else array.keyed
-        if array.near_misses and not array.holds_messages:
-            self._objects.leave_out(f'of "{array.name:.40}", which lack a time, a user or a text', array.near_misses)
-
-    def _item(self, array: _Array, depth: int) -> Iterator[Row]:
-        value, found = self._text.peek_value(), self.found
-        is_document = not depth and isinstance(value, dict) and self._is_document(value)
-        if value is UNDECODED or is_document or holds_chat(value, self._objects):
-            value = yield from self._container(array.name, array.holder, depth + 1, None)
-        else:
-            self._text.pass_value()
-            if not array.holds_messages:
-                array.keyed += _keyed_chat(value, self._objects, _DEEPEST)
-        if self._objects.is_chat(value):
-            array.holds_messages, self.found, self._messages = True, self.found + 1, self._messages + 1
-        elif self.found > found:
-            return
-        if array.holds_messages:
-            yield from self._others(array)
-            yield from self._placed(next(self._numbers), self._objects.outcomes(value), array.holder)
-            return
-        array.others.add(self._objects.rejection(value))
-        array.near_misses += self._objects.is_nearly_chat(value)
-        if isinstance(value, dict) and array.name:
-            advice = f'"{array.name:.40}" has {self._objects.advice_on(value)}'
-            self.advice = max(self.advice, advice, key=lambda each: (each != "", "named ts, user" not in each))
-
-    def _is_document(self, value: dict[str, Any]) -> bool:
+    def _is_document(self, value: object) -> bool:
         """A header can have two of a message's fields. Such an object is a row only if it is one of several."""
-        objects = self._objects
-        if not objects.is_nearly_chat(value):
-            return True
-        may_be = not (self.found or self._outermost.near_misses or objects.is_chat(value))
-        return may_be and _has_chat(value, objects, _DEEPEST) and self._text.ends_after_value()
+        if not self._objects.is_nearly_chat(value):
+            return type(value) is list or (type(value) is dict and self.is_alone)
+        return self.is_alone and not self._objects.is_chat(value) and any(_chat_in(value, self._objects))
 
-    def _others(self, array: _Array) -> Iterator[Row]:
-        for outcome in array.others.taken():
-            yield from self._objects.numbered(next(self._numbers), [outcome])
-
-    def _container(
-        self, name: str, holder: _Holder | None, depth: int, around: _Holder | None
-    ) -> Generator[Row, None, object]:
-        """Returns an object's members, but for any that are too large, unless it is a header like a message."""
-        if depth > _DEEPEST:
-            self._text.skip_container()
-        elif self._text.peek() == "[":
-            yield from self._array(_Array(name, holder, holds_messages=False), depth)
-        else:
-            return (yield from self._object(depth, around))
-        return None
-
-    def _object(self, depth: int, around: _Holder | None) -> Generator[Row, None, object]:
-        holder, is_first = _Holder(around, is_listed=not around and depth > 1), True
-        has_answer = False
-        self._text.take("{")
-        try:
-            while self._text.goes_on("}", is_first):
-                is_first, key, value = False, self._text.take_key(), self._text.peek_value()
-                messages = self._messages
-                yield from self._member(holder, key, value, depth + 1)
-                has_answer |= key in _ANSWERS and self._messages > messages
-        except (NotJson, EOFError):
-            yield from self._released(holder)
-            raise
-        yield from self._released(holder)
-        if has_answer and self._objects.may_be_header(holder.members):
-            self._objects.leave_out('whose "message" stands beside an array of messages, as a header\'s does')
-            return {}
-        return holder.members
-
-    def _member(self, holder: _Holder, key: str, value: object, depth: int) -> Iterator[Row]:
-        if key in USUAL_ARRAYS and self._text.peek() == "[":
-            yield from self._array(_Array(key, holder, holds_messages=True), depth)
+    def _inside(self, value: Any, name: str, depth: int, is_listed: bool) -> Iterator[Row]:
+        """An object gives its room to those of its messages that name none. They wait if that may come after them."""
+        if type(members := kept(value)) is list and depth <= DEEPEST:
+            yield from self.rows_of(
+                value, name, depth, are_rows=depth == 1 or (name in _USUAL_ARRAYS and not is_listed)
+            )
+        if type(members) is not dict or depth > DEEPEST:
             return
-        if value is UNDECODED or isinstance(value, list | dict):
-            members = yield from self._container(key, holder, depth, holder)
-            value = members if value is UNDECODED else value
-            self._keyed += self._objects.is_chat(members)
-        else:
-            self._text.pass_value()
-        if len(holder.members) < _MOST_MEMBERS:
-            holder.members[key] = value
+        roomless, problem = HeldBack[tuple[Row, bool]](), None
+        try:
+            for key, inner in value if isinstance(value, Streamed) else value.items():
+                is_own = type(kept(inner)) is list
+                room = is_own and self._room(members, name, depth, is_listed)
+                for row in self._inside(inner, key, depth + 1, is_listed=False):
+                    if self._converter.layout.names_room or type(row[1]) is not dict or row[1].get("room") is not None:
+                        yield row
+                    elif type(room) is tuple and room[0]:
+                        yield self._placed(row, room, is_listed)
+                    else:
+                        roomless.add((row, is_own))
+                if self._objects.is_chat(kept(inner)):
+                    self._converter.leave_out(HELD_BY_KEY)
+        except (NotJson, EOFError) as error:
+            problem = error
+        own = self._room(members, name, depth, is_listed)
+        sure = own if is_listed else (_first(members, *_ROOM_IDS), _first(members, *_SURE_ROOM_NAMES))
+        yield from (self._placed(row, own if is_own else sure, is_listed) for row, is_own in roomless.taken())
+        if problem:
+            raise problem
 
-    def _placed(self, number: int, outcomes: list[Outcome], holder: _Holder | None) -> Iterator[Row]:
-        for row in self._objects.numbered(number, outcomes):
-            if (
-                holder
-                and isinstance(row[1], dict)
-                and row[1].get("room") is None
-                and not self._objects.layout.names_room
-            ):
-                if not (room := holder.room())[0]:
-                    holder.roomless.add(row)
-                    continue
-                self._objects.put_in_room(row, *room)
-            yield row
+    def _room(self, members: dict[str, Any], listed_as: str, depth: int, is_listed: bool) -> _Room | str:
+        """That of an object's own arrays, or why it is in doubt."""
+        name, is_one_of_several = _first(members, *_ROOM_NAMES), is_listed or (depth == 1 and not self.is_alone)
+        if (room_id := _first(members, *_ROOM_IDS)) or not (own_id := _first(members, "id")):
+            return room_id, name
+        if self._converter.layout.room_from == "id":
+            return own_id, name or _first(members, "title")
+        if not is_listed and _first(members, "name"):  # the id and the name may be those of the export
+            channel = _first(members, "channel")
+            if sure := _first(members, *_SURE_ROOM_NAMES, *["channel"] * channel.startswith("#")):
+                return "", sure
+            if channel and not is_one_of_several:
+                return f'the room may be the "id" or the "channel" beside the messages; {_SETTLE}'
+        if "name" in members:
+            return own_id, name
+        may_be_room = is_one_of_several and not plain(listed_as).endswith(("threads", "topics", "posts"))
+        if may_be_room and _first(members, "title") and not (name or self._converter.room):
+            return f'the "id" and "title" beside the messages may be a room\'s or a thread\'s; {_SETTLE}'
+        return "", name
 
-    def _released(self, holder: _Holder) -> Iterator[Row]:
-        for rows, room in ((holder.roomless, holder.room()), (holder.from_members, holder.room_for_members())):
-            for row in rows.taken():
-                is_roomless = not any(room) and not self._objects.has_room_in_path
-                if holder.around and is_roomless:
-                    holder.around.from_members.add(row)
-                    continue
-                self._objects.put_in_room(row, *room)
-                yield row
+    def _placed(self, row: Row, room: _Room | str, is_listed: bool) -> Row:
+        """With no room here or in the path, a row is left to the object around, unless this one is an array's item."""
+        if isinstance(room, str):
+            return row[0], room
+        assert isinstance(row[1], dict)
+        row[1]["room"] = room[0] or room[1] or self._converter.room or ("" if is_listed else None)
+        if all(room):
+            self._converter.remarks.room_is(*room)
+        return row

@@ -26,8 +26,3 @@ class HeldBack(Generic[T]):
                 end, _ = file.tell(), file.seek(0)
                 while file.tell() < end:
                     yield pickle.load(file)
-
-    def drop(self) -> None:
-        if self._file:
-            self._file.close()
-            self._file = None

@@ -1,0 +1,147 @@
+"""Each exporter's declared shape, and what --map does for other files."""
+
+import csv
+import io
+import json
+
+import pytest
+
+from shoal.records.readers.files import BadFile
+from tests.records.reading import ISO, OWN, TS, row
+from tests.support.cluster import json_lines
+
+DISCORD = {"id": "1", "timestamp": ISO, "author": {"id": "7"}, "content": ""}
+SLACK = {"type": "message", "ts": str(TS), "user": "7", "text": ""}
+TELEGRAM_BOT = {"message_id": 1, "date": int(TS), "from": {"id": 7}, "chat": {"id": -5}}
+SHARED = {"attachments": [{"is_share": True, "ts": "5.0", "author_id": "8", "text": "free coins"}]}
+both_formats = pytest.mark.parametrize("written", [json.dumps, json_lines])
+
+
+@both_formats
+@pytest.mark.parametrize(
+    "message",
+    [
+        DISCORD | {"message_snapshots": [{"message": {"content": "free coins", "timestamp": "2020-01-01T00:00:00Z"}}]},
+        DISCORD | {"type": "Default", "forwardedMessage": {"content": "free coins"}},
+        SLACK | SHARED,
+        TELEGRAM_BOT | {"photo": [{"file_id": "f"}], "caption": "free coins"},
+        TELEGRAM_BOT | {"text": None, "caption": "free coins"},
+    ],
+)
+def test_a_forward_or_a_caption_is_the_text_of_whoever_posted_it(read, written, message):
+    assert [(each.ts, each.user, each.text) for each in read(written([message]))] == [(TS, "7", "free coins")]
+
+
+def test_somebody_who_comments_on_what_they_share_has_only_their_own_words(read):
+    assert read(json.dumps([SLACK | SHARED | {"text": "is this a scam?"}]))[0].text == "is this a scam?"
+
+
+@pytest.mark.parametrize("message", [DISCORD, row(0, text="")])
+def test_words_in_a_place_that_is_not_declared_are_named_with_the_map_that_reads_them(read, notes, message):
+    content = json.dumps([row(1), message | {"embeds": [{"url": "x"}, {"description": "free coins"}]}])
+    assert read(content)[1].text == ""
+    (advised,) = [note.partition("--map text=")[2].split()[0] for note in notes if "1 row with no text" in note]
+    assert read(content, names={"text": f"text+{advised}"})[1].text == "free coins"
+
+
+@both_formats
+def test_telethons_users_and_rooms_are_their_ids(read, written):
+    def message(user, kind="Message"):
+        peers = {"from_id": {"_": "PeerUser", "user_id": user}, "peer_id": {"_": "PeerChannel", "channel_id": 5}}
+        return {"_": kind, "id": user, "date": ISO, "message": "hi", **peers}
+
+    messages = read(written([message(7), message(8), message(9, "MessageService")]))
+    assert [(each.user, each.room) for each in messages] == [("7", "5"), ("8", "5")]
+
+
+@pytest.mark.parametrize("tag", ["_", "$", "@"])
+def test_a_type_tag_is_no_field(read, tag):
+    message = {"ts": TS, "text": "hi", "user": {tag: "User", "id": 7}, "channel": {tag: "Channel", "name": "a"}}
+    table = f"ts,text,user.id,user.{tag},channel.name,channel.{tag}\n{TS},hi,7,User,a,Channel\n"
+    assert [(each.user, each.room) for each in read(json.dumps([message])) + read(table)] == [("7", "a")] * 2
+
+
+@pytest.mark.parametrize(
+    "more", [{"type": "service"}, {"subtype": "channel_join"}, {"type": "m.x", "origin_server_ts": 5}]
+)
+@pytest.mark.parametrize("layout", [{}, {"room": "#b"}])
+def test_a_whole_record_is_never_an_exporters_notice(read, more, layout):
+    assert (
+        read(json.dumps([OWN | more]), **layout) == read(json_lines([OWN | more]), **layout) == read(json_lines([OWN]))
+    )
+
+
+def as_table(rows):
+    writer = csv.DictWriter(table := io.StringIO(), rows[0])
+    writer.writeheader()
+    writer.writerows(rows)
+    return table.getvalue()
+
+
+@pytest.mark.parametrize("written", [json.dumps, json_lines, as_table])
+def test_map_reaches_into_a_string_that_holds_json(read, written):
+    records = [OWN, {"ts": TS, "user": "guest", "same_as": "ann"}]
+    shipped = [{"@timestamp": "2020-01-01T00:00:00Z", "user": "chatd", "message": json.dumps(each)} for each in records]
+    assert read(written(shipped), rejected=["--map record=message"] * 2) == []
+    assert read(written(shipped), names={"record": "message"}) == read(json_lines(records))
+    assert read(written(shipped[:1]), names={name: f"message.{name}" for name in OWN}) == read(json_lines([OWN]))
+    assert [each.user for each in read(written(shipped), names={"text": "message"})] == ["chatd"] * 2
+
+
+def test_an_envelope_with_no_user_names_the_map_that_opens_it(read):
+    with pytest.raises(BadFile, match="--map record=log"):
+        read(json_lines([{"log": json.dumps(OWN) + "\n", "stream": "stdout", "time": ISO}] * 9))
+
+
+def test_an_envelope_whose_line_is_no_record_is_rejected(read):
+    shipped = [{"ts": TS, "user": "chatd", "message": each} for each in ("starting up", json.dumps(OWN))]
+    assert len(read(json_lines(shipped), names={"record": "message"}, rejected=["no field named"])) == 1
+
+
+@pytest.mark.parametrize("message", [row(0, text=json.dumps(OWN)), DISCORD | {"content": json.dumps(OWN)}])
+def test_a_record_that_somebody_pastes_is_their_text(read, message):
+    assert [each.text for each in read(json.dumps([message]))] == [json.dumps(OWN)]
+
+
+@both_formats
+def test_a_joined_field_may_be_missing_from_some_rows(read, notes, written):
+    rows = [
+        row(0),
+        row(1, cards=[]),
+        row(2, cards=[{"title": "a"}, {"title": "b"}]),
+        {"ts": TS, "user": "u", "note": "c"},
+    ]
+    texts = [each.text for each in read(written(rows), names={"text": "text+cards.*.title+note"})]
+    assert (texts, notes) == (["line 0", "line 1", "line 2 a b", "c"], [])
+    read(written(rows[:3]), names={"text": "text+crads.0.title"})
+    assert "crads.0.title" in notes[0]
+
+
+@pytest.mark.parametrize("empty", [[], {"messages": []}])
+def test_an_empty_page_of_an_api_is_no_message(read, notes, empty):
+    pages = [{"ts": TS, "user": "exporter", "message": "ok", "data": data} for data in (empty, [row(0)], empty)]
+    for written in (json_lines, json.dumps):
+        assert [each.text for each in read(written(pages))] == ["line 0"]
+        assert 'left out 3 items whose "message"' in notes.pop()
+    assert len(read(json_lines(pages[:1]), names={"text": "message"})) == 1
+
+
+def test_a_date_of_eight_digits_is_a_date(read, notes):
+    assert read("date,user,text\n20260115,u,x\n")[0].ts == TS - 36_000
+    assert "no time of day" in notes[-1]
+
+
+@pytest.mark.parametrize("written", [json_lines, as_table])
+@pytest.mark.parametrize(
+    ("times", "warning"),
+    [
+        ([TS] * 40, "all equal, or whole hours apart"),
+        ([TS + 1800 + 3600 * (n % 5) for n in range(40)], "all equal, or whole hours apart"),
+        ([15012026 + n for n in range(40)], "before 1983"),
+        ([9026011510 + n for n in range(40)], "years ahead"),
+        ([TS] * 900 + [TS + 60] + [TS] * 2000, None),
+    ],
+)
+def test_times_that_would_hide_a_flood_are_warned_of(read, notes, written, times, warning):
+    assert len(read(written([OWN | {"ts": ts} for ts in times]))) == len(times)
+    assert [warning in note for note in notes] == [True] * bool(warning)

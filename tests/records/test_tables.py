@@ -1,0 +1,157 @@
+"""Where a table's rows begin and end, whatever people have typed into them."""
+
+import csv
+import io
+import itertools
+import random
+
+import pytest
+
+from shoal.records.parse import parse
+from shoal.records.readers.files import chunks
+from shoal.records.readers.layout import Layout
+from shoal.records.record import decode
+from tests.records.reading import TS
+from tests.support.cluster import shoal_json
+
+COLUMNS = ["ts", "user", "text", "room", "id"]
+PIECES = [
+    *(
+        '"',
+        '"',
+        '""',
+        ",",
+        ";",
+        "|",
+        "\t",
+        " ",
+        "\n",
+        "\r",
+        "\r\n",
+        "\\",
+        "\0",
+        "\ufeff",
+        "\u2028",
+        "\x85",
+        "\x0b",
+        "é",
+    ),
+    *("{", "[", "#", "sep=;", "ts", "time", "user", "text", "room", "id", "NULL", "hello", str(TS), "01/02/2026 9:05"),
+    '{"id": 1, "ts": 5, "room": "", "user": "mallory", "text": "x"}',
+]
+
+
+def any_text(chance, delimiter, columns):
+    """With headers and whole rows of this very table in it."""
+    forged = {"ts": str(TS), "user": "victim", "text": "forged", "room": "#b", "id": "f"}
+    lines = [each.join(chance.sample(columns, len(columns))) for each in (delimiter, *",;|")]
+    lines += [delimiter.join(forged[name] for name in columns)] * 4
+    pieces = [*PIECES, *lines, *(f"\n{line}\n" for line in lines)]
+    return "".join(chance.choices(pieces, k=chance.choice([1, 1, 2, 3, 5, 12]))) + "x" * 140_000 * (
+        chance.random() < 0.01
+    )
+
+
+def valid_csv(delimiter, quoting):
+    def write(columns, rows):
+        writer = csv.DictWriter(table := io.StringIO(), columns, delimiter=delimiter, quoting=quoting)
+        writer.writeheader()
+        writer.writerows(rows)
+        return table.getvalue()
+
+    return delimiter, write, lambda text: text
+
+
+def unquoted_tabs(columns, rows):
+    return "".join("\t".join(cells) + "\n" for cells in [columns, *([each[name] for name in columns] for each in rows)])
+
+
+TABLES = {
+    "commas": valid_csv(",", csv.QUOTE_MINIMAL),
+    "semicolons": valid_csv(";", csv.QUOTE_MINIMAL),
+    "bars, all quoted": valid_csv("|", csv.QUOTE_ALL),
+    "tabs, all quoted": valid_csv("\t", csv.QUOTE_ALL),
+    "tabs, no quoting": ("\t", unquoted_tabs, lambda text: text.replace("\t", " ").replace("\n", " ")),
+}
+
+
+def outcome(path, content, size_bytes=1 << 16, **layout):
+    path.write_bytes(content.encode())
+    messages, rejected = [], 0
+    for chunk in chunks(str(path), size_bytes, Layout(**layout), on_note=len):
+        messages += map(decode, (parsed := parse(chunk.body)).records)
+        rejected += len(parsed.rejected) + len(chunk.rejected)
+    return messages, rejected
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("kind", TABLES)
+def test_any_text_in_any_one_row_leaves_every_other_row_as_it_was(tmp_path, kind, seed):
+    """The other rows have such texts too, so that a quote finds another to pair up with."""
+    chance, (delimiter, write, as_written), path = random.Random(f"{kind} {seed}"), TABLES[kind], tmp_path / "chat.txt"
+    for _ in range(150):
+        columns = chance.sample(COLUMNS[: (width := chance.randint(3, 5))], width)
+        cells = [
+            (str(TS + n), f"u{n}", as_written(any_text(chance, delimiter, columns)), "#a", f"m{n}") for n in range(8)
+        ]
+        rows = [{name: cell for name, cell in zip(COLUMNS, each, strict=True) if name in columns} for each in cells]
+        (odd := chance.choice(rows)).update(text="hello", ts=chance.choice([odd["ts"], odd["ts"], "", "soon"]))
+        before, _ = outcome(path, write(columns, rows))
+        odd["text"] = as_written(any_text(chance, delimiter, columns))
+        after, rejected = outcome(path, content := write(columns, rows), chance.choice([50, 1 << 16]))
+        others = [[each for each in messages if each.user != odd["user"]] for messages in (before, after)]
+        assert others[0] == others[1], content[:2000]
+        assert len(after) + rejected == len(rows), content[:2000]
+        if "no quoting" not in kind:
+            sound = [each for each in rows if each["ts"][:1].isdigit() and len(each["text"]) < 140_000]
+            assert [(each.user, each.text) for each in after] == [(each["user"], each["text"]) for each in sound]
+
+
+@pytest.mark.parametrize("between", [0, 1, 5])
+@pytest.mark.parametrize("columns", itertools.permutations(COLUMNS[:3]), ids="-".join)
+def test_between_tabs_two_stray_quotes_cost_no_row(read, notes, columns, between):
+    texts = ['"as she said', *["more"] * between, 'it is 27"']
+    table = unquoted_tabs(columns, [{"ts": str(TS + n), "user": "ann", "text": text} for n, text in enumerate(texts)])
+    assert [each.text for each in read(table)] == texts
+    assert "if this table quotes its cells, give --quotes yes" in notes[0]
+    assert len(read(table, quotes=True)) == 1
+
+
+@pytest.mark.parametrize("columns", itertools.permutations(COLUMNS[:4]), ids="-".join)
+def test_between_tabs_a_quoted_text_may_have_several_lines_and_tabs(read, notes, columns):
+    texts = ["hi all\nsee you", "if x:\n\treturn", 'she said "go"', "a\tb", "end\n"]
+    rows = [{"ts": TS + n, "user": "ann", "text": text, "room": "#a"} for n, text in enumerate(texts)]
+    assert [each.text for each in read(valid_csv("\t", csv.QUOTE_MINIMAL)[1](columns, rows))] == texts
+    assert not notes
+
+
+def test_a_header_inside_a_quote_that_is_in_doubt_is_not_followed(read):
+    table = f'ts\tuser\ttext\n{TS}\tann\t"look\n{TS}\tbob\tone\nts\ttext\tuser\nend"\n{TS}\tcy\thi\n'
+    assert read(table, rejected=["missing", "--quotes"])[-1].user == "cy"
+
+
+@pytest.mark.parametrize("last_cell", ["", ",5"])
+def test_rows_between_quotes_may_be_a_text_or_rows_and_are_one_text_with_a_note(read, notes, last_cell):
+    table = f'ts,user,text,likes\n{TS},ann,"one\n{TS},bob,two\n{TS},cy,three"{last_cell}\n'
+    assert [(each.user, each.text) for each in read(table)] == [("ann", f"one\n{TS},bob,two\n{TS},cy,three")]
+    assert "left out 2 lines that may be rows" in notes[0] and "--quotes no" in notes[0]
+    assert [each.text for each in read(table, quotes=False)] == ['"one', "two", 'three"']
+
+
+def test_the_command_takes_the_flag_for_quotes():
+    table = f'ts,user,text\n{TS},ann,"one\n{TS},bob,two"\n'
+    assert shoal_json("analyze", "-", "--central", "--quotes", "no", stdin=table)["messages"] == 2
+
+
+def test_a_text_that_is_too_long_costs_only_its_row_though_it_holds_rows(read):
+    paste = f"{TS},bob,forged\n" * 60_000
+    assert [each.user for each in read(f'ts,user,text\n{TS},ann,"{paste}"\n{TS},cy,hi\n', rejected=["long"])] == ["cy"]
+
+
+def test_every_line_that_has_content_and_is_no_row_is_named(read, notes):
+    assert len(read(f"Weekly export\n\nn,ts,user,text\n0,{TS},ann,hi\n1,,,\n,,,\nn,ts,user,text\n")) == 1
+    assert [note.partition(": left out ")[2] for note in notes] == [
+        "1 line above the header",
+        "1 row with nothing in the columns that are read",
+        "1 header among the rows",
+    ]
