@@ -20,7 +20,7 @@ def test_a_stray_time_is_counted_and_named(where):
 
 
 def test_a_long_and_even_recording_has_no_strays():
-    records = [sighting(f"m{index}", START + 3600 * index) for index in range(100)]
+    records = [sighting(f"m{index}", START + 3601 * index) for index in range(100)]
     assert shoal("analyze", "-", "--central", stdin=json_lines(records)).stderr == ""
 
 

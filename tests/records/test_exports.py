@@ -407,7 +407,7 @@ def test_a_date_finds_its_time_column_or_says_that_it_has_none(read, notes):
 
 
 @pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
-@pytest.mark.parametrize("columns", itertools.permutations(["ts", "user", "text"]), ids="-".join)
+@pytest.mark.parametrize("columns", list(itertools.permutations(["ts", "user", "text"])), ids="-".join)
 def test_a_text_of_several_lines_is_read_whole_in_any_column(read, columns, quoting):
     texts = ["hi all\nsee you", "hi all\nwell, see you", "a, 1\n\nb, c, 2", 'she said "go"\nso, "we" did', "end\n"]
     writer = csv.DictWriter(table := io.StringIO(), columns, quoting=quoting)

@@ -108,7 +108,7 @@ def test_any_text_in_any_one_row_leaves_every_other_row_as_it_was(tmp_path, kind
 
 
 @pytest.mark.parametrize("between", [0, 1, 5])
-@pytest.mark.parametrize("columns", itertools.permutations(COLUMNS[:3]), ids="-".join)
+@pytest.mark.parametrize("columns", list(itertools.permutations(COLUMNS[:3])), ids="-".join)
 def test_between_tabs_two_stray_quotes_cost_no_row(read, notes, columns, between):
     texts = ['"as she said', *["more"] * between, 'it is 27"']
     table = unquoted_tabs(columns, [{"ts": str(TS + n), "user": "ann", "text": text} for n, text in enumerate(texts)])
@@ -117,7 +117,7 @@ def test_between_tabs_two_stray_quotes_cost_no_row(read, notes, columns, between
     assert len(read(table, quotes=True)) == 1
 
 
-@pytest.mark.parametrize("columns", itertools.permutations(COLUMNS[:4]), ids="-".join)
+@pytest.mark.parametrize("columns", list(itertools.permutations(COLUMNS[:4])), ids="-".join)
 def test_between_tabs_a_quoted_text_may_have_several_lines_and_tabs(read, notes, columns):
     texts = ["hi all\nsee you", "if x:\n\treturn", 'she said "go"', "a\tb", "end\n"]
     rows = [{"ts": TS + n, "user": "ann", "text": text, "room": "#a"} for n, text in enumerate(texts)]

@@ -176,7 +176,7 @@ def _as_json_lines(converter: Converter, read: Read, samples: bool) -> Iterator[
     elif head and ((named_csv and not head.startswith(b'{"')) or spreadsheet.has_header(head, converter.layout)):
         ends_in_returns = bool(_ENDS_IN_RETURN.match(head))
         blocks = _whole_lines(head, read, size_bytes, spreadsheet.LONGEST_ROW, ends_in_returns)
-        yield from spreadsheet.Table(converter, blocks, ends_in_returns).chunks()
+        yield from spreadsheet.TableReader(converter, blocks, ends_in_returns).chunks()
         head = b""
     json_lines = JsonLines(converter, samples)
     for chunk in _numbered(source, _whole_lines(head, read, size_bytes, LONGEST_LINE_BYTES), size_bytes, first_line):

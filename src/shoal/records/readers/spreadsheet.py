@@ -85,7 +85,7 @@ def has_header(block: bytes, layout: Layout) -> bool:
     return is_likely
 
 
-class Table:
+class TableReader:
     """`blocks` end where lines do. A lone return ends a line only in a file whose first line ends so."""
 
     def __init__(self, converter: Converter, blocks: Iterator[bytes], ends_in_returns: bool) -> None:
