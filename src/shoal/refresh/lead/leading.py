@@ -16,7 +16,7 @@ from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive, Replaced
 from shoal.refresh.churn import Churn
 from shoal.refresh.lead import retention, schedule
-from shoal.refresh.lead.inquiry import Inquiry, IsLeading
+from shoal.refresh.lead.lead_check import IsLeading, LeadCheck
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.queue import NextReissue, NextResult
 from shoal.refresh.lead.ranges import Meanwhile, Ranges
@@ -50,9 +50,9 @@ class Lead:
         churn: Churn,
         is_shedding: Callable[[], bool],
     ) -> None:
-        self._name, self._calendar, self._inquiry = name, calendar, Inquiry(calendar, network, liveness)
+        self._name, self._calendar, self._lead_check = name, calendar, LeadCheck(calendar, network, liveness)
         self._liveness, self._is_shedding, self._next_reissue = liveness, is_shedding, NextReissue()
-        self.handlers: Handlers = {IsLeading: self._is_leading} | self._inquiry.handlers
+        self.handlers: Handlers = {IsLeading: self._is_leading} | self._lead_check.handlers
         self._archive, self._churn = archive, churn
         self._review, self._publisher, self._ranges = review, publisher, ranges
         self._next_result = NextResult(calendar, archive)
@@ -145,7 +145,7 @@ class Lead:
             return None
         must_ask = head.claimed_for == duty or head.claimed_for > head.done or self._must_reissue(head)
         must_ask = must_ask or self._must_finish(head)
-        is_led = must_ask and await self._inquiry.is_at_work(head.lead, head.term)
+        is_led = must_ask and await self._lead_check.is_at_work(head.lead, head.term)
         if is_led or not self._may_lead:
             await asyncio.sleep(TURN_S)
             return None

@@ -26,7 +26,7 @@ class AskLead(Call[bool]):
     term: int
 
 
-class Inquiry:
+class LeadCheck:
     def __init__(self, calendar: Calendar, network: Messenger, liveness: Liveness) -> None:
         self._calendar, self._network, self._liveness = calendar, network, liveness
         self.handlers: Handlers = {AskLead: self._ask_for_a_mate}
