@@ -55,6 +55,7 @@ class Recorder:
         self.random = random.Random(seed)
         self.results = []  # every version from the one that was latest at the start, as they appear
         self.batches = 0
+        self.taken_at = {}  # when each node was sent the last batch that it has acknowledged
         self.sends_wrong_tokens, self.is_drill = True, False
         self.deliveries, self.calls = set(), set()
         window_s = settings["window_s"]
@@ -118,7 +119,8 @@ class Recorder:
                 open_calls.add(self._spawn(self.client.send(node, number, lines), self.calls))
                 attempts += 1
             done, open_calls = await asyncio.wait(open_calls, timeout=HEDGE_S, return_when=asyncio.FIRST_COMPLETED)
-            if any(call.result()["status"] in RECEIPTS for call in done):
+            if receipts := [call.result() for call in done if call.result()["status"] in RECEIPTS]:
+                self.taken_at |= {call["node"]: call["began"] for call in receipts if call["answer"]["saved"]}
                 return
             if done:
                 await asyncio.sleep(min(1, 0.05 * attempts**2))

@@ -4,7 +4,19 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from tests.promises import changes, child_faults, drills, hub_faults, joint_faults, outages, single_faults, upkeep
+from tests.promises import (
+    changes,
+    child_faults,
+    drills,
+    hub_faults,
+    joint_faults,
+    ordeals,
+    outages,
+    progress,
+    single_faults,
+    upkeep,
+)
+from tests.promises.hosts import loopback_site
 from tests.promises.machines import NODES, limit_memory, local_site, released_site, small_disks, three_regions
 from tests.promises.network import networked_site
 from tests.support.release import RELEASE_0_1, RELEASE_0_2
@@ -27,7 +39,7 @@ class Scenario:
 
     @property
     def needs_root(self):
-        return self.site in (small_disks, _in_small_memory, networked_site)
+        return self.site in (small_disks, _in_small_memory, networked_site, _for_ordeals, _in_zones)
 
 
 def _with_short_retain(folder, etcd, nodes):
@@ -48,9 +60,33 @@ def _upgrade(commit, finishes, soak_only):
     return Scenario(play, one_at_a_time=False, site=site, soak_only=soak_only, starts_on=commit)
 
 
+def _for_ordeals(folder, etcd, nodes):
+    return loopback_site(folder, etcd, nodes, small_disks=dict.fromkeys(ordeals.victims(nodes), 96))
+
+
+def _in_zones(folder, etcd, nodes):
+    return loopback_site(folder, etcd, nodes, zones=3)
+
+
+def _ordeal(*faults, nodes=7, site=_for_ordeals, soak_only=BOTH):
+    """Seven nodes are the fewest of which a whole crew is the smaller part."""
+    play = partial(progress.through, ordeals=faults)
+    return Scenario(play, one_at_a_time=False, site=site, ledgers=ETCD, nodes=nodes, soak_only=soak_only)
+
+
 SCENARIOS = {
     "random-single-faults": Scenario(single_faults.at_random, soak_only=BOTH),
     "random-joint-faults": Scenario(joint_faults.at_random, one_at_a_time=False, soak_only=BOTH),
+    "every-ordeal-with-hubs": _ordeal(
+        ordeals.split, ordeals.split_with_a_bridge, ordeals.third_silent, ordeals.full_disks, nodes=hub_faults.NODES
+    ),
+    "splits-one-way": _ordeal(ordeals.few_cannot_call, ordeals.few_cannot_be_called),
+    "split": _ordeal(ordeals.split),
+    "split-with-a-bridge": _ordeal(ordeals.split_with_a_bridge),
+    "split-between-zones": _ordeal(ordeals.split_between_zones, nodes=6, site=_in_zones),
+    "third-lost": _ordeal(ordeals.third_killed),
+    "several-full-disks": _ordeal(ordeals.full_disks, nodes=NODES),
+    "restarts": _ordeal(ordeals.restarts, nodes=NODES, soak_only=()),
     "outage-longer-than-retain": Scenario(
         outages.longer_than_retain, one_at_a_time=False, site=_with_short_retain, soak_only=ETCD
     ),
@@ -68,9 +104,9 @@ SCENARIOS = {
     "upgrade": _upgrade(RELEASE_0_1, finishes=False, soak_only=ETCD),
     "upgrade-from-0.2": _upgrade(RELEASE_0_2, finishes=True, soak_only=BOTH),
     "outage-of-many-periods": Scenario(outages.of_many_periods, one_at_a_time=False, soak_only=BOTH, is_drill=True),
-    "erasure": Scenario(upkeep.erasure, soak_only=BOTH),
+    "erasure": Scenario(upkeep.erasure, soak_only=ETCD),
     "shorter-period": Scenario(upkeep.shorter_period, soak_only=BOTH),
-    "backup": Scenario(upkeep.backup, soak_only=BOTH),
+    "backup": Scenario(upkeep.backup, soak_only=ETCD),
     "growth": Scenario(changes.growth, site=_with_a_lane_a_node, nodes=changes.FOUNDERS, soak_only=SQLITE),
     "rolling-upgrade": Scenario(changes.rolling_upgrade, nodes=12, soak_only=BOTH),
     "webhook": Scenario(changes.webhook_through_restarts, soak_only=BOTH),
@@ -103,7 +139,7 @@ SCENARIOS = {
     "long-pause": Scenario(single_faults.long_pause),
     "stutter": Scenario(single_faults.stutter, soak_only=BOTH),
     "crash-loop": Scenario(single_faults.crash_loop, soak_only=BOTH),
-    "drain": Scenario(single_faults.drain, soak_only=BOTH),
+    "drain": Scenario(single_faults.drain, soak_only=ETCD),
     "lead-paused": Scenario(single_faults.lead_paused, soak_only=BOTH),
     "one-after-another": Scenario(single_faults.one_after_another),
     "owner-killed-mid-window": Scenario(single_faults.owner_killed_mid_window),

@@ -29,7 +29,7 @@ ISOLATED = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "-
 @functools.cache
 def cannot_isolate():
     """Why scenarios with their own networks or disks cannot run here, or None."""
-    if absent := [tool for tool in ("unshare", "ip", "nft") if not shutil.which(tool)]:
+    if absent := [tool for tool in ("unshare", "setpriv", "ip", "nft") if not shutil.which(tool)]:
         return f"needs {', '.join(absent)} (packages util-linux, iproute2 and nftables)"
     if os.geteuid() != 0 or subprocess.run([*ISOLATED, "nft", "list", "ruleset"], capture_output=True).returncode:
         return "needs root, with leave to make namespaces"

@@ -1,0 +1,113 @@
+"""Faults that leave the ledger and most of the nodes working. The trials and `benchmarks/faults.py` both use them.
+
+Each lasts for a `with` block on a site from `hosts.py`, and yields the nodes that must go on. The victims are
+neighbours in the ring, and so whole crews.
+"""
+
+import contextlib
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+from tests.promises.hosts import cut
+from tests.promises.machines import wait_for
+
+FIRST_VICTIM = 1
+
+
+def victims(nodes):
+    """The numbers of a third of so many nodes, rounded up."""
+    return range(FIRST_VICTIM, FIRST_VICTIM - (-nodes // 3))
+
+
+def _sides(site):
+    few = [site.nodes[number] for number in victims(len(site.nodes))]
+    return few, [node for node in site.nodes if node not in few]
+
+
+@contextlib.contextmanager
+def split(site):
+    few, most = _sides(site)
+    with cut((few, most), (most, few)):
+        yield most
+
+
+@contextlib.contextmanager
+def split_between_zones(site):
+    few, most = site.zone(1), [node for node in site.nodes if node not in site.zone(1)]
+    with cut((few, most), (most, few)):
+        yield most
+
+
+@contextlib.contextmanager
+def few_cannot_call(site):
+    few, most = _sides(site)
+    with cut((few, most)):
+        yield most
+
+
+@contextlib.contextmanager
+def few_cannot_be_called(site):
+    few, most = _sides(site)
+    with cut((most, few)):
+        yield most
+
+
+@contextlib.contextmanager
+def split_with_a_bridge(site):
+    """One node reaches both sides."""
+    few, (bridge, *most) = _sides(site)
+    with cut((few, most), (most, few)):
+        yield [bridge, *most]
+
+
+@contextlib.contextmanager
+def third_killed(site):
+    with third_silent(site) as most:
+        for node in _sides(site)[0]:
+            node.kill()
+        yield most
+
+
+@contextlib.contextmanager
+def third_silent(site):
+    """As when a rack loses its power: nothing answers, not even with a refusal."""
+    few, most = _sides(site)
+    for node in few:
+        node.pause()
+    yield most
+    for node in few:
+        node.kill()
+        node.start()
+
+
+@contextlib.contextmanager
+def full_disks(site):
+    """The site must have given the victims small disks."""
+    few, most = _sides(site)
+    for node in few:
+        node.fill_disk()
+    yield most
+    for node in few:
+        node.free_disk()
+
+
+@contextlib.contextmanager
+def restarts(site):
+    """Each node in turn is told to stop as soon as the last is ready again."""
+    is_over = Event()
+
+    def roll():
+        for node in itertools.takewhile(lambda _: not is_over.is_set(), itertools.cycle(site.nodes)):
+            node.process.terminate()
+            wait_for(node.has_exited, f"{node.name} to stop")
+            node.start()
+            wait_for(lambda: is_over.wait(0.1) or site.is_ready(node), f"{node.name} to be ready")  # noqa: B023
+
+    with ThreadPoolExecutor(1) as thread:
+        rolling = thread.submit(roll)
+        try:
+            yield site.nodes
+        finally:
+            is_over.set()
+            rolling.result()
