@@ -9,7 +9,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from tests.simulation.scenario import play, world_for
+from tests.simulation import progress, scenario
 from tests.simulation.variants import VARIANTS
 from tests.simulation.world import Violation
 
@@ -21,10 +21,11 @@ def seed_range(text):
 
 def run_seed(seed, variant, story):
     """The violation, if there was one, and how much the seed did."""
-    world, violation = world_for(seed), None
+    kind = progress if seed >= scenario.FIRST_PROGRESS_SEED else scenario
+    world, violation = kind.world_for(seed), None
     with VARIANTS[variant]() if variant else contextlib.nullcontext():
         try:
-            world.run(play)
+            world.run(kind.play)
         except Violation as error:
             violation = str(error)
     if story:

@@ -125,6 +125,12 @@ class Disk:
     def is_full(self):
         return self._machine.full > 0
 
+    def can_write(self):
+        return not self.is_full()
+
+    def stalled_s(self):
+        return self._world.loop.now - self._busy_since if self._queue else 0.0
+
     def _need_room(self):
         if self.is_full():
             raise RetryLater("the disk is full")
@@ -134,10 +140,14 @@ class Disk:
         done = self._world.loop.create_future()
         self._queue.append((work, done))
         if len(self._queue) == 1:
+            self._busy_since = self._world.loop.now
             self._world.loop.after(self._world.random.uniform(0.001, self._machine.sync_s), self._sync)
         return done
 
     def _sync(self):
+        if self._machine.hung and self._node.alive:
+            self._world.loop.after(0.25, self._sync)
+            return
         while self._queue and self._node.alive:
             work, done = self._queue.popleft()
             settle(done, work())

@@ -12,21 +12,13 @@ from shoal.windows.placement import Roster
 from shoal.windows.retuning import NewTiming, retuned
 from shoal.windows.settings import CREW_SIZE, Member
 from tests.simulation.disk import Platter
-from tests.simulation.weather import Storm
+from tests.simulation.upheavals import UPHEAVALS
+from tests.simulation.weather import Storm, in_force
 
 CALLS = ("Append", "Fence", "Put", "Recall", "Settle", "Save", "Forward", "Get", "Holds", "Probe", "IsLeading", "Peek")
 HOPS = ("Gather", "Spread")
 MOST_SMALL = 9
 LEDGER = "the ledger"
-
-
-@contextlib.contextmanager
-def in_force(faults, fault):
-    faults.append(fault)
-    try:
-        yield
-    finally:
-        faults.remove(fault)
 
 
 class Faults:
@@ -50,6 +42,8 @@ class Faults:
             self._kinds += [self.lopsided, self.spoil_disk] * 3
         if alone and self._random.random() < 0.1:
             self._kinds = [self.ledger_outage]
+        if world.has_upheavals:
+            self._kinds += [self.hang_disk] if alone else [self.hang_disk, self.upheaval, self.upheaval]
         if only_restarts:
             self._kinds = [self.crash, self.spoil_disk, self.spoil_disk, self.replace]
 
@@ -178,6 +172,15 @@ class Faults:
         machine.full += 1
         await self._while()
         machine.full -= 1
+
+    async def hang_disk(self, machine):
+        machine.hung += 1
+        await self._while()
+        machine.hung -= 1
+
+    async def upheaval(self, _):
+        with self._random.choice(UPHEAVALS)(self._world):
+            await asyncio.sleep(self._random.uniform(2, 25))
 
     async def slow_disk(self, machine):
         """If it is very slow, the node also sets itself aside, so owners and leads change while windows are open."""

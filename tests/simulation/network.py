@@ -67,7 +67,7 @@ class Links:
 
     def hears(self, peer):
         here, there, weather = self.node.machine, peer.machine, self.world.weather
-        return peer.alive and not peer.paused and not weather.is_cut(here, there) and not weather.is_cut(there, here)
+        return peer.alive and not peer.paused and not (weather.is_barred(here, there) or weather.is_cut(there, here))
 
     def _machine(self, name):
         return self.world.machines.get(self.node.calendar.urls.get(name))
@@ -107,7 +107,7 @@ class _Exchange:
 
     def _deliver(self):
         peer = self._there.node  # a slow request may find a later process at the address
-        if peer and peer.handlers and not self._world.weather.is_cut(self._here, self._there):
+        if peer and peer.handlers and not self._world.weather.is_barred(self._here, self._there):
             self._stalled = False
             self._serving.append(peer.start(self._serve(peer)))
 

@@ -21,10 +21,10 @@ from tests.simulation.network import Links
 
 
 class Machine:
-    def __init__(self, name, url):
-        self.member, self.name = Member(name, url), name
+    def __init__(self, name, url, zone=""):
+        self.member, self.name = Member(name, url, zone), name
         self.platter, self.node = Platter(), None
-        self.full, self.sync_s, self.skew_s = 0, 0.01, 0.0
+        self.full, self.hung, self.sync_s, self.skew_s = 0, 0, 0.01, 0.0
 
     def __repr__(self):
         return self.member.url

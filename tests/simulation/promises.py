@@ -134,7 +134,7 @@ class Promises:
             "head": (Head, self._head_written),
         }
         kind, *numbers = key.split("/")
-        if kind == "life":
+        if kind in ("life", "roll"):
             return
         if value is None:
             page = self.history.page

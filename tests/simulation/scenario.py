@@ -13,6 +13,8 @@ from tests.simulation.faults import Faults
 from tests.simulation.world import EPOCH, World
 
 FIRST_LARGE_SEED = 1_000_000
+FIRST_PROGRESS_SEED = 2_000_000  # see progress.py
+UPHEAVAL_SEEDS = range(250_000, 500_000)  # in each million, these also have faults that strike many nodes at once
 FIRST_RETUNED_SEED = 500_000  # in each million, seeds from here on also change the settings
 
 
@@ -37,6 +39,7 @@ def world_for(seed):
         settings = replace(settings, lanes=random.choice([7, 12, nodes]))
     world = World(seed, settings, nodes, analysis_s)
     world.is_retuned = seed % FIRST_LARGE_SEED >= FIRST_RETUNED_SEED
+    world.has_upheavals = seed % FIRST_LARGE_SEED in UPHEAVAL_SEEDS
     return world
 
 

@@ -10,8 +10,7 @@ from shoal.windows.settings import Settings, Window
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
 from tests.simulation.disk import Platter
-from tests.simulation.faults import in_force
-from tests.simulation.weather import Storm
+from tests.simulation.weather import Storm, in_force
 from tests.simulation.world import EPOCH, World
 
 WINDOW_S = 10

@@ -5,8 +5,8 @@ import contextlib
 
 import pytest
 
-from tests.simulation.faults import in_force
 from tests.simulation.stage import perform
+from tests.simulation.weather import in_force
 
 
 @pytest.mark.parametrize("size", [1, 2])

@@ -16,10 +16,9 @@ from shoal.windows.seal.seals import SEALS
 from shoal.windows.settings import Settings
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
-from tests.simulation.faults import in_force
 from tests.simulation.history import counted_in
 from tests.simulation.ledger import LedgerLink
-from tests.simulation.weather import Storm
+from tests.simulation.weather import Storm, in_force
 from tests.simulation.world import World
 
 SETTINGS = Settings(lanes=3, window_s=2, every_s=6, horizon_s=6, grace_s=0.5)

@@ -1,6 +1,16 @@
 """What becomes of each message at this moment. A delay of None means that it is lost."""
 
+import contextlib
 from dataclasses import dataclass
+
+
+@contextlib.contextmanager
+def in_force(faults, fault):
+    faults.append(fault)
+    try:
+        yield
+    finally:
+        faults.remove(fault)
 
 
 @dataclass(eq=False)
@@ -20,14 +30,21 @@ class Storm:
 
 
 class Weather:
-    """Each list holds the faults that are in force. A cut is a set of (source, target) machines."""
+    """Each list holds the faults that are in force. A cut is a set of (source, target) machines.
+
+    So is a firewall, but it lets the source reply to the target's calls.
+    """
 
     def __init__(self, random):
         self.cuts, self.requests, self.replies, self.ledger, self.watches = [], [], [], [], []
-        self._random = random
+        self.firewalls, self._random = [], random
 
     def is_cut(self, source, target):
         return any((source, target) in cut for cut in self.cuts)
+
+    def is_barred(self, source, target):
+        """Whether a call cannot even arrive."""
+        return self.is_cut(source, target) or any((source, target) in wall for wall in self.firewalls)
 
     def request_delays_s(self, source, target, call):
         """One for each copy that arrives."""

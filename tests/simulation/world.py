@@ -30,16 +30,16 @@ class Violation(AssertionError):
 class World:
     """All chance comes from `random`, so a seed replays exactly. `story` is what happened, for people to read."""
 
-    def __init__(self, seed, settings, nodes, analysis_s=0.1):
+    def __init__(self, seed, settings, nodes, analysis_s=0.1, zones=0):
         self.random, self.settings, self.analysis_s = Random(seed), settings, analysis_s
         self.loop, self.book, self.weather = VirtualLoop(self._loop_error), Database(), Weather(self.random)
         self.promises = Promises(self)
         self.book.observers += [self.promises.ledger_changed, lambda key, _: self._happened(key.partition("/")[0])]
         self.machines, self.story, self.violation = {}, [], None
-        self.is_retuned = False
+        self.is_retuned = self.has_upheavals = False
         self.answers = Counter()  # by the call's name
         self.abandoned, self._lives, self._waiting = set(), [], {}
-        self.founders = [self.new_machine(f"n{number}").member for number in range(nodes)]
+        self.founders = [self.new_machine(f"n{n}", f"z{n % zones}" if zones else "").member for n in range(nodes)]
 
     def run(self, script):
         """Runs `script(world)` on a started cluster, and raises the first Violation."""
@@ -83,9 +83,9 @@ class World:
         }
         roster = self.promises.history.roster
         sound = [each for each in (self.listed() if roster else ()) if each not in troubled]
-        cut = [pair for pairs in weather.cuts for pair in pairs]
-        if cut:
-            sound = [each for each in sound if not all(each in pair for pair in cut)] if len(weather.cuts) == 1 else []
+        cuts = weather.cuts + weather.firewalls
+        if cut := [pair for pairs in cuts for pair in pairs]:
+            sound = [each for each in sound if not all(each in pair for pair in cut)] if len(cuts) == 1 else []
         is_up = None not in troubled and len(sound) >= max(2, len(roster.members) - 1 if roster else 0)
         if is_up and not any(source in sound and target in sound for source, target in cut):
             self.promises.history.up_at.append(self.wall())
@@ -120,8 +120,8 @@ class World:
     def wall(self):
         return EPOCH + self.loop.now
 
-    def new_machine(self, name):
-        machine = Machine(name, f"{name}@{len(self.machines)}")
+    def new_machine(self, name, zone=""):
+        machine = Machine(name, f"{name}@{len(self.machines)}", zone)
         self.machines[machine.member.url] = machine
         return machine
 

@@ -17,6 +17,7 @@ from shoal.windows.placement import Placement, Roster
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.settings import Member
 from shoal.windows.store.lost import LOST
+from shoal.windows.view import ROLL
 
 NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
 
@@ -36,7 +37,7 @@ def restored_entries(
 ) -> dict[str, bytes]:
     """`erasures` are from after the backup. The new cluster makes them before it shows anything."""
     old, page = backup.snapshot.entries, _page(backup, placement, restored_level(backup, erasures))
-    of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES
+    of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES, ROLL
     entries = {key: value for key, value in old.items() if not key.startswith(of_old_hosts)}
     lacking = set(backup.lacking)
     for holding in backup.snapshot.holdings:
@@ -101,4 +102,5 @@ def _page(backup: Backup, placement: Placement, level: int) -> Page:
         outages = (*(each for each in outages if each.end < start), Outage(start, end))
     kept = (span for span in page.opened if span.first <= kept_through) if backup.has_messages else ()
     opened = tuple(Span(span.first, min(span.last, kept_through), 0, ()) for span in kept)
-    return replace(page, roster=0, away=(), slow=(), opened=opened, outages=outages).with_lanes(len(placement.crews))
+    page = replace(page, roster=0, away=(), slow=(), full=(), opened=opened, outages=outages)
+    return page.with_lanes(len(placement.crews))

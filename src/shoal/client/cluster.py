@@ -22,7 +22,7 @@ from shoal.client.congestion import CongestionWindow
 from shoal.client.manifest import DEPLOYMENT_FILE, read_manifest, token_in_use
 from shoal.client.revocations import ALONE, Revocations
 from shoal.client.roster import KnownNodes, Routes
-from shoal.node.addresses import Addresses
+from shoal.node.addresses import ASIDE_HEADER, Addresses
 from shoal.records.receipt import Receipt
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, note
@@ -61,6 +61,13 @@ class Unavailable(CommandError):
 
 class _Unanswered(TimeoutError):
     """One connection has gone silent, as when a firewall forgets it, though its node is alive."""
+
+
+class _Aside(Exception):
+    """The answer of a node on the smaller side of a split. Any other node's is better."""
+
+    def __init__(self, answer: bytes) -> None:
+        self.answer = answer
 
 
 @dataclass
@@ -188,11 +195,13 @@ class Cluster:
         first = random.randrange(len(self._nodes)) if prefer is None else prefer
         started = time.monotonic()
         tried: set[str] = set()
-        trouble, doublings = None, 0
+        trouble, doublings, from_aside = None, 0, None
         limit_s = (ANSWER_S if path in _QUICK_PATHS else LONG_ANSWER_S) + len(data or b"") / SLOWEST_BYTES_A_S
         while True:
             node = self._choose(first, tried)
             if node.url in tried:
+                if from_aside is not None:
+                    return from_aside
                 tried.clear()
                 await asyncio.sleep(RETRY_S)
             tried.add(node.url)
@@ -203,6 +212,8 @@ class Cluster:
                 async with window.turn(has_failed=trouble is not None) if window else contextlib.nullcontext():
                     asking = self._ask(node, method, path, params, data, min(limit_s * 2**doublings, timeout_s))
                     return await self._while_alive(node, asking)
+            except _Aside as aside:
+                from_aside, trouble = aside.answer, "it stands aside"
             except _Unanswered as error:
                 trouble = str(error)
                 if doublings < MOST_DOUBLINGS:
@@ -219,6 +230,8 @@ class Cluster:
             except (aiohttp.ClientError, OSError) as error:
                 node.shunned_until = time.monotonic() + SHUN_S
                 trouble = str(error) or "it does not answer"
+            if from_aside is not None and time.monotonic() - started >= min(patience_s, timeout_s):
+                return from_aside
             self._note_failure(time.monotonic() - started, min(patience_s, timeout_s), f"{node.url}: {trouble}")
 
     async def _say_why_not(self, node: _Node) -> bytes:
@@ -327,8 +340,12 @@ class Cluster:
             raise
         answer = b"".join(pieces)
         node.heard_at = time.monotonic()
+        if ASIDE_HEADER in response.headers:
+            node.shunned_until = time.monotonic() + SHUN_S
         if not response.ok:
             raise _refusal(response, answer)
+        if ASIDE_HEADER in response.headers:
+            raise _Aside(answer)
         return answer
 
 
@@ -341,5 +358,5 @@ def _refusal(response: aiohttp.ClientResponse, body: bytes) -> Refused:
         reason = msgspec.json.decode(body, type=_ErrorBody).error
     except msgspec.DecodeError:
         reason = response.reason or "no reason given"
-    retry_after = response.headers.get("Retry-After", "")
+    retry_after = "0" if ASIDE_HEADER in response.headers else response.headers.get("Retry-After", "")
     return Refused(response.status, harmless(reason), int(retry_after) if retry_after.isdecimal() else RETRY_S, body)

@@ -5,6 +5,8 @@ import xxhash
 
 from shoal.windows.placement import Roster
 
+ASIDE_HEADER = "Shoal-Aside"  # on the answers of a node that the others go on without
+
 
 class Addresses(msgspec.Struct, frozen=True):
     """Each node's URL by its name, but for those that are draining. It is null if `digest` was given as `unless`."""

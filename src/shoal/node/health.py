@@ -40,6 +40,8 @@ class Signs(NamedTuple):
     leap_s: float = 0
     calendar_ahead_s: float = 0
     crowded_windows: int = 0
+    aside: str | None = None  # the node that was asked, if the others go on without it
+    unwritable: Sequence[str] = ()
 
 
 def unclosed_since(page: Page, now: float) -> int | None:
@@ -63,7 +65,13 @@ def lately_stopped(silent_relays: Mapping[str, int], now: float) -> list[str]:
 
 
 def troubles(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: Signs) -> list[Trouble]:
-    """Causes come before their effects."""
+    """Causes come before their effects. `crews` are those that live records are sent to.
+
+    A node that stands aside says only that, since it cannot tell how the others are doing.
+    """
+    if signs.aside:
+        cut_off = f"{sum(node.state == 'down' for node in nodes)} of {len(nodes)} nodes"
+        return [Trouble("nodes_down", f"{signs.aside} is cut off from {cut_off} and stands aside; ask another node")]
     return [*_of_saving(nodes, crews, signs), *_of_results(nodes, signs)]
 
 
@@ -73,6 +81,8 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
     if full := [node.name for node in nodes if node.disk_full]:
         hint = " (`shoal expiry` shows what cannot expire)" if signs.failed or signs.missing_windows else ""
         yield Trouble("disks_full", f"{_some(full)} {_is(len(full))} out of disk space{hint}")
+    if failing := [name for name in signs.unwritable if name not in full and name not in down]:
+        yield Trouble("disks_full", f"{_some(failing)} {_is(len(failing))} lately unable to write to disk")
     if signs.ledger_full:
         yield Trouble("ledger_full", "the ledger is full and refuses writes")
     if members := list(signs.members_down):
@@ -80,7 +90,8 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
             "ledger_members_down", f"{_count(len(members), 'etcd member', 'etcd members')} down ({_some(members)})"
         )
     unable = {*down, *full}
-    if stuck := sum(len(unable.intersection(crew)) > 1 for crew in crews):
+    short = {lane for lane, crew in enumerate(crews) if len(unable.intersection(crew)) > 1}
+    if stuck := len(short.union(*(node.stuck_lanes for node in nodes))):
         yield Trouble("lanes_stuck", f"{_count(stuck, 'lane', 'lanes')} short of the two nodes that saving needs")
     if behind := [node.name for node in nodes if node.backlog > LONG_BACKLOG]:
         yield Trouble("saving_behind", f"{_some(behind)} {_is(len(behind))} falling behind on saving")

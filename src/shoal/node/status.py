@@ -43,6 +43,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     `level` is the newest format level that its release can write.
     `refresh_failure` says why the node's last try at leading failed, until a version has been published since.
     `catching_up` says what the node is still doing before its disk counts as a copy.
+    `stuck_lanes` are those whose records it has had to refuse in the last seconds, for want of a crew that could save.
     `slow` says why the node is set aside: it keeps its copies, but has no seat or turn until it recovers.
     `untimely_relays` counts each relay's lines that were refused for their time, until five minutes pass with none.
     `rejected_senders` counts in the same way the other rejected lines of each sender that loses a tenth or more.
@@ -55,6 +56,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     level: int | None = None
     refresh_failure: str | None = None
     disk_full: bool = False
+    stuck_lanes: list[int] = []
     shedding: bool = False
     slow: str | None = None
     copies_short: int = 0

@@ -63,6 +63,7 @@ def own_status(parts: Parts, lack: Lack) -> NodeStatus:
         level=NEWEST_LEVEL,
         refresh_failure=parts.refresher.lead.setback,
         disk_full=keeper.disk.is_full(),
+        stuck_lanes=keeper.rerouting.stuck_lanes(),
         shedding=keeper.is_shedding or keeper.backlog_queue.is_slowing,
         slow=parts.self_check.reason if parts.self_check.is_set_aside else None,
         copies_short=lack.copies,
@@ -164,6 +165,8 @@ async def survey(parts: Parts) -> Surveyed:
     silent_relays = silent(answers[0].relays, now)
     caution = zones_caution(keeper.calendar.roster)
     signs = Signs(
+        aside=keeper.name if keeper.view.is_aside else None,
+        unwritable=page.full,
         leap_s=keeper.liveness.clock.read().leap_s,
         calendar_ahead_s=keeper.liveness.clock.calendar_ahead_s(),
         crowded_windows=0 if caution else _crowded_windows(keeper.calendar, slots, sealed),
@@ -177,7 +180,7 @@ async def survey(parts: Parts) -> Surveyed:
         unclosed_since=unclosed_since(page, now),
         silent_since=silent_since(page, now),
     )
-    wrong = troubles(nodes, keeper.calendar.placement().crews, signs)
+    wrong = troubles(nodes, keeper.rerouting.live_crews(settings.slot(now)), signs)
     status = Status(
         healthy=not wrong,
         summary=summary(nodes, wrong, silent_relays, caution),

@@ -77,6 +77,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     """The calendar at one moment. Slots up to `closed` take no writes; slots below `floor` are forgotten.
 
     `epoch` rises when a restarted node catches up on open windows. `away` and `slow` hold each node's `Standing`.
+    Those in `full` are present, but cannot write.
     """
 
     settings: Settings
@@ -90,6 +91,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     opened: tuple[Span, ...] = ()
     outages: tuple[Outage, ...] = ()
     slow: tuple[str, ...] = ()
+    full: tuple[str, ...] = ()
     level: int = NEWEST_LEVEL
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
     unkept: Outage | None = None  # published time that such a backup lacked; a new range shows it as an outage
@@ -128,6 +130,16 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     def avoided(self) -> frozenset[str]:
         """The nodes that are not well, and so get no seat and no turn."""
         return frozenset((*self.away, *self.slow))
+
+    @property
+    def unusable(self) -> tuple[str, ...]:
+        """The nodes that cannot save, which a slot's crews leave out if it is opened now."""
+        return tuple(sorted({*self.away, *self.full})) if self.full else self.away
+
+    @property
+    def room_for_away(self) -> int:
+        """How many more spans may leave nodes out."""
+        return MOST_SPANS_WITH_AWAY - sum(bool(span.away) for span in self.opened)
 
     def best_first(self, names: Iterable[str]) -> list[str]:
         return sorted(names, key=self.standing)
@@ -253,9 +265,8 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
 
     def opening(self, slots: Iterable[int]) -> "Page":
         """Once too many spans list nodes as away, new crews skip nobody. That costs time, and no safety."""
-        spans, room = list[Span](), MOST_SPANS_WITH_AWAY - sum(bool(span.away) for span in self.opened)
-        new = set(self.unopened(slots))
-        away = self.away if sum(slot - 1 not in new for slot in new) <= room else ()
+        spans, new = list[Span](), set(self.unopened(slots))
+        away = self.unusable if sum(slot - 1 not in new for slot in new) <= self.room_for_away else ()
         for span in sorted([*self.opened, *(Span(slot, slot, self.roster, away) for slot in new)]):
             if spans and (spans[-1].last + 1, spans[-1].roster, spans[-1].away) == (span.first, span.roster, span.away):
                 spans[-1] = replace(spans[-1], last=span.last)
@@ -372,11 +383,17 @@ class Calendar:
         return self._rosters[self.page.roster]
 
     def placement(self, slot: int | None = None) -> Placement:
-        """An opened slot's layout; otherwise the one that a slot opened now would get."""
-        source = (slot is not None and self.page.span(slot)) or self.page
-        key = source.roster, source.away
+        """A slot's layout, or the one that it would get if it were opened now.
+
+        With no slot, it is the one that sealed windows are kept by. A full node stays in that, since it can be read.
+        """
+        page = self.page
+        if slot is not None and (span := page.span(slot)):
+            key = span.roster, span.away
+        else:
+            key = page.roster, page.away if slot is None else page.unusable
         if key not in self._layouts:
-            self._layouts[key] = Placement(self._rosters[source.roster], source.away)
+            self._layouts[key] = Placement(self._rosters[key[0]], key[1])
         return self._layouts[key]
 
     def owners(self, window: Window) -> list[str]:
@@ -468,8 +485,9 @@ class Calendar:
             if (roster := change(self._rosters[page.roster]).spanning_zones()) == self._rosters[page.roster]:
                 return
             names = {member.name for member in roster.members}
-            away, slow = (tuple(name for name in some if name in names) for some in (page.away, page.slow))
-            changed = replace(page.with_absences_of_only(names), roster=page.roster + 1, away=away, slow=slow)
+            away, slow, full = (tuple(filter(names.__contains__, some)) for some in (page.away, page.slow, page.full))
+            changed = replace(page, roster=page.roster + 1, away=away, slow=slow, full=full)
+            changed = changed.with_absences_of_only(names)
             value = _encode_roster(roster, self._rosters[page.roster])
             if await self._swap(changed.with_lanes(len(roster.homes)), {roster_key(changed.roster): value}):
                 return
@@ -491,7 +509,8 @@ class Calendar:
         if entry.revision <= self._revision:
             return
         page = decode_page(entry.value)
-        in_use = {(page.roster, page.away), *((span.roster, span.away) for span in page.opened)}
+        in_use = {(page.roster, page.away), (page.roster, page.unusable)}
+        in_use.update((span.roster, span.away) for span in page.opened)
         for number in sorted({number for number, _ in in_use} - self._rosters.keys()):
             roster = await self._ledger.get(roster_key(number))
             if roster is None:

@@ -18,6 +18,7 @@ from shoal.windows.save.crew import CrewMember
 from shoal.windows.save.intake import Intake
 from shoal.windows.save.live import LiveRelays
 from shoal.windows.save.owner import Owner
+from shoal.windows.save.rerouting import Rerouting
 from shoal.windows.save.routing import Router
 from shoal.windows.save.tallies import SlotTallies
 from shoal.windows.seal.open_windows import OpenWindows
@@ -30,6 +31,7 @@ from shoal.windows.store.inventory import Inventory
 from shoal.windows.store.objects import Objects
 from shoal.windows.store.repair import Repair
 from shoal.windows.store.rereading import Rereading
+from shoal.windows.view import View
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
@@ -78,7 +80,11 @@ class Keeper:
         )
         self.owner = Owner(calendar, network, tallies, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
-        self.intake = Intake(calendar, self.router, self.liveness.clock, lambda: self.is_shedding)
+        self.rerouting = Rerouting(calendar)
+        self.intake = Intake(calendar, self.router, self.rerouting, self.liveness.clock, lambda: self.is_shedding)
+        self.view = View(
+            me.name, calendar, ledger, network, disk, self.liveness, wall, lambda: bool(self.rerouting.stuck_lanes())
+        )
         self.backlog_queue = BacklogQueue(lambda: self.is_refreshing or self.intake.is_full_of_backlog)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)
         self.second_opinion = SecondOpinion(
@@ -148,7 +154,8 @@ class Keeper:
             self.member.cover_for_absent_mates(),
             self.calendar.follow(),
             liveness.watch_mates(),
-            liveness.mark_absences(),
+            self.view.run(),
+            self.rerouting.run(),
             liveness.close_slots(self._outage_watch),
             self._outage_watch.run(),
             liveness.open_ahead(),
@@ -181,7 +188,7 @@ class Keeper:
         windows = self.member.windows_behind()  # first, so that a window which seals meanwhile is in one count
         copies = await self._inventory.lacking()
         if self.name in self.calendar.page.away:
-            return Lack(copies, "returning")
+            return Lack(copies, self.view.why_away())
         if windows != 0:
             return Lack(copies, "catching up on unsealed windows")
         return Lack(copies, None if self.repair.has_read_all.is_set() else "checking stored objects")

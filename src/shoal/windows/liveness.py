@@ -1,4 +1,4 @@
-"""Keeps the calendar true: opens and closes slots on time, and marks silent mates away, for later slots to avoid."""
+"""Probes this node's mates for their clocks and their silence, and opens and closes slots on time."""
 
 import asyncio
 import contextlib
@@ -8,8 +8,6 @@ from collections.abc import Callable
 from functools import partial
 from itertools import islice
 
-from msgspec.structs import replace
-
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import PASSING, Once, keep_trying, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
@@ -18,10 +16,6 @@ from shoal.windows.outages import OutageWatch
 from shoal.windows.settings import CREW_SIZE
 
 PROBE_EVERY_S = 1.0
-AWAY_AFTER_S = 5.0
-START_UP_S = 30.0
-CUT_OFF_AFTER_S = 2.0  # of waiting for the ledger
-REDIAL_S = 6.0  # a dial that began before a cut healed has timed out by then, and the next has been made
 CLOSING_TURN_S = 0.15
 MOST_CLOSING_TURNS = 10
 SHEDDING_TURN_S, MOST_SHEDDING_TURNS = 0.5, 4  # more, since a close then takes that long to be made and heard of
@@ -51,8 +45,7 @@ class Liveness:
         self._loop = asyncio.get_running_loop()
         self._started = self._alone_at = self._loop.time()
         self._offsets: dict[str, float] = {}  # each answering mate's wall clock, less this node's steady one
-        self._away_at: dict[str, float] = {}
-        self._judges_from = -math.inf
+        self.heard_at: dict[str, float | None] = {}  # the loop's time of each mate's last answer, if it has given any
         self.round_trips_s: dict[str, float] = {}  # the quickest yet to each mate, which load cannot have lengthened
         self._probes = Once[str, None]()
         self.clock = MachineClock(name, calendar, wall, lambda: self._offsets)
@@ -93,7 +86,7 @@ class Liveness:
         return max((self.round_trips_s[name] for name in self._offsets), default=0.0) / 2
 
     def _mates(self) -> list[str]:
-        """The two present nodes on either side in the ring, and one more in case all of those are silent.
+        """The two present nodes on either side in the ring, and one more peer in case all of those are silent.
 
         With those come the nearest nodes of other machines, until three machines' clocks are heard.
         """
@@ -102,7 +95,8 @@ class Liveness:
             return []
         ring = layout.names[seat + 1 :] + layout.names[:seat]
         after, before = (list(islice((name for name in way if name not in away), 2)) for way in (ring, ring[::-1]))
-        answering = (name for name in ring if name not in away and not self._network.is_down(name))
+        linked = set(layout.peers_of(self._name)).difference(away)
+        answering = (name for name in ring if name in linked and not self._network.is_down(name))
         mates = list(dict.fromkeys([*after, *before[::-1], *islice(answering, 1), *ring[:1]]))
         machines = {layout.machine_of[name] for name in (self._name, *mates) if name not in away}
         for name in ring if len(machines) < min(layout.machine_count, CREW_SIZE) else ():
@@ -115,8 +109,7 @@ class Liveness:
         while True:
             mates = self._mates()
             self._offsets = {name: offset for name, offset in self._offsets.items() if name in mates}
-            patience_s = max(AWAY_AFTER_S, START_UP_S - self.uptime_s)
-            self._away_at = {name: self._away_at.get(name, self._loop.time() + patience_s) for name in mates}
+            self.heard_at = {name: self.heard_at.get(name) for name in mates}
             for name in mates:
                 self._probes.start(name, partial(self._probe, name))
             await asyncio.sleep(PROBE_EVERY_S if self._offsets else PROBE_EVERY_S / 5)
@@ -129,7 +122,7 @@ class Liveness:
             self._alone_at = self._alone_at if self.has_company else self._loop.time()
             self._offsets[name] = self._offset(name, wall, sent_at)
             self.round_trips_s[name] = min(self._loop.time() - sent_at, self.round_trips_s.get(name, math.inf))
-            self._away_at[name] = self._loop.time() + AWAY_AFTER_S
+            self.heard_at[name] = self._loop.time()
 
     def _offset(self, name: str, wall: float, sent_at: float) -> float:
         """The mate read its clock at some time since `sent_at`, so the last belief moves only as far as it must.
@@ -139,29 +132,6 @@ class Liveness:
         steady = self._loop.time()
         believed = self._offsets.get(name, self._wall() - steady)
         return min(max(believed, wall - steady), wall - sent_at)
-
-    async def mark_absences(self) -> None:
-        while True:
-            await asyncio.sleep(PROBE_EVERY_S)
-            page = self._calendar.page
-            if self.has_company and (away := self._with_absences(page).away) != page.away:
-                log.warning("New windows will now avoid: %s.", ", ".join(away) or "nobody")
-                marking = partial(self._marking, self._loop.time())
-                await keep_trying(partial(self._calendar.update, marking), "mark who is away")
-
-    def _marking(self, asked_at: float, page: Page) -> Page:
-        """A node that had to wait for the ledger may have been cut off with some mates. A slow one delays it once."""
-        if self._loop.time() - asked_at > CUT_OFF_AFTER_S and asked_at > self._judges_from + AWAY_AFTER_S:
-            self._judges_from = self._loop.time() + REDIAL_S
-        return self._with_absences(page)
-
-    def _with_absences(self, page: Page) -> Page:
-        """Silence from while this node was cut off says nothing of the others, so their links get time to return."""
-        now = self._loop.time()
-        silent = {name for name, at in self._away_at.items() if at < now and self._network.is_down(name)}
-        may_judge = now >= self._judges_from and self.company_s >= REDIAL_S
-        away = tuple(sorted({*page.away, *(silent if may_judge else ())} - {self._name}))
-        return replace(page, away=away, slow=tuple(name for name in page.slow if name not in away))
 
     async def close_slots(self, outage_watch: OutageWatch) -> None:
         """Nodes take turns to close a slot, each a little later than the last, so that they seldom race."""

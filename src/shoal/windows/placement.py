@@ -168,6 +168,14 @@ class Placement:
         seat = self.seats.get(name, 0)
         return (self.names[(seat + step) % len(self.names)] for step in range(len(self.names)))
 
+    def peers_of(self, name: str) -> list[str]:
+        """Those that a node works with, whoever is away: its peers on the grid, and two on either side in the ring."""
+        if (seat := self.seats.get(name)) is None:
+            return []
+        around = ((seat + step) % len(self.names) for step in range(1 - CREW_SIZE, CREW_SIZE))
+        seats = {*self.grid.peers(seat), *around} - {seat}
+        return [self.names[other] for other in sorted(seats)]
+
     def _crew_from(self, home: str, passed_over: set[str]) -> tuple[str, ...]:
         """A crew is never short, because that would lower its quorum: nodes that are away fill it."""
         present: Iterator[str] = (name for name in self.ring_from(home) if name not in passed_over)

@@ -19,7 +19,7 @@ CREW_SIZE = 3
 QUORUM = 2
 LEAST_LANES = 12
 RESULTS_OUTLIVE_MESSAGES = 7
-MOST_SKIPPED = 3  # slots that a record may move on, to find a crew that is up
+MOST_SKIPPED = 3  # slots that a replayed record may move on, to find a crew that is up
 
 
 class Window(NamedTuple):

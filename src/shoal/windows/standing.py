@@ -2,9 +2,11 @@
 
 | Standing | Evidence                             | Noted by    | In new crews | Seats, turns | Ends                  |
 |----------|--------------------------------------|-------------|--------------|--------------|-----------------------|
-| WELL     |                                      |             | yes          | yes          |                       |
-| SLOW     | A link or core far worse than peers' | Itself      | yes          | no           | After 30 s without it |
-| DOWN     | No answer to a probe for 5 s         | A neighbour | no           | no           | When it says so       |
+| WELL     |                                      |             | unless full  | yes          |                       |
+| SLOW     | A link or core far worse than peers' | Itself      | unless full  | no           | After 30 s without it |
+| DOWN     | It cannot work with most nodes       | A roll call | no           | no           | At a later roll call  |
+
+A node that is full, or cannot write for another reason, can still read and compute. See view.py for roll calls.
 
 A turn is one as lead, hub or owner, or at opening and closing slots. A slow node stays in its crews, so that copies
 stay spread over the zones, but nobody waits for it. A link that has just failed makes its one user pass the node over,

@@ -21,10 +21,11 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.clock import MachineClock
-from shoal.windows.save.batching import Limit, Parcels, Unsaved
+from shoal.windows.save.batching import Limit, Parcels
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
 from shoal.windows.save.quota import accounts_of, exemptions_for, reason_for
+from shoal.windows.save.rerouting import Rerouting, Submit
 from shoal.windows.save.reserve import by_sender
 from shoal.windows.save.routing import Router
 from shoal.windows.settings import MOST_SKIPPED, Window
@@ -35,14 +36,17 @@ RECENT_SAVES = 15
 UNTIMELY = "ts is"  # how the reason begins, for a line that is too old or too far ahead
 ERASED = "this user has been erased, and the record is from before then"
 
-Submit = Callable[[Parcels], Awaitable[Unsaved]]
-
 
 class Intake:
     def __init__(
-        self, calendar: Calendar, router: Router, clock: MachineClock, is_shedding: Callable[[], bool]
+        self,
+        calendar: Calendar,
+        router: Router,
+        rerouting: Rerouting,
+        clock: MachineClock,
+        is_shedding: Callable[[], bool],
     ) -> None:
-        self._calendar, self._router, self._clock = calendar, router, clock
+        self._calendar, self._router, self._rerouting, self._clock = calendar, router, rerouting, clock
         self._heard, self._sampler = HeardRelays(), Sampler(calendar.settings.window_s)
         self._full_slot = -1
         self.under_late_names: Callable[[Parsed], Awaitable[list[int]]] | None = None  # more of erased people's rows
@@ -168,8 +172,12 @@ class Intake:
             if moved:
                 await self._require_young({(own.slot, moved[own].slot) for own in pending if own in moved})
             sent = pieces.windows(pending, moved, self._calendar.settings)
+            if onward := self._rerouting.moves(pending, sent):
+                moved |= onward
+                continue
             sent_at = loop.time()
-            unsaved = await submit(_regrouped(pending, sent))
+            if (unsaved := await self._rerouting.outcome(submit, _regrouped(pending, sent))) is None:
+                continue
             self._took_s.append(loop.time() - sent_at)
             pending = {own: some for own, some in pending.items() if sent.get(own, own) in unsaved} if unsaved else {}
             if settings.clock is None and "closed" in unsaved.values():
@@ -184,11 +192,10 @@ class Intake:
                     del pending[own]
                 elif fate == "closed":
                     moved[own] = Window(own.lane, max(target.slot + 1, settings.slot(aim_at)))
-                elif give_up_at and (slot := self._slot_with_new_crew(own, target)):
-                    moved[own] = Window(own.lane, slot)
             if "unknown" in unsaved.values():
                 give_up_at = give_up_at or loop.time() + RETRY_FOR_S
                 if loop.time() > give_up_at:
+                    self._rerouting.note_refusal(unsaved)
                     raise RetryLater("a window's crew could not confirm two copies")
                 await asyncio.sleep(RETRY_PAUSE_S)
         if aim_at:  # what is acknowledged lies no further ahead than the next slot
@@ -209,21 +216,6 @@ class Intake:
             await calendar.require(lambda page: max(far) <= page.closed + MOST_SKIPPED + 1, "a slot is not closed")
         if any(own < calendar.settings.oldest_in(slot) for own, slot in moves):
             raise RetryLater("a record grew too old while it was being saved")
-
-    def _slot_with_new_crew(self, own: Window, window: Window) -> int | None:
-        """Once most of a window's crew is marked away, its lane's records move on to a slot with another crew."""
-        calendar = self._calendar
-
-        def is_lost(slot: int) -> bool:
-            lanes = calendar.settings.lanes_in(window.slot).overlapping(window.lane, calendar.settings.lanes_in(slot))
-            crews = calendar.placement(slot).crews
-            return any(sum(name in calendar.page.away for name in crews[lane]) > 1 for lane in lanes)
-
-        if not is_lost(window.slot):
-            return None
-        # A replay may have opened any number of slots, and a query looks for late records only in the first few.
-        start = window.slot if calendar.settings.clock is None else max(own.slot, calendar.page.closed + 1)
-        return next((slot for slot in range(window.slot + 1, start + MOST_SKIPPED + 1) if not is_lost(slot)), None)
 
 
 def _regrouped(pending: Parcels, moved: dict[Window, Window]) -> Parcels:

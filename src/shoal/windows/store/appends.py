@@ -30,6 +30,7 @@ READ_BYTES = 4 << 20  # appends wait while a page of batches is read
 REWRITE_BYTES = 1 << 20
 SHRINK_PAGES, SHRINK_STEPS = 16, 256
 SHRINK_RETRY_S = 1.0
+WRITE_RETRY_S = 3.0
 SCRUB_AFTER_S = 3.0  # by then the slot's other windows have gone too
 DAMAGED_KEPT_S = 3600  # for an operator to look at; nothing reads it, and it holds messages
 _NOT_DAMAGE = {
@@ -69,6 +70,8 @@ class Appends:
         self.damaged = frozenset[Window]()  # replaced whole, since the thread writes it and the loop reads it
         self._written = Counter[Window]()  # touched only by the thread
         self._uncommitted: list[Window] = []
+        self._busy_since: float | None = None
+        self._is_failing, self._tried_at = False, -math.inf
         self._db: sqlite3.Connection | None = None
         found = self._list()
         self._written.update({window: batches for window, batches, _ in found})
@@ -170,6 +173,24 @@ class Appends:
         """Looks afresh, since there may have been no batch since room was made or taken."""
         return not self._has_room(self._refused_bytes)
 
+    def can_write(self) -> bool:
+        """A node whose writes fail is sent no batches, so it makes a write of its own to see whether they still do."""
+        if self._is_failing and time.monotonic() > self._tried_at + WRITE_RETRY_S:
+            self._tried_at = time.monotonic()
+            self._request(self._try_writing).cancel()  # it still runs
+        try:
+            return not (self._is_failing or self.is_full())
+        except OSError:
+            return False
+
+    def stalled_s(self) -> float:
+        return 0.0 if (since := self._busy_since) is None else time.monotonic() - since
+
+    def _try_writing(self) -> None:
+        db = self._connection()
+        db.executescript(f"PRAGMA user_version = {db.execute('PRAGMA user_version').fetchall()[0][0]:d}")
+        self._is_failing = False
+
     def close(self) -> None:
         if self._scrubbing:
             self._scrubbing.cancel()
@@ -265,6 +286,7 @@ class Appends:
                 Path(f"{self._path}-wal").unlink()
         else:
             log.warning("Cannot use %s: %s", self._path, error)
+            self._is_failing = True
 
     def _serve(self) -> None:
         while request := self._requests.get():
@@ -272,6 +294,7 @@ class Appends:
             while not self._requests.empty() and (request := self._requests.get()):
                 group.append(request)
             self._uncommitted.clear()
+            self._busy_since = time.monotonic()
             outcomes: list[Any]
             try:
                 outcomes = [work() for work, _, _ in group]
@@ -280,6 +303,7 @@ class Appends:
             except Exception as error:  # if this thread ended, every later request would wait for ever
                 self._recover_from(error)
                 outcomes = [RetryLater(f"the disk failed: {error}") for _ in group]
+            self._busy_since = None
             self._loop.call_soon_threadsafe(self._answer, group, outcomes)
             if request is None:
                 break

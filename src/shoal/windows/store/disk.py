@@ -149,6 +149,12 @@ class Store:
     def is_full(self) -> bool:
         return self._appends.is_full()
 
+    def can_write(self) -> bool:
+        return self._appends.can_write()
+
+    def stalled_s(self) -> float:
+        return self._appends.stalled_s()
+
     def share_among(self, nodes: int) -> None:
         self._appends.sharers = max(nodes, 1)
 

@@ -93,3 +93,9 @@ class Disk(Protocol):
 
     def is_full(self) -> bool:
         """Whether batches are being refused for want of room."""
+
+    def can_write(self) -> bool:
+        """False while it is full, or its writes fail. It finds out by itself when they work again."""
+
+    def stalled_s(self) -> float:
+        """How long the disk has been at its present piece of work on batches."""

@@ -1,0 +1,102 @@
+"""Finds records a crew that can save them, when the view says that their window's cannot.
+
+An opened slot's crews never change. So the records move on to the lane's first later slot whose crew is usable. A slot
+that is opened for them leaves out every node that is not, so one step is enough, however many went together.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+
+from shoal.windows.calendar import Calendar
+from shoal.windows.placement import quorum
+from shoal.windows.save.batching import Parcels, Unsaved
+from shoal.windows.settings import MOST_SKIPPED, Window
+
+STUCK_FOR_S = 10.0  # a sender that is refused tries again sooner
+
+Submit = Callable[[Parcels], Awaitable[Unsaved]]
+
+
+class Rerouting:
+    def __init__(self, calendar: Calendar) -> None:
+        self._calendar, self._page, self._lost = calendar, calendar.page, dict[int, set[int]]()
+        self._under_way: dict[asyncio.Timeout, None] = {}
+        self._refused_at: dict[int, float] = {}  # by lane
+
+    def moves(self, parcels: Iterable[Window], sent: dict[Window, Window]) -> dict[Window, Window]:
+        """A later slot for each parcel that needs one. `sent` has the windows that differ from the parcels' own."""
+        slots = ((own, self._onward(own.slot, sent.get(own, own))) for own in parcels)
+        return {own: Window(own.lane, slot) for own, slot in slots if slot} if self._calendar.page.unusable else {}
+
+    def _onward(self, own_slot: int, window: Window) -> int | None:
+        """The slot for a record that would go to this window. None if that will do, or if no other is better."""
+        page, settings = self._calendar.page, self._calendar.settings
+        if window.lane not in self._lost_lanes(window.slot):
+            return None
+        # A replay may have opened any number of slots, and a query looks for late records only in the first few.
+        if settings.clock is not None:
+            last = max(own_slot, page.closed + 1) + MOST_SKIPPED
+        else:
+            last = max(page.last_used, window.slot) + (page.room_for_away > 0)
+        lanes = settings.lanes_in(window.slot)
+        for slot in range(window.slot + 1, last + 1):
+            if self._lost_lanes(slot).isdisjoint(lanes.overlapping(window.lane, settings.lanes_in(slot))):
+                return slot if own_slot >= settings.oldest_in(slot) else None
+        return None
+
+    def live_crews(self, slot: int) -> list[tuple[str, ...]]:
+        """The crew that each lane's records of this slot are sent to."""
+        calendar, slot = self._calendar, max(slot, self._calendar.page.closed + 1)
+        lanes = calendar.settings.lanes_in(slot).all
+        return [calendar.placement(self._onward(slot, Window(lane, slot)) or slot).crews[lane] for lane in lanes]
+
+    def _lost_lanes(self, slot: int) -> set[int]:
+        if self._page is not self._calendar.page:
+            self._page, self._lost = self._calendar.page, {}
+        if slot not in self._lost:
+            unusable = set(self._page.unusable)
+            crews = self._calendar.placement(slot).crews if unusable else ()
+            self._lost[slot] = {lane for lane, crew in enumerate(crews) if len({*crew} - unusable) < quorum(crew)}
+        return self._lost[slot]
+
+    async def outcome(self, submit: Submit, parcels: Parcels) -> Unsaved | None:
+        """None as soon as the view loses any crew.
+
+        The save may be waiting for a hung disk, or for one silent node after another. So may any in the same batch.
+        """
+        limit = asyncio.timeout(None)
+        try:
+            async with limit:
+                self._under_way[limit] = None
+                unsaved = await submit(parcels)
+        except TimeoutError:
+            if not limit.expired():
+                raise
+            return None
+        finally:
+            self._under_way.pop(limit, None)
+        for window in parcels.keys() - unsaved.keys() if self._refused_at else ():
+            self._refused_at.pop(window.lane, None)
+        return unsaved
+
+    async def run(self) -> None:
+        calendar = self._calendar
+        while True:
+            before = calendar.page.unusable
+            while calendar.page.unusable == before:
+                await calendar.changed.after(calendar.changed.count)
+            self._refused_at.clear()
+            slots = calendar.page.opened_in(calendar.page.closed + 1, calendar.page.last_used + 1)
+            if set(calendar.page.unusable).difference(before) and any(map(self._lost_lanes, slots)):
+                while self._under_way:
+                    self._under_way.popitem()[0].reschedule(0)
+
+    def note_refusal(self, unsaved: Unsaved) -> None:
+        now = asyncio.get_running_loop().time()
+        self._refused_at |= {window.lane: now for window, fate in unsaved.items() if fate == "unknown"}
+
+    def stuck_lanes(self) -> list[int]:
+        """Those for which this node has lately had to refuse records, whatever the cause, and has saved none since."""
+        since = asyncio.get_running_loop().time() - STUCK_FOR_S
+        self._refused_at = {lane: at for lane, at in self._refused_at.items() if at > since}
+        return sorted(self._refused_at)

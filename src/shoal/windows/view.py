@@ -1,0 +1,282 @@
+"""Keeps one agreed view of which nodes are usable, by roll calls through the ledger. See journal/the-view.md.
+
+    a node sees that the view is wrong --> it calls a roll --> every node probes its peers, and writes its answer
+    --> the caller reads the answers, chooses a side, and writes the calendar once
+
+The ledger is the one thing that both sides of a split can reach, so the caller hears both, whichever side it is on.
+Nobody marks another node on its own word, or strikes out its own mark. While the view is right, nothing is written.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import Literal, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.ledger.interface import Entry, Ledger
+from shoal.runtime.network import Messenger
+from shoal.runtime.tasks import PASSING, Signal, keep_trying, or_none, together
+from shoal.runtime.terminal import some
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.liveness import Liveness, Probe
+from shoal.windows.sides import Sides
+from shoal.windows.store.interface import Disk
+
+ROLL = "roll"  # every key of a roll call begins so
+ANSWERS = ROLL + "/"
+VIEW_LEVEL = 5  # release 0.4.0 answers no roll, and drops `full` when it rewrites the calendar
+
+LOOK_EVERY_S = 0.5
+SUSPECT_AFTER_S = 3.0  # of a peer's silence, or the disk's. With a roll's own wait, a quick restart marks nobody
+START_UP_S = 30.0  # a peer that has never been heard may only be slow to start
+LISTEN_S, PROBE_AGAIN_S = 2.5, 0.25  # a link is given up after 2 s of silence
+READ_EVERY_S = 0.35
+LAST_ANSWER_S = LISTEN_S + 2.0
+STALE_AFTER_S = 10.0  # of a roll, for a caller that was paused or lost the ledger
+ROLL_GAP_S = LISTEN_S + 1.0
+MOST_GAPS_WHEN_AWAY, MOST_GAPS = 4, 16  # between the rolls that a node calls for the same complaint
+WRITABLE_FOR_S = 10.0  # a disk that has just been given room may soon be full again
+MOST_NAMED = 20
+
+DiskState = Literal["well", "full", "hung"]
+
+log = logging.getLogger(__name__)
+
+
+class Roll(msgspec.Struct, frozen=True):
+    """`at` is its caller's clock. It only tells a node that starts how long to wait before it calls another."""
+
+    number: int = 0
+    at: float = 0.0
+
+
+class RollAnswer(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The peers that a node did not hear in a roll. One that `is_starting` cannot tell them from slow starters."""
+
+    number: int
+    roster: int
+    silent: tuple[str, ...] = ()
+    disk: DiskState = "well"
+    is_starting: bool = False
+
+
+_decode_answer = msgspec.json.Decoder(RollAnswer).decode
+
+
+class _Complaint(NamedTuple):
+    """What a node sees that the view does not show."""
+
+    suspects: frozenset[str]
+    is_away: bool
+    disk: DiskState
+    is_stuck: bool
+
+
+class View:
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        ledger: Ledger,
+        network: Messenger,
+        disk: Disk,
+        liveness: Liveness,
+        wall: Callable[[], float],
+        is_stuck: Callable[[], bool],
+    ) -> None:
+        """`is_stuck` says whether records have lately found no crew to save them."""
+        self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
+        self._disk, self._liveness, self._wall, self._is_stuck = disk, liveness, wall, is_stuck
+        self._loop = asyncio.get_running_loop()
+        self._roll, self._roll_revision, self._rolled_at, self._rolls = Roll(), 0, -math.inf, Signal()
+        self._answer_revision = 0
+        self._silent_since: dict[str, float] = {}  # the present peers whose links are down
+        self._unwritable_at = -math.inf
+
+    @property
+    def is_aside(self) -> bool:
+        """Whether the others go on without this node, and it cannot reach them."""
+        away = self._calendar.page.away
+        return self._name in away and any(name not in away for name in self._silent_since)
+
+    def why_away(self) -> str:
+        if self._disk.stalled_s() > SUSPECT_AFTER_S:
+            return "waiting for a hung disk"
+        return "cut off from some of the others" if self.is_aside else "returning"
+
+    async def run(self) -> None:
+        if entry := await keep_trying(partial(self._ledger.get, ROLL), "read the last roll call"):
+            self._learn(entry, age_s=abs(self._wall() - msgspec.json.decode(entry.value, type=Roll).at))
+        await together([self._follow(), self._keep_answering(), self._keep_looking()])
+
+    async def _follow(self) -> None:
+        while True:
+            self._learn(await keep_trying(lambda: self._ledger.watch(ROLL, self._roll_revision), "follow roll calls"))
+
+    def _learn(self, entry: Entry, age_s: float = 0.0) -> None:
+        if entry.revision > self._roll_revision:
+            self._roll, self._roll_revision = msgspec.json.decode(entry.value, type=Roll), entry.revision
+            self._rolled_at = self._loop.time() - age_s
+            if age_s < ROLL_GAP_S:
+                self._rolls.fire()
+
+    # Calling a roll
+
+    async def _keep_looking(self) -> None:
+        """A complaint that rolls do not settle, as on the smaller side of a split, is made less and less often."""
+        last, rolls_before = None, 0
+        calling: asyncio.Task[None] | None = None
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                if (complaint := self._complaint()) != last:
+                    last, rolls_before = complaint, self._rolls.count
+                most_gaps = MOST_GAPS_WHEN_AWAY if self._name in self._calendar.page.away else MOST_GAPS
+                gaps = min(max(self._rolls.count - rolls_before - 1, 1) ** 2, most_gaps)
+                is_due = self._loop.time() >= self._rolled_at + gaps * ROLL_GAP_S
+                if complaint and is_due and (calling is None or calling.done()):
+                    calling = tasks.create_task(self._call_roll())
+                await asyncio.sleep(LOOK_EVERY_S)
+
+    def _complaint(self) -> _Complaint | None:
+        page, disk = self._calendar.page, self._disk_state()
+        complaint = _Complaint(self._suspects(), self._name in page.away, disk, self._is_stuck())
+        if disk == "hung":
+            return None if complaint.is_away else complaint
+        is_mislisted = page.level >= VIEW_LEVEL and (disk == "full") != (self._name in page.full)
+        return complaint if complaint.suspects or complaint.is_away or complaint.is_stuck or is_mislisted else None
+
+    def _suspects(self) -> frozenset[str]:
+        """Mates are probed every second. Any other peer's link is found down by the calls that use it."""
+        now, heard_at, away = self._loop.time(), self._liveness.heard_at, set(self._calendar.page.away)
+        watched = {*self._calendar.placement().peers_of(self._name), *heard_at} - away
+        silent = filter(self._network.is_down, sorted(watched))
+        self._silent_since = {name: self._silent_since.get(name, now) for name in silent}
+        has_started = self._liveness.uptime_s > START_UP_S
+        since = {name: heard_at.get(name) or (at if has_started else now) for name, at in self._silent_since.items()}
+        return frozenset(name for name, at in since.items() if now - at > SUSPECT_AFTER_S)
+
+    def _disk_state(self) -> DiskState:
+        if self._disk.stalled_s() > SUSPECT_AFTER_S:
+            return "hung"
+        if not self._disk.can_write():
+            self._unwritable_at = self._loop.time()
+        return "full" if self._loop.time() < self._unwritable_at + WRITABLE_FOR_S else "well"
+
+    async def _call_roll(self) -> None:
+        """Many nodes may have the same complaint. One wins the entry, and the others learn that it has."""
+        value = msgspec.json.encode(roll := Roll(self._roll.number + 1, self._wall()))
+        with contextlib.suppress(*PASSING):
+            if revision := await self._ledger.swap(ROLL, self._roll_revision, value):
+                self._learn(Entry(value, revision))
+                await self._gather(roll.number)
+            elif entry := await self._ledger.get(ROLL):
+                self._learn(entry)
+
+    async def _gather(self, number: int) -> None:
+        """It waits for every node that was heard. A view with no majority may rest on late answers, so it waits too."""
+        began, calendar = self._loop.time(), self._calendar
+        while True:
+            await asyncio.sleep(READ_EVERY_S)
+            is_last = self._loop.time() > began + LAST_ANSWER_S
+            findings = RollFindings(number, await self._answers(), calendar)
+            if is_last or findings.is_complete(calendar.page):
+                break
+
+        def change(page: Page) -> Page:
+            is_fresh = page.roster == findings.roster and self._loop.time() < began + STALE_AFTER_S
+            return findings.applied_to(page) if is_fresh else page
+
+        before = calendar.page
+        if change(before) != before:
+            page = await calendar.update(change)
+            left_out = some([*page.away, *(f"{name} (full)" for name in page.full)], MOST_NAMED)
+            log.warning("New windows will now avoid: %s.", left_out or "nobody")
+
+    async def _answers(self) -> dict[str, RollAnswer]:
+        """Each node's last. That of a node which has left is deleted."""
+        found = await self._ledger.scan(ANSWERS, ROLL + "0")
+        answers = {key.removeprefix(ANSWERS): _decode_answer(entry.value) for key, entry in found.items()}
+        if answers.keys() - self._calendar.urls.keys():
+            await self._calendar.refresh()  # it may have only just joined
+        for name in sorted(answers.keys() - self._calendar.urls.keys()):
+            await self._ledger.delete(ANSWERS + name, ANSWERS + name + "\0")
+        return answers
+
+    # Answering
+
+    async def _keep_answering(self) -> None:
+        answered = 0
+        while True:
+            await self._rolls.after(answered)
+            answered = self._rolls.count
+            with contextlib.suppress(*PASSING):
+                await self._write(await self._answer(self._roll.number))
+
+    async def _answer(self, number: int) -> RollAnswer:
+        """While nodes are left out, this one's mates may be further off than its usual peers."""
+        page = self._calendar.page
+        layout = self._calendar.placement(page.last_used + 1)
+        mates = (name for lane in layout.lanes_of(self._name) for name in layout.crews[lane] if name != self._name)
+        peers = list(dict.fromkeys([*layout.peers_of(self._name), *mates]))
+        until = self._loop.time() + LISTEN_S
+        heard = await together(self._hears(name, until) for name in peers)
+        while self._disk.stalled_s() > PROBE_AGAIN_S and self._loop.time() < until:
+            await asyncio.sleep(PROBE_AGAIN_S)
+        silent = tuple(name for name, is_heard in zip(peers, heard, strict=True) if not is_heard)
+        disk = self._disk_state()
+        is_starting = self._liveness.uptime_s <= START_UP_S and not self._suspects() and disk != "hung"
+        return RollAnswer(number, page.roster, silent, disk, is_starting)
+
+    async def _hears(self, name: str, until: float) -> bool:
+        while await or_none(self._network.call(name, Probe())) is None:
+            if (left_s := until - self._loop.time()) <= 0:
+                return False
+            await asyncio.sleep(min(PROBE_AGAIN_S, left_s + 0.001))
+        return True
+
+    async def _write(self, answer: RollAnswer) -> None:
+        key, value = ANSWERS + self._name, msgspec.json.encode(answer)
+        while not (revision := await self._ledger.swap(key, self._answer_revision, value)):
+            self._answer_revision = entry.revision if (entry := await self._ledger.get(key)) else 0
+        self._answer_revision = revision
+
+
+class RollFindings:
+    """What the answers to one roll say."""
+
+    def __init__(self, number: int, last_answers: Mapping[str, RollAnswer], calendar: Calendar) -> None:
+        layout, roster = calendar.placement(), calendar.page.roster
+        self.roster, self._names = roster, set(layout.names)
+        last = {name: each for name, each in last_answers.items() if name in self._names}
+        self._answers = {name: each for name, each in last.items() if each.number >= number and each.roster == roster}
+        peers = {name: layout.peers_of(name) for name in layout.names}
+        self._sides = Sides(peers, {name: each.silent for name, each in self._answers.items()})
+        # One roll may be missed while the ledger changes its leader. A node that misses two has lost the ledger.
+        self._deaf = {name for name in self._names if (last[name].number if name in last else 0) < number - 1}
+
+    def is_complete(self, page: Page) -> bool:
+        awaited = self._sides.heard.difference(page.away, self._answers)
+        return not awaited and self._sides.is_majority(self._answers)
+
+    def applied_to(self, page: Page) -> Page:
+        present = self._names.difference(page.away)
+        unfit = {name for name, each in self._answers.items() if each.disk == "hung"}
+        full = set[str]()
+        if page.level >= VIEW_LEVEL:
+            unfit |= self._deaf & self._sides.heard
+            full = {name for name, each in self._answers.items() if each.disk == "full"}
+            full |= set(page.full).difference(self._answers)
+        kept = self._sides.chosen(present, unfit, may_keep_bad_links=not full) or present
+        if all(each.is_starting for each in self._answers.values()):
+            kept = kept | present
+        return replace(
+            page,
+            away=tuple(sorted(self._names - kept)),
+            full=tuple(sorted(full & kept)),
+            slow=tuple(name for name in page.slow if name in kept),
+        )
