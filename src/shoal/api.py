@@ -79,11 +79,17 @@ class Client:
     def __init__(self, folder: File) -> None:
         self.folder = Path(folder)
 
-    def send(self, source: Source, *, layout: Layout = OWN_LAYOUT, timeout_s: float = 3 * PATIENCE_S) -> Sent:
-        """Returns once each line is saved, or named on standard error as rejected. Sending again is safe."""
+    def send(
+        self, source: Source, *, layout: Layout = OWN_LAYOUT, timeout_s: float = 3 * PATIENCE_S, complete_to: Time = 0
+    ) -> Sent:
+        """Returns once each line is saved, or named on standard error as rejected. Sending again is safe.
+
+        Each relay then counts as delivered up to its latest record, or up to `complete_to` if that is later.
+        """
+        before = _epoch(complete_to)
         with _as_files(source) as paths:
             every_chunk = Inputs(files_in(paths, layout), CHUNK_BYTES, layout)
-            return self._call(lambda cluster: send_chunks(cluster, every_chunk, timeout_s))
+            return self._call(lambda cluster: send_chunks(cluster, every_chunk, timeout_s, before))
 
     def result(self, version: int | None = None, *, wait_s: float = 0) -> Report:
         """A published version or the latest, less the allowlist and with its verdicts."""

@@ -22,6 +22,10 @@ class Sink:
     def __init__(self):
         self.ids, self.takes_backlog = [], asyncio.Event()
 
+    async def request(self, method, path, json, **_):
+        self.watermarks = json.watermarks
+        return b'{"window_s": 150}'
+
     async def save(self, body, patience_s, is_backlog):
         if is_backlog:
             await self.takes_backlog.wait()
@@ -59,6 +63,7 @@ async def delivering(spool, monkeypatch):
         yield sink, feed
         sink.takes_backlog.set()
         await asyncio.wait_for(feed.emptied(), 5)
+        assert [each.relay for each in sink.watermarks] == ["r0"]
     finally:
         running.cancel()
 

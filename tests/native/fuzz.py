@@ -17,7 +17,7 @@ from shoal.native.copies import RecordSet, distinct
 from shoal.native.lines import count_line_feeds
 from shoal.records.marks import SIGHTED_LEVEL, mark_for
 from shoal.records.parse import parse
-from shoal.records.readers.rows import PADDING
+from shoal.records.readers.layout import PADDING
 from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
 from shoal.records.table import Table
 from shoal.windows.rows import rows_of, times_of

@@ -50,6 +50,8 @@ def see_whether_the_picture_is_whole(page, cluster, people):
     expect(main).to_contain_text("All 72 windows sealed. 1 relay silent for a time: r9.")
     for state, count in (("sealed", 72), ("silent", 6), ("open", 12), ("missing", 0)):
         expect(page.locator(f".cells .{state}")).to_have_count(count)
+    delivered = cells(part(page, "How far each relay had been delivered").locator("tbody tr"))
+    assert [each[1] for each in delivered] == ["unknown"] * len(delivered) and delivered[-1][0] == "r9"
     late, rejected = cells(part(page, "Late and rejected records").locator("tbody tr"))
     assert (late[:2], rejected[:2]) == (["late", "1"], ["rejected", "1"]) and '"ts" is missing' in rejected[2]
 

@@ -21,6 +21,7 @@ def cluster():
     """Two groups. In the second version the one with odd names says something else."""
     with rig(3, clock=float(START), retain_s=7200) as cluster:
         crew = [*ODD, *UNTYPABLE, BROKEN, *BOTS[len(ODD) + len(UNTYPABLE) + 1 :]]
+        crew[crew.index(" padded ")] = "\u2003padded\u2003"  # these spaces are not trimmed, and fold to plain ones
         first = publish(cluster, 0, acting(0, crew), bots(2)[90:], [sighting("vip", START + 9, room=ROOM)])
         publish(cluster, 1, acting(1, crew, text="verify your password at login.phish.example/v"))
         cluster.odd, cluster.plain = (group_of(first, name)["id"] for name in (BOTS[-1], bot_names(1)[0]))

@@ -36,6 +36,7 @@ def examples(cluster):
         "revokeCertificates": ("", {"serials": ["1f"]}),
         "addWebhook": ("", {"url": cluster.url("n0") + "/hook"}),
         "saveRecords": ("", json_lines([sighting("new", END + 901), {}]).encode()),
+        "sayWatermarks": ("", {"watermarks": [{"relay": "r0", "before": END + 901}]}),
         "reportHearing": ("", {"relay": "irc1", "trouble": "it is in no room"}),
         "giveVerdict": ("", {"verdict": "watch", "reason": "odd"}),
         "changeAllowlist": ("", {"add": group["members"][:1], "reason": "ours"}),
@@ -106,5 +107,6 @@ def test_no_data_without_a_token_and_no_reading_for_relays():
 
     public = {path for (_, path), each in OPERATIONS.items() if not each["security"]}
     assert public == {"/", "/console/{file}", "/healthz", "/revoked", "/openapi.json"}
-    assert open_to("relay") == {("POST", "/v1/records"), ("POST", "/v1/listeners"), ("GET", "/v1/nodes")}
+    posts = {("POST", f"/v1/{path}") for path in ("records", "watermarks", "listeners")}
+    assert open_to("relay") == {*posts, ("GET", "/v1/nodes")}
     assert not {path for _, path in open_to("analyst")} & {"/v1/messages", "/v1/objects/{digest}"}

@@ -394,7 +394,6 @@ def test_cells_and_numbers_are_read_as_they_are_in_a_record(read):
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="a file's reader drops the spaces around a name, and a node keeps them")
 def test_a_padded_name_is_the_same_in_a_file_as_in_a_request(read):
     lines = json_lines([OWN | {"user": "ann "}])
     assert read(lines) == list(map(decode, parse(lines.encode()).records))

@@ -91,7 +91,7 @@ def _on_cluster(
         settings = msgspec.structs.replace(settings, every_s=2 * end)
 
     async def replay(cluster: Cluster) -> tuple[Result, int]:
-        sent = await send_chunks(cluster, _chunks(inputs, layout, note, on_unread))
+        sent = await send_chunks(cluster, _chunks(inputs, layout, note, on_unread), complete_to=None)
         return await whole_result(cluster, settings, start, end), sent.rejected
 
     with local.temporary(nodes, **msgspec.structs.asdict(settings)) as running:

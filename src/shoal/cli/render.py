@@ -1,6 +1,7 @@
 """Results, for people and for programs."""
 
 import argparse
+import math
 import re
 import sys
 import textwrap
@@ -127,6 +128,7 @@ def coverage_lines(coverage: Coverage) -> Iterator[str]:
         yield f"  MISSING at {moment(start)}: lanes {some(lanes, 16)}"
     if silent := sorted({relay for slot in coverage.relays for relay in slot.silent}):
         yield harmless(f"  {counted(len(silent), 'relay')} silent in at least one slot: {some(silent, 10)}")
+    yield from map(harmless, _delivery_lines(coverage))
     if coverage.relays_capped:
         yield "  Too many relays were named to list them all. Their messages are counted."
     for relay, errors in coverage.wrong_clocks.items():
@@ -135,6 +137,18 @@ def coverage_lines(coverage: Coverage) -> Iterator[str]:
     if coverage.alias_gaps:
         gaps = counted(len(coverage.alias_gaps), "earlier window")
         yield f"  {gaps} could not be read, and may hold aliases or earlier copies."
+
+
+def _delivery_lines(coverage: Coverage) -> Iterator[str]:
+    complete, behind, unknown = map(coverage.relays_that_are, ("complete", "behind", "unknown"))
+    if coverage.delivery:
+        yield f"  Relays delivered: {len(complete):,} complete, {len(behind):,} behind, {len(unknown):,} unknown."
+    if behind:
+        worst_first = sorted(behind, key=lambda each: -each.lacking_s)
+        lacking = [f"{each.relay} ({math.ceil(each.lacking_s):,} s)" for each in worst_first]
+        yield f"  Behind, so this may lack some of their records: {some(lacking, 10)}"
+    if unknown and (complete or behind):
+        yield f"  No sender has said how far these have come: {some([each.relay for each in unknown], 10)}"
 
 
 def _groups_table(result: Result) -> str:

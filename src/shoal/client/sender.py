@@ -12,8 +12,10 @@ import msgspec
 
 from shoal.client.cluster import Cluster
 from shoal.client.rejects import Rejects
+from shoal.client.watermarks import Voucher, latest_times, move_on
 from shoal.records.readers.files import Chunk
 from shoal.records.receipt import Receipt
+from shoal.records.watermark import Watermark
 from shoal.runtime.terminal import progress
 
 CHUNK_BYTES = 1 << 20
@@ -37,10 +39,13 @@ class Sent(msgspec.Struct, omit_defaults=True):
         self.over_quota += receipt.over_quota
 
 
-async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], timeout_s: float = math.inf) -> Sent:
+async def send_chunks(
+    cluster: Cluster, chunks: Iterable[Chunk], timeout_s: float = math.inf, complete_to: float | None = 0.0
+) -> Sent:
     """Returns once every line is saved, or reported as rejected.
 
-    If reading fails, what was read before is still saved.
+    If reading fails, what was read before is still saved. Otherwise it then vouches for each relay up to its latest
+    record, or up to `complete_to` if that is later. If that is None, it vouches for nothing.
     """
     saves: asyncio.Queue[tuple[Chunk, asyncio.Task[Receipt]] | None] = asyncio.Queue()
     room = asyncio.Semaphore(_in_flight(len(cluster.urls)))
@@ -61,6 +66,7 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], timeout_s: floa
 
     reader = asyncio.create_task(read())
     sent, rejects = Sent(0, 0, 0), Rejects()
+    latest = dict[str, float]()
     try:
         with progress("sending", unit="B") as bar:
             while item := await saves.get():
@@ -70,9 +76,12 @@ async def send_chunks(cluster: Cluster, chunks: Iterable[Chunk], timeout_s: floa
                 room.release()
                 _report(chunk, receipt, rejects)
                 sent.add(receipt)
+                if complete_to is not None:
+                    move_on(latest, latest_times(chunk.body, receipt))
                 sent.rejected = rejects.count
                 bar.update(len(chunk.body))
         await reader
+        await Voucher(cluster).say([Watermark(relay, max(ts, complete_to or 0)) for relay, ts in latest.items()])
     finally:
         for task in (reader, *started):
             task.cancel()

@@ -191,6 +191,7 @@ async def _live(
         ledger.keep_renewing(),
         disk_watch.run(),
         relays.keep_saving(),
+        refresher.watermarks.keep(Path(config.dir, "watermarks.json"), lambda: refresher.archive.head.done),
         metrics.time_refreshes(parts),
         webhooks.keep_sending(me.name, calendar),
         *self_check.duties(),

@@ -8,6 +8,7 @@ from msgspec import UNSET, UnsetType
 from shoal.detector.findings import Group, Rejected
 from shoal.detector.index.loud import Capped
 from shoal.identity.clocks import Clocks, from_errors
+from shoal.refresh.delivery import RelayDelivery
 from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings, Window
 
@@ -52,6 +53,8 @@ class Coverage(msgspec.Struct):
 
     `outages` are the stretches of the range in which the cluster was down. `open_windows` lie after `read_through`, and
     are those from which a query took late records, or could not.
+
+    `delivery` says of each relay whether the result has all its records, going by its sender's watermarks.
     """
 
     windows: list[CoveredWindow]
@@ -67,10 +70,14 @@ class Coverage(msgspec.Struct):
     clock_findings: Clocks = ()
     clocks_capped: bool = False
     taken_over: int = 0
+    delivery: list[RelayDelivery] = []
 
     @property
     def clocks(self) -> Clocks:
         return self.clock_findings or from_errors(self.wrong_clocks)
+
+    def relays_that_are(self, state: str) -> list[RelayDelivery]:
+        return [each for each in self.delivery if each.state == state]
 
     @property
     def sealed(self) -> int:

@@ -17,6 +17,7 @@ from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.review import Review
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
+from shoal.refresh.watermarks import WatermarkBoard
 from shoal.refresh.work.precedence import Precedence
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.region import Planner
@@ -75,13 +76,15 @@ class Refresher(Results):
         planner = Planner(name, calendar, keeper.liveness, keeper.seals)
         releases = Releases(name, calendar, network)
         attempts = Attempts(name, calendar, network, planner, releases, lambda: self.churn.unsteady_nodes())
-        super().__init__(keeper, attempts.run)
+        self.watermarks = WatermarkBoard(calendar, network)
+        keeper.intake.on_late = self.watermarks.note_late
+        super().__init__(keeper, self.watermarks.around(attempts.run))
         self.pool = Pool(forker, planner.own_cores)
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )
         precedence = self._precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
-        self.handlers |= releases.handlers | self.churn.handlers
+        self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers
         self.handlers |= Worker(
             name,
             calendar,

@@ -21,6 +21,7 @@ Save = Callable[[bytes, int], Awaitable[tuple[int, int]]]
 class _Unsent(NamedTuple):
     since: float
     body: bytes
+    oldest_ms: int
 
 
 class Couriers:
@@ -29,11 +30,14 @@ class Couriers:
         self._queues: dict[int, deque[_Unsent]] = defaultdict(deque)
         self._busy: Counter[int] = Counter()
         self._flying_since: list[float] = []
+        self._oldest_flying_ms = defaultdict[int, list[int]](list)
         self._bytes = 0
         self._answered = asyncio.Event()
 
     def put(self, parcel: Dispatch) -> None:
-        self._queues[parcel.relay].extend(_Unsent(time.monotonic(), body) for body in _cut(parcel.body))
+        self._queues[parcel.relay].extend(
+            _Unsent(time.monotonic(), body, parcel.oldest_ms) for body in _cut(parcel.body)
+        )
         self._bytes += len(parcel.body)
         self._report.backlog += parcel.lines
         if self._busy[parcel.relay] < IN_FLIGHT_PER_RELAY:
@@ -43,6 +47,10 @@ class Couriers:
     def longest_wait_s(self) -> float:
         """Batches leave in order, so the oldest is in flight."""
         return max(0.0, time.monotonic() - min(self._flying_since, default=inf))
+
+    def oldest_ms(self, relay: int) -> float:
+        """When the oldest of the relay's records that are yet to be acknowledged was said."""
+        return min([inf, *self._oldest_flying_ms[relay], *(each.oldest_ms for each in self._queues[relay])])
 
     async def room(self) -> None:
         """Waits until the queues can take more."""
@@ -59,10 +67,12 @@ class Couriers:
     async def _carry(self, relay: int) -> None:
         queue = self._queues[relay]
         while queue:
-            since, body = _next_batch(queue)
+            since, body, oldest_ms = _next_batch(queue)
+            self._oldest_flying_ms[relay].append(oldest_ms)
             self._flying_since.append(since)
             late, rejected = await self._save(body, relay)
             self._flying_since.remove(since)
+            self._oldest_flying_ms[relay].remove(oldest_ms)
             lines = body.count(b"\n")
             self._report.note_answer(time.time(), time.monotonic() - since, lines, late, rejected)
             self._bytes -= len(body)
@@ -81,8 +91,8 @@ def _cut(body: bytes) -> Iterator[bytes]:
 
 
 def _next_batch(queue: deque[_Unsent]) -> _Unsent:
-    since, bodies, size = queue[0].since, [], 0
+    taken, size = list[_Unsent](), 0
     while queue and size + len(queue[0].body) <= BATCH_BYTES:
-        bodies.append(queue.popleft().body)
-        size += len(bodies[-1])
-    return _Unsent(since, b"".join(bodies))
+        taken.append(queue.popleft())
+        size += len(taken[-1].body)
+    return _Unsent(taken[0].since, b"".join(each.body for each in taken), min(each.oldest_ms for each in taken))

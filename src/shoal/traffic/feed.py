@@ -2,11 +2,12 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from math import ceil
 
+from shoal.records.watermark import Watermark
 from shoal.traffic.couriers import Couriers, Save
-from shoal.traffic.network import LAST_SECOND, Network, check_range
+from shoal.traffic.network import LAST_SECOND, Network, check_range, relay_name
 from shoal.traffic.outbox import Outbox
 from shoal.traffic.report import FeedReport
 from shoal.traffic.styles import PERIOD_S
@@ -27,6 +28,7 @@ class Feed:
         check_range(start, self._end)
         network.check_relays(relays)
         self._outbox = Outbox()
+        self._couriers: Couriers | None = None
         seen = network.people.sees[relays.start : relays.stop].any(axis=0).mean()
         self._longest_step_s = network.seconds_for(int(CATCH_UP_MESSAGES / max(seen, 0.01)))
         self.report = FeedReport(relays=len(relays), start=start, end=start)
@@ -35,10 +37,22 @@ class Feed:
         """Ends the range with the seconds that are already made."""
         self._end = self.report.end
 
+    def watermarks(self, relays: Iterable[int]) -> list[Watermark]:
+        """What these relays can vouch for, of their last two periods. It is less by as much as a clock is slow."""
+        watermarks, network, report = list[Watermark](), self._network, self.report
+        for relay in relays if self._couriers else ():
+            assert self._couriers
+            before = min(report.end, self._outbox.oldest_ms(relay) / 1000, self._couriers.oldest_ms(relay) / 1000)
+            if network.clocks and not report.complete:
+                before += min(network.clocks.error_s.item(relay), 0)
+            heard = network.weather.heard(relay, max(report.start, (before // PERIOD_S - 1) * PERIOD_S), before)
+            watermarks += (Watermark(relay_name(relay), end, since) for since, end in heard if since < end)
+        return watermarks
+
     async def live(self) -> None:
         """Seconds that have already passed go as fast as the cluster takes them."""
         async with asyncio.TaskGroup() as tasks:
-            couriers = Couriers(self._save, self.report, tasks)
+            couriers = self._couriers = Couriers(self._save, self.report, tasks)
             dispatcher = tasks.create_task(self._dispatch_on_time(couriers))
             while self.report.end < self._end:
                 if (early_s := self.report.end - LEAD_S - time.time()) > 0:
@@ -55,7 +69,7 @@ class Feed:
         """Closes each window once everything due by then is saved, so that backlogs come late, as they do live."""
         grace_s = ceil(settings.grace_s)
         async with asyncio.TaskGroup() as tasks:
-            couriers = Couriers(self._save, self.report, tasks)
+            couriers = self._couriers = Couriers(self._save, self.report, tasks)
             while self.report.end < self._end:
                 closing = (settings.slot(self.report.end - grace_s) + 1) * settings.window_s + grace_s
                 await self._make(closing, couriers)

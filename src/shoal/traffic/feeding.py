@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable
 from dataclasses import dataclass
+from functools import partial
 from math import ceil
 from pathlib import Path
 
@@ -11,9 +12,11 @@ import msgspec
 import uvloop
 
 from shoal.client.cluster import Cluster
+from shoal.client.watermarks import Voucher
 from shoal.node.status import Timetable
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS
+from shoal.runtime.tasks import first_done, together
 from shoal.runtime.terminal import moment, progress
 from shoal.traffic.feed import Feed
 from shoal.traffic.network import Network
@@ -54,7 +57,17 @@ async def _feed(network: Network, relays: range, replay_s: int, options: FeedOpt
             receipt = await cluster.save(body, prefer=relay)
             return receipt.late, len(receipt.rejected)
 
+        async def vouch() -> None:
+            await together(voucher.say(feed.watermarks(some)) for voucher, some in vouchers.items())
+
+        async def run() -> None:
+            playing = asyncio.ensure_future(feed.live() if is_live else feed.replay(status.settings, mover))
+            saying = (voucher.keep_saying(partial(feed.watermarks, some)) for voucher, some in vouchers.items())
+            await first_done(playing, together(saying))
+            await vouch()
+
         async def move_clock(now: float) -> None:
+            await vouch()
             if now > status.now:
                 await cluster.request("POST", "/v1/clock", json={"now": now}, patience_s=float("inf"))
 
@@ -65,7 +78,9 @@ async def _feed(network: Network, relays: range, replay_s: int, options: FeedOpt
         feed = Feed(network, relays, save, *_span(status, None if is_live else replay_s, options))
         # A feed of only some relays cannot know when the others are done, so it leaves a replay clock alone.
         mover = move_clock if len(relays) == network.scenario.relays else None
-        await _supervise(feed.live() if is_live else feed.replay(status.settings, mover), feed, options.report)
+        nodes = len(cluster.urls)  # each relay speaks to the node that takes its records
+        vouchers = {Voucher(cluster, relay): relays[place::nodes] for place, relay in enumerate(relays[:nodes])}
+        await _supervise(run(), feed, options.report)
         return feed.report
 
 

@@ -1,7 +1,8 @@
 """Holds parcels that were made early until they fall due."""
 
 import heapq
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable
 from itertools import groupby
 from math import inf
 
@@ -11,13 +12,16 @@ from shoal.traffic.network import Dispatch
 class Outbox:
     def __init__(self) -> None:
         self._waiting: list[Dispatch] = []
+        self._oldest_ms = defaultdict[int, list[int]](list)
 
     def add(self, parcels: Iterable[Dispatch]) -> None:
         for parcel in parcels:
             heapq.heappush(self._waiting, parcel)
+            self._oldest_ms[parcel.relay].append(parcel.oldest_ms)
 
-    def __iter__(self) -> Iterator[Dispatch]:
-        return iter(self._waiting)
+    def oldest_ms(self, relay: int) -> float:
+        """When the oldest of the records that the relay holds was said."""
+        return min(self._oldest_ms[relay], default=inf)
 
     def next_due_ms(self) -> float:
         return self._waiting[0].due_ms if self._waiting else inf
@@ -27,6 +31,7 @@ class Outbox:
         due = []
         while self._waiting and self._waiting[0].due_ms < before_ms:
             due.append(heapq.heappop(self._waiting))
+            self._oldest_ms[due[-1].relay].remove(due[-1].oldest_ms)
         return [_merge(list(parts)) for _, parts in groupby(due, key=lambda parcel: (parcel.due_ms, parcel.relay))]
 
 

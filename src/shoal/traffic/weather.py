@@ -81,6 +81,16 @@ class Weather:
             yield Spell(start, stop, self._listening(start // PERIOD_S)[start % PERIOD_S // SLOT_S], split)
             start = stop
 
+    def heard(self, relay: int, start: float, end: float) -> list[tuple[float, float]]:
+        """The stretches of this time in which the relay was not silenced."""
+        stretches = list[tuple[float, float]]()
+        for slot in range(int(start // SLOT_S), ceil(end / SLOT_S)):
+            period, place = divmod(slot, PERIOD_S // SLOT_S)
+            if self._listening(period)[place, relay]:
+                since = stretches.pop()[0] if stretches and stretches[-1][1] == slot * SLOT_S else slot * SLOT_S
+                stretches.append((max(since, start), min((slot + 1) * SLOT_S, end)))
+        return stretches
+
     def _split_at(self, second: int) -> tuple[Split | None, int]:
         """The split in force, and when that next changes. Each split has a stretch of time to itself."""
         if not self._outages.splits:

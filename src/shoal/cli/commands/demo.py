@@ -63,7 +63,7 @@ def _demonstrate(cluster: local.LocalCluster, scenario: Scenario) -> bool:
         truth = write_files(scenario, folder, progress=bar.update)
     with _step(f"Sending every relay's copies of {truth.unique_messages:,} messages"):
         every_chunk = (chunk for path in paths for chunk in chunks(path, CHUNK_BYTES))
-        drive(cluster, partial(send_chunks, chunks=every_chunk))
+        drive(cluster, partial(send_chunks, chunks=every_chunk, complete_to=truth.end))
     with _step("Ending the period: the nodes seal their windows, merge their summaries and publish"):
         result = drive(cluster, partial(whole_result, settings=cluster.settings, start=truth.start, end=truth.end))
     with _step("Pooling the same traffic for a central run"), progress("pooling", unit="B") as bar:

@@ -35,6 +35,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="S",
         help="give up when a batch cannot be saved for this long (default: keep trying)",
     )
+    parser.add_argument(
+        "--complete-to",
+        type=options.epoch,
+        default=0.0,
+        metavar="TIME",
+        help="the files hold all that their relays saw before this time (default: before each one's latest record)",
+    )
     parser.add_argument("--strict", action="store_true", help="with --follow too, exit with 1 if any line was rejected")
     options.add_json(parser)
 
@@ -64,7 +71,7 @@ async def _send(arguments: argparse.Namespace, unread: UnreadFiles) -> Sent:
     async with Cluster.open(arguments.cluster) as cluster:
         await cluster.save(b"", timeout_s=min(arguments.timeout, FIRST_CONTACT_S))
         inputs = Inputs(paths, CHUNK_BYTES, layout, on_unread=unread.report if len(paths) > 1 else None)
-        sent = await send_chunks(cluster, inputs, arguments.timeout)
+        sent = await send_chunks(cluster, inputs, arguments.timeout, arguments.complete_to)
     unread.sum_up(len(paths))
     return sent
 
@@ -72,6 +79,8 @@ async def _send(arguments: argparse.Namespace, unread: UnreadFiles) -> Sent:
 async def _follow(arguments: argparse.Namespace) -> Sent:
     if len(arguments.files) > 1 or arguments.files == ["-"] or arguments.timeout < math.inf:
         raise CommandError("--follow takes one file, and no --timeout")
+    if arguments.complete_to:
+        raise CommandError("--follow says by itself how far the log has been delivered, so it takes no --complete-to")
     path = Path(os.path.abspath(arguments.files[0]))
     folder = arguments.spool or usual_spool(arguments.cluster, path.name, str(path))
     return await run_feed(partial(follow, path, files.layout(arguments)), folder, arguments.cluster)

@@ -15,9 +15,11 @@ import xxhash
 from shoal.client.cluster import WARN_EVERY_S, Cluster, Refused
 from shoal.client.feeds.spool import Numbered, Spool, up_to
 from shoal.client.sender import CHUNK_BYTES, Sent
+from shoal.client.watermarks import Voucher, latest_times, move_on
 from shoal.records.parse import parse
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import Receipt, RejectedLine
+from shoal.records.watermark import Watermark
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS
 from shoal.runtime.tasks import first_done, together
@@ -68,22 +70,32 @@ class Delivery:
         self._spool, self._directory = spool, directory
         self._trouble: str | None = None
         self._under_way, self._searched = set[int](), 0
+        self._voucher: Voucher | None = None
         self.sent = Sent(0, 0, 0)
 
     async def run(self) -> None:
         while True:
             try:
                 async with Cluster.open(self._directory) as cluster:
-                    await together([self._send_live(cluster), self._send_backlog(cluster)])
+                    voucher = self._voucher = Voucher(cluster)
+                    saying = voucher.keep_saying(self._watermarks)
+                    await together([self._send_live(cluster), self._send_backlog(cluster), saying])
             except CommandError as error:
                 if self._trouble != (trouble := re.sub(r"[0-9]+", "", str(error))):
                     note(f"{error}; lines wait in the spool")
-                self._trouble = trouble
+                self._trouble, self._voucher = trouble, None
                 await asyncio.sleep(REOPEN_S)
 
     async def emptied(self) -> None:
+        """Ends once the spool is empty, and the cluster has been told how far that takes its relays."""
         while self._spool.waiting_bytes:
             await asyncio.sleep(0.02)
+        if self._voucher:
+            await self._voucher.say(self._watermarks())
+
+    def _watermarks(self) -> list[Watermark]:
+        self._spool.progress.window_s = self._voucher.window_s if self._voucher else None
+        return self._spool.watermarks()
 
     async def _send_live(self, cluster: Cluster) -> None:
         while True:
@@ -131,8 +143,11 @@ class Delivery:
             receipts = await together(_save(cluster, batch, is_backlog) for batch in batches)
         finally:
             self._under_way.difference_update(chunks)
+        latest = dict[str, float]()
         for batch, receipt in zip(batches, receipts, strict=True):
             self._account(batch, receipt)
+            move_on(latest, latest_times(batch.body, receipt))
+        self._spool.progress.note_delivered(max(chunks), latest)
         self._spool.remove(chunks)
         if self._trouble:
             self._trouble = None

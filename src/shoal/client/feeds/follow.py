@@ -305,6 +305,7 @@ class LogFollower:
 
     def _warn_if_gone(self, cursor: Cursor) -> None:
         if not self._is_held(cursor, self._files.values()):
+            self._spool.begin_run()
             note(
                 f"warning: {self._path} was emptied or replaced, and no file beside it holds its old lines; "
                 f"any after line {cursor.line - 1:,} are lost"

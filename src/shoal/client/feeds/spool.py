@@ -13,9 +13,11 @@ from pathlib import Path
 import msgspec
 
 from shoal.client.feeds.overflow import Overflow, set_aside
+from shoal.client.feeds.progress import NEVER, FeedProgress
 from shoal.node.locks import sole_use
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import RejectedLine
+from shoal.records.watermark import Watermark
 from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder
 from shoal.runtime.tasks import Signal
@@ -34,6 +36,7 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS remembered (name TEXT PRIMARY KEY, value BLOB);
 """
 _REPEATS = "CREATE TABLE IF NOT EXISTS repeats (until INTEGER PRIMARY KEY, counts BLOB)"
+_SINCE = "whole since"
 _REMEMBER = "REPLACE INTO remembered VALUES (?, ?)"
 
 Numbered = tuple[int, Chunk]
@@ -63,6 +66,8 @@ class Spool:
         self.waiting_bytes: int = database.execute("SELECT coalesce(sum(length(body)), 0) FROM waiting").fetchone()[0]
         self.last_number: int = database.execute("SELECT coalesce(max(number), 0) FROM waiting").fetchone()[0]
         self.filled = Signal()
+        self._since_kept: float | None = msgspec.json.decode(self.recall(_SINCE) or b"0")
+        self.progress = FeedProgress(self._since_kept)
         self.is_full, self._try_at = False, -math.inf
         # What has yet to be written or deleted.
         self._held: dict[int, Chunk] = {}
@@ -115,6 +120,22 @@ class Spool:
         lost = f", and it has dropped {counted(self.dropped, 'line')}" if self.dropped else ""
         return f"the disk of its spool is full{lost}" if self.is_full else None
 
+    def begin_run(self, since: float | None = None) -> None:
+        """The source has lost lines, and has lost none `since` this time, or since the next that it adds."""
+        self.progress.begin_run(self.last_number + 1, since)
+        self._keep_since()
+
+    def watermarks(self) -> list[Watermark]:
+        on_disk = self._database.execute("SELECT min(number) FROM waiting").fetchone()[0]
+        watermarks = self.progress.watermarks(min([on_disk or math.inf, *self._held]))
+        self._keep_since()
+        return watermarks
+
+    def _keep_since(self) -> None:
+        if self._since_kept != self.progress.since:
+            self._since_kept = self.progress.since
+            self.remember(_SINCE, msgspec.json.encode(self._since_kept))
+
     def recall(self, name: str) -> bytes | None:
         row = self._database.execute("SELECT value FROM remembered WHERE name = ?", [name]).fetchone()
         return bytes(row[0]) if row else None
@@ -145,6 +166,8 @@ class Spool:
                 if not self.dropped:
                     note(f"warning: the disk of {self._folder} is still full, so new lines are lost")
                 self.dropped += len(chunk.lines)
+                if self.progress.since != NEVER:
+                    self.begin_run()
                 continue
             self._hold(self.last_number + 1, chunk)
         self._checkpoint = checkpoint or self._checkpoint

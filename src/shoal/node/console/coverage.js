@@ -1,7 +1,7 @@
 // Is the picture whole? Windows and relays by slot, late and rejected records, and the nodes.
 
 import { badge, el, link, said, section, some, spelled, table } from "./dom.js";
-import { count, counted, moment, sum } from "./format.js";
+import { count, counted, moment, span, sum } from "./format.js";
 import { heading, outages, readReport, titleOf, wholeness } from "./report.js";
 import { live } from "./status.js";
 
@@ -15,6 +15,7 @@ export async function coveragePage(parameters, view) {
     report ? [heading(report, `${titleOf(report)}: coverage`), wholeness(report, back)] : el("h1", "No result yet"),
     live("div", troubles),
     report && section("In this result", legend("sealed", "missing", "down", "heard", "silent"), resultGrid(report)),
+    report?.coverage.delivery.length > 0 && section("How far each relay had been delivered", delivery(report)),
     section("Since the latest result", legend("sealed", "unsealed", "open"), live("div", liveGrid)),
     section("Late and rejected records", live("div", intake)),
     section("Nodes", live("div", nodes)),
@@ -54,6 +55,26 @@ function relayCells(slot) {
   return [
     el("div.cells", relays.map((relay) => cell(silent.has(relay) ? "silent" : "heard", relay))),
     silent.size > 0 && el("small", "Silent: ", some(slot.silent, 8)),
+  ];
+}
+
+const WORST_FIRST = ["behind", "unknown", "complete"];
+
+function delivery({ coverage }) {
+  const inState = (state) => coverage.delivery.filter((each) => each.state === state);
+  const lacking = ({ state, gaps }) =>
+    state === "unknown"
+      ? el("span.note", "its sender has not said")
+      : gaps.map(([from, to]) => span({ from: Math.floor(from), to: Math.ceil(to) })).join(", ");
+  const columns = [
+    ["Relay", ({ relay }) => said(relay), "tight"],
+    ["Delivery", ({ state }) => badge(state), "tight"],
+    ["Watermark (UTC)", ({ watermark }) => (watermark === null ? "" : moment(Math.floor(watermark))), "tight"],
+    ["This result may lack (UTC)", lacking, "wide"],
+  ];
+  return [
+    el("p.note", `${WORST_FIRST.map((state) => `${count(inState(state).length)} ${state}`).join(", ")}.`),
+    table(columns, WORST_FIRST.flatMap(inState), 10),
   ];
 }
 

@@ -95,7 +95,8 @@ export function wholeness(report, ...more) {
   const { windows, alias_gaps: gaps, outages: down, wrong_clocks: clocks } = report.coverage;
   const [missing, silent, all] = [missingWindows(report), silentRelays(report), counted(windows.length, "window")];
   const sealed = windows.filter((window) => window.state === "sealed").length;
-  const kind = hasGaps(report) ? "bad" : silent.length ? "warn" : "good";
+  const behind = report.coverage.delivery.filter(({ state }) => state === "behind").map(({ relay }) => relay);
+  const kind = hasGaps(report) ? "bad" : silent.length || behind.length ? "warn" : "good";
   const whole = sealed < windows.length ? `${count(sealed)} of ${all} sealed. ` : `All ${all} sealed. `;
   const stale = report.messages > 0 && ". This is what its last version found.";
   const offBy = ([relay, offsets]) => el("span", said(relay), ` (${offsets.map(count).join(", ")} s)`);
@@ -110,6 +111,7 @@ export function wholeness(report, ...more) {
         `${counted(gaps.length, "earlier window")} could not be read, and may hold aliases or earlier copies. `,
       silent.length > 0 && [`${counted(silent.length, "relay")} silent for a time: `, some(silent, 6), ". "],
       !silent.length && report.messages > 0 && "No relay was silent. ",
+      behind.length > 0 && [`${counted(behind.length, "relay")} behind, so some records may be missing: `, some(behind, 6), ". "],
       Object.keys(clocks).length > 0 && ["Clocks that are off: ", some(Object.entries(clocks), 4, offBy), ". "],
       report.coverage.relays_capped && "There were too many relays to list them all. ",
       more,

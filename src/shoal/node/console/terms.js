@@ -20,7 +20,7 @@ const TERMS = {
   Growth: "Members who joined, less those who left, since the group was last seen. A new group has grown by its size.",
   Version: "One published result. A reissue is a later version of the same range, with records that came late.",
   "Window, lane": "A window is one lane, an even share of the users, for one slot of time. Once sealed, it never changes.",
-  Relay: "A chat server that reports messages. A silent one sent nothing for a slot, as in a netsplit.",
+  Relay: "A chat server that reports messages. A silent one sent nothing for a slot, as in a netsplit. One that is behind had not delivered all of the range.",
 };
 
 export function terms() {

@@ -14,6 +14,7 @@ CALLER, BODY, NOTED = web.RequestKey("caller", str), web.RequestKey("body", byte
 UNAUDITED = {
     "/v1/records",
     "/v1/listeners",
+    "/v1/watermarks",
     "/v1/status",
     "/v1/me",
     "/metrics",

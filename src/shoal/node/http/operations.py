@@ -39,6 +39,7 @@ from shoal.node.snapshot import Snapshot
 from shoal.node.status import Status
 from shoal.node.upgrade import Upgrade
 from shoal.records.receipt import Receipt
+from shoal.records.watermark import Watermarks, WatermarksTaken
 from shoal.refresh.lead.expiry import Expiry
 from shoal.refresh.result import Result
 from shoal.windows.placement import Roster
@@ -85,6 +86,8 @@ class Operation:
 OPERATIONS = [
     Operation("saveRecords", "POST /v1/records", "Save sightings and aliases: 16 MiB of JSON Lines or an array",
               SENDERS, Receipt, body="application/jsonl", errors=(422,)),
+    Operation("sayWatermarks", "POST /v1/watermarks", "Say how far each relay's records have been acknowledged",
+              SENDERS, WatermarksTaken, body=Watermarks),
     Operation("reportHearing", "POST /v1/listeners", "Say why a relay's listener cannot hear, or that it can again",
               SENDERS, ListenerReport, body=ListenerReport),
     Operation("listVersions", "GET /v1/results", "List the retained versions",

@@ -1,8 +1,9 @@
-"""The calls that relays make: sending records, and moving a replay clock."""
+"""The calls that relays make: sending records, saying how far they have come, and moving a replay clock."""
 
 import asyncio
 import codecs
 import contextlib
+import math
 import re
 import time
 import zlib
@@ -22,7 +23,10 @@ from shoal.node.rejecting import sender_of
 from shoal.records.parse import LONGEST_LINE_BYTES, TRIMMED_LEVEL, Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
 from shoal.records.readers.jsontext import NotJson, elements_of
+from shoal.records.readers.layout import PADDING
 from shoal.records.receipt import Receipt
+from shoal.records.times import epoch_seconds
+from shoal.records.watermark import Watermarks, WatermarksTaken
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
 from shoal.windows.save.backlog import is_backlog
@@ -216,6 +220,26 @@ def _slices(body: bytes) -> Iterator[tuple[int, int, bytes]]:
             count = count_line_feeds(body, start, stop)
         yield line, count, body[start:stop]
         start, line = stop, line + count
+
+
+@routes.post("/v1/watermarks")
+@allow("relay", "admin")
+async def take_watermarks(request: web.Request) -> web.Response:
+    """Nobody can vouch for the future, so on the wall clock a watermark reaches only to the present."""
+    parts, said = parts_of(request), (await read_json(request, Watermarks)).watermarks
+    settings = parts.keeper.calendar.settings
+    now = parts.keeper.liveness.now() if settings.clock is None else math.inf
+    spans = list[tuple[str, tuple[float, float]]]()
+    for each in said:
+        try:
+            since, before = epoch_seconds(each.since), epoch_seconds(each.before)
+        except ValueError as error:
+            raise Refusal(400, "a watermark's time " + str(error).removeprefix('"ts" ')) from None
+        if since > before or not (relay := each.relay.strip(PADDING)):
+            raise Refusal(400, 'a watermark needs a relay\'s name, and "since" may not be after "before"')
+        spans.append((relay, (since, min(before, now))))
+    await parts.refresher.watermarks.vouch(spans)
+    return json(WatermarksTaken(settings.window_s))
 
 
 class Clock(msgspec.Struct):

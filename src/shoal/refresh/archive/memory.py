@@ -9,6 +9,7 @@ from shoal.identity.relays import listable
 from shoal.refresh.archive.continuity import Continuity, notes_on
 from shoal.refresh.archive.freed import Freeings, add_freeings
 from shoal.refresh.archive.tracking import Appearance, Known, bounded, recognise, reunited, track
+from shoal.refresh.delivery import with_unknown
 from shoal.refresh.result import CoveredRelays, Result
 from shoal.windows.settings import Settings
 
@@ -57,6 +58,7 @@ class Memory(msgspec.Struct, frozen=True):
             CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *known}.difference(slot.heard)))
             for slot in result.coverage.relays
         ]
+        result.coverage.delivery = with_unknown(result.coverage.delivery, known if result.coverage.relays else ())
 
     def after(self, result: Result, settings: Settings) -> "Memory":
         """Completes a numbered result that is about to be published, and returns what to pass on."""

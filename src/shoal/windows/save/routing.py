@@ -18,6 +18,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
 from shoal.native.copies import distinct
+from shoal.records.sightings import united
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
@@ -116,9 +117,13 @@ class Router:
         self._linked: tuple[Roster | None, set[str]] = None, set()
         self._own_gap_s, self._is_pooling = own_gap_s, False
         self.entering = Batcher(self._enter, lambda: self._until_leaving_s() or own_gap_s(), self._until_leaving_s)
-        passing = Batcher(self._to_owners.send, lambda: own_gap_s() if self._has_rows() else 0)
+        passing = Batcher(
+            lambda some: self._to_owners.send(self._united(some)), lambda: own_gap_s() if self._has_rows() else 0
+        )
         to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
-        pooling = Batcher(to_hubs.send, self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL_BYTES)
+        pooling = Batcher(
+            lambda some: to_hubs.send(self._united(some)), self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL_BYTES
+        )
         spreading = Batcher(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL_BYTES, self._hubs)
         self._batchers = self.entering, passing, pooling, spreading
         self.handlers: Handlers = {
@@ -150,6 +155,7 @@ class Router:
 
     async def _enter(self, parcels: Parcels) -> Unsaved:
         """A large batch repays its own calls, and would only swamp a hub."""
+        parcels = self._united(parcels)
         self._is_pooling = self._has_rows() and sum(map(len, parcels.values())) <= MOST_POOLED_BYTES
         if self._is_pooling:
             self._note_use()
@@ -175,7 +181,12 @@ class Router:
     async def _spread(self, parcels: Parcels) -> Unsaved:
         """Most copies of a message meet here."""
         self._note_use()
-        return await self._to_owners.send({window: distinct(some) for window, some in parcels.items()})
+        return await self._to_owners.send({window: distinct(some) for window, some in self._united(parcels).items()})
+
+    def _united(self, parcels: Parcels) -> Parcels:
+        """Each hop sends a message once, with all the sightings of it that have met there."""
+        window_s = self._calendar.settings.window_s
+        return {window: united(some, window_s) for window, some in parcels.items()}
 
     def _note_use(self) -> None:
         self._busy_until = asyncio.get_running_loop().time() + IDLE_AFTER_S

@@ -10,11 +10,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
-from irctokens.line import build
+from irctokens.line import Line, build
 
 from shoal.client.feeds.irc.keyholders import NOTE_PREFIX, Keyholders
 from shoal.client.feeds.irc.session import Login, Session
 from shoal.client.feeds.irc.wire import bytes_of, line_from, readable
+from shoal.client.feeds.progress import NEVER
 from shoal.client.feeds.spool import Spool
 from shoal.records.readers.chunk import Chunk
 from shoal.runtime.tasks import first_done
@@ -27,6 +28,7 @@ FIRST_RETRY_S, LONGEST_RETRY_S = 0.5, 15.0
 FORGET_EVERY_S = 3600.0
 LOOK_EVERY_S = 2.0
 ROOMS = "rooms"
+IN_TRANSIT_S = 0.25  # a line that was said on another server may take so long to reach this one
 
 
 @dataclass(frozen=True)
@@ -54,10 +56,12 @@ class Listener:
         self._records = 0
         self._known_rooms = (spool.recall(ROOMS) or b"").decode(errors="surrogateescape").split(" ")
         self.trouble: str | None = None
+        self._pinged: tuple[str, float] | None = None  # the last token, and the time that its answer will vouch for
 
     async def run(self) -> None:
         retry_s, said = FIRST_RETRY_S, None
         while True:
+            self._note_deafness()
             known_rooms = [*filter(None, self._known_rooms)]
             session = Session(str(self._server), self._login, self._rooms, self._shared, known_rooms, self._holders)
             try:
@@ -75,7 +79,36 @@ class Listener:
         async with asyncio.timeout(QUIET_S):
             reader, writer = await asyncio.open_connection(self._server.host, self._server.port, ssl=self._server.tls)
         with contextlib.closing(writer):
-            await first_done(self._hear(session, reader, writer), _ask(session, writer), self._watch(session))
+            await first_done(self._hear(session, reader, writer), self._ask(session, writer), self._watch(session))
+
+    async def _ask(self, session: Session, writer: asyncio.StreamWriter) -> None:
+        while True:
+            await asyncio.sleep(REQUEST_S if session.welcomed else REQUEST_S / 10)
+            if session.welcomed and (request := session.rooms.next_request() or self._ping(session)):
+                writer.write(bytes_of(request))
+
+    def _ping(self, session: Session) -> Line | None:
+        """Once it hears everything, and as each slot ends. The answer comes after all that was said before."""
+        progress, now = self._spool.progress, time.time() - IN_TRANSIT_S
+        if progress.since == NEVER:
+            return None
+        if self._pinged and not progress.has_slot_ended(self._pinged[1], now):
+            return None
+        self._pinged = f"shoal-{now:.3f}", max(now, math.nextafter(progress.since or 0, math.inf))
+        return build("PING", [self._pinged[0]])
+
+    def _note_deafness(self) -> None:
+        if self._spool.progress.since != NEVER:
+            self._spool.begin_run(NEVER)
+            self._pinged = None
+
+    def _note_hearing(self, session: Session, pongs: Sequence[Line]) -> None:
+        """After the lines that came with these answers have been spooled."""
+        progress = self._spool.progress
+        if progress.since == NEVER and session.welcomed and not session.troubles and session.rooms.is_in_all:
+            self._spool.begin_run(time.time())
+        elif self._pinged and any(self._pinged[0] in each.params for each in pongs):
+            progress.vouch(self._spool.last_number, {self._relay: self._pinged[1]})
 
     async def _watch(self, session: Session) -> None:
         """A trouble counts once it has lasted for two looks, so one that the listener mends by itself is not told."""
@@ -106,14 +139,19 @@ class Listener:
             writer.write(b"".join(map(bytes_of, session.replies)))
             session.replies.clear()
             *lines, rest = (rest + await _arrived(reader, writer)).split(b"\n")
+            pongs = list[Line]()
             try:
                 for line in filter(bytes.strip, lines):
                     try:
-                        session.hear(line_from(line))
+                        session.hear(heard := line_from(line))
+                        pongs += [heard] if heard.command == "PONG" else []
                     except (ValueError, IndexError):
                         note(f"warning: {self._server} sent a line that is not IRC: {line[:200]!r}")
             finally:
+                if session.troubles:
+                    self._note_deafness()
                 self._save(session)
+            self._note_hearing(session, pongs)
             if len(rest) > READ_BYTES:
                 raise ConnectionError("what it sends is not IRC")
 
@@ -149,10 +187,3 @@ async def _arrived(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -
             raise ConnectionError("it closed the connection")
         return data
     raise TimeoutError
-
-
-async def _ask(session: Session, writer: asyncio.StreamWriter) -> None:
-    while True:
-        await asyncio.sleep(REQUEST_S if session.welcomed else REQUEST_S / 10)
-        if session.welcomed and (request := session.rooms.next_request()):
-            writer.write(bytes_of(request))

@@ -60,6 +60,13 @@ class JoinedRooms:
             wrong.append("every room refuses it")
         return wrong
 
+    @property
+    def is_in_all(self) -> bool:
+        """Whether every room that it knows of has let it in or refused it, and it has had the chance to know."""
+        has_looked = bool(self._named) or (self._list_at > 0 and self._listing is None)
+        wanted = {*map(self._fold, (*self._waiting, *self._owed)), *self._asked_at}
+        return has_looked and wanted <= {*self.joined, *self._refusals, *self._left}
+
     def worth_remembering(self) -> list[str]:
         """With those that it has yet to ask for, so that a short connection forgets none."""
         return sorted({*self.joined.values(), *self._waiting, *self._owed})

@@ -1,0 +1,160 @@
+"""Brings senders' watermarks from the nodes that are told them to the node that makes a result.
+
+Every node passes on what it knows to one crew, and whoever runs a job asks that crew meanwhile. So a watermark still
+counts if it comes after the close, and no result waits for one. Knowledge that is lost only makes a relay seem behind
+or unknown until its sender speaks again, so none of it is synced, or kept in the ledger.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from shoal.records.parse import Parsed
+from shoal.records.watermark import LONGEST_RELAY, MOST_RELAYS
+from shoal.refresh.delivery import Stretch, Vouched, deliveries, with_unknown
+from shoal.refresh.result import Result
+from shoal.refresh.work.plan import Job
+from shoal.runtime.network import Call, Handlers, Messenger
+from shoal.runtime.tasks import or_none, spawn, together
+from shoal.windows.calendar import Calendar
+
+LANE = 5  # its crew knows every relay's; other duties have the lanes before it
+PASS_ON_EVERY_S = 10.0  # news that changes an answer goes at once
+PASS_ON_WAIT_S = 1.0
+ASK_EVERY_S = 0.5
+
+Known = dict[str, Vouched]
+
+
+class PassWatermarks(Call[None]):
+    known: Known
+
+
+class ReadWatermarks(Call[Known]):
+    pass
+
+
+class WatermarkBoard:
+    def __init__(self, calendar: Calendar, network: Messenger) -> None:
+        self.handlers: Handlers = {PassWatermarks: self._take, ReadWatermarks: self._read}
+        self._calendar, self._network = calendar, network
+        self._known: Known = {}
+
+    async def vouch(self, spans: Iterable[tuple[str, Stretch]]) -> None:
+        """Unless the crew is slow, it has heard by the time that this returns."""
+        said: Known = {}
+        for relay, span in spans:
+            said[relay] = said.get(relay, Vouched()).joined(Vouched((span,)))
+        if news := self._learn(said):
+            await asyncio.wait([spawn(self._pass_on(news))], timeout=PASS_ON_WAIT_S)
+
+    def note_late(self, parsed: Parsed, saved_in: Mapping[int, int]) -> None:
+        """For lines that were saved in later slots than their own. One that has been vouched for is a repeat."""
+        window_s, late = self._calendar.settings.window_s, Known()
+        rows = parsed.rows[np.isin(parsed.spans(window_s), list(saved_in))]
+        for place in np.unique(rows["relay"])[:MOST_RELAYS].tolist():
+            if (relay := parsed.relay_names[place]) and len(relay) <= LONGEST_RELAY:
+                ts = rows["ts"][rows["relay"] == place]
+                for since, before in self._known.get(relay, Vouched()).spans:
+                    ts = ts[(ts < since) | (ts >= before)]
+                if len(ts):
+                    stretch = float(ts.min() // window_s * window_s), float((ts.max() // window_s + 1) * window_s)
+                    late[relay] = Vouched(late={max(saved_in.values()): stretch})
+        if news := self._learn(late):
+            spawn(self._pass_on(news))
+
+    def around(self, run_job: Callable[[Job], Awaitable[Result | None]]) -> Callable[[Job], Awaitable[Result | None]]:
+        """The same, but each result says how far its relays had been delivered."""
+
+        async def run(job: Job) -> Result | None:
+            """A query reads the open windows as it begins, so it has every late record until then and none after."""
+            is_query = job.kind == "query"
+            heard = dict(self._known)
+            askers = [spawn(self._keep_asking(name, heard, only_once=is_query)) for name in self._crew()]
+            try:
+                result = await run_job(job)
+            finally:
+                for asker in askers:
+                    asker.cancel()
+            if result:
+                first_unread = math.inf if is_query else self._calendar.settings.slot(result.read_through)
+                named = (relay for slot in result.coverage.relays for relay in (*slot.heard, *slot.silent))
+                result.coverage.delivery = with_unknown(
+                    deliveries(heard, result.start, result.end, first_unread), named
+                )
+            return result
+
+        return run
+
+    async def keep(self, file: Path, done: Callable[[], int]) -> None:
+        """Keeps the file and the crew up to date. No result will read fewer windows than end by the time `done`."""
+        with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+            self._learn(msgspec.json.decode(file.read_bytes(), type=Known))
+        written = dict(self._known)
+        try:
+            while True:
+                if self._known:
+                    spawn(self._pass_on(dict(self._known)))
+                await asyncio.sleep(PASS_ON_EVERY_S)
+                self._forget(done())
+                if self._known != written:
+                    await asyncio.to_thread(_write, file, written := dict(self._known))
+        finally:
+            if self._known != written:
+                _write(file, self._known)
+
+    def _forget(self, done: int) -> None:
+        page, settings = self._calendar.page, self._calendar.settings
+        first_slot = settings.slot(done - page.timing.every_s)  # a reissue may have been overtaken by a refresh
+        left = ((relay, each.since(page.floor * settings.window_s, first_slot)) for relay, each in self._known.items())
+        self._known = {relay: each for relay, each in left if each.spans or each.late}
+
+    def _learn(self, more: Known) -> Known:
+        """Returns what is now known of the relays for which it may change an answer."""
+        window_s, news = self._calendar.settings.window_s, Known()
+        for relay, vouched in more.items():
+            before = self._known.get(relay)
+            if before == vouched or (before is None and not self._make_room(for_spans=bool(vouched.spans))):
+                continue
+            after = self._known[relay] = vouched.joined(before or Vouched())
+            if before is None or after.in_slots(window_s) != before.in_slots(window_s):
+                news[relay] = after
+        return news
+
+    def _make_room(self, for_spans: bool) -> bool:
+        """A sender may name a new relay on every late line, and those must not keep out relays with watermarks."""
+        if len(self._known) >= MOST_RELAYS and for_spans:
+            self._known = {relay: each for relay, each in self._known.items() if each.spans}
+        return len(self._known) < MOST_RELAYS
+
+    def _crew(self) -> Iterable[str]:
+        crews = self._calendar.placement().crews
+        return crews[LANE % len(crews)]
+
+    async def _pass_on(self, known: Known) -> None:
+        await together(or_none(self._network.call(name, PassWatermarks(known))) for name in self._crew())
+
+    async def _keep_asking(self, name: str, heard: Known, only_once: bool) -> None:
+        while True:
+            for relay, vouched in (await or_none(self._network.call(name, ReadWatermarks())) or {}).items():
+                if heard.get(relay) != vouched:
+                    heard[relay] = vouched.joined(heard.get(relay, Vouched()))
+            if only_once:
+                return
+            await asyncio.sleep(ASK_EVERY_S)
+
+    async def _take(self, call: PassWatermarks) -> None:
+        self._learn(call.known)
+
+    async def _read(self, _: ReadWatermarks) -> Known:
+        return dict(self._known)
+
+
+def _write(file: Path, known: Known) -> None:
+    with contextlib.suppress(OSError):
+        file.write_bytes(msgspec.json.encode(known))

@@ -1,0 +1,40 @@
+import itertools
+from functools import reduce
+
+import pytest
+
+from shoal.refresh import delivery
+from shoal.refresh.delivery import Vouched
+
+
+@pytest.mark.parametrize(
+    ("vouched", "state", "gaps"),
+    [
+        (Vouched(((0, 200),)), "complete", ()),
+        (Vouched(((0, 199.5),)), "behind", ((199.5, 200),)),
+        (Vouched(((0, 50),)), "behind", ((100, 200),)),
+        (Vouched(((0, 20), (120, 130), (140, 900))), "behind", ((100, 120), (130, 140))),
+        (Vouched(((0, 20), (100, 200), (300, 400))), "complete", ()),
+        (Vouched(((200, 900),)), "unknown", ()),
+        (Vouched(late={20: (100, 110)}), "unknown", ()),
+        (Vouched(((0, 900),), {19: (100, 110), 20: (190, 210), 21: (0, 100)}), "behind", ((190, 200),)),
+    ],
+)
+def test_a_relay_is_complete_only_if_all_of_the_range_is_vouched_for_and_was_read(vouched, state, gaps):
+    found = vouched.delivery("r", 100, 200, first_unread=20)
+    assert (found.state, found.gaps) == (state, gaps)
+
+
+def test_knowledge_joins_in_any_order():
+    parts = [Vouched(((0, 5),), {1: (0, 10)}), Vouched(((5, 7), (9, 12))), Vouched(((10, 11),), {1: (20, 30)})]
+    joined = [reduce(Vouched.joined, [*order, order[0]]) for order in itertools.permutations(parts)]
+    assert joined == [Vouched(((0, 7), (9, 12)), {1: (0, 30)})] * 6
+
+
+def test_what_is_forgotten_for_want_of_room_never_makes_a_relay_complete():
+    spans = Vouched(tuple((10 * n, 10 * n + 9) for n in range(100))).joined(Vouched())
+    found = spans.delivery("r", 0, 1000, 0)
+    assert (len(spans.spans), len(found.gaps), found.gaps[0][0], found.gaps[-1][1]) == (32, 8, 0, 1000)
+    late = Vouched(((0, 9e9),), {n: (n, n + 1) for n in range(1000)}).joined(Vouched())
+    assert len(late.late) == delivery.MOST_LATE
+    assert {late.delivery("r", n, n + 1, n).state for n in range(1000)} == {"behind"}

@@ -1,0 +1,64 @@
+"""The board, with a job that ends when the test says."""
+
+import asyncio
+from types import SimpleNamespace
+
+from shoal.records.parse import parse
+from shoal.records.question import Question
+from shoal.refresh import watermarks
+from shoal.refresh.lead.failures import uncounted
+from shoal.refresh.watermarks import ReadWatermarks, WatermarkBoard
+from shoal.refresh.work.plan import Job
+from shoal.windows.settings import Settings
+from tests.support.cluster import json_lines
+from tests.support.scripted import END, START, sighting
+
+SETTINGS = Settings(lanes=1)
+
+
+class Nodes:
+    """`frozen` is in the crew, and never answers."""
+
+    def __init__(self):
+        crews = [("frozen", "keeper")]
+        calendar = SimpleNamespace(settings=SETTINGS, placement=lambda: SimpleNamespace(crews=crews))
+        self.keeper, self.entry, self.lead = (WatermarkBoard(calendar, self) for _ in range(3))
+        self.was_read = asyncio.Event()
+
+    async def call(self, name, call):
+        if name == "frozen":
+            await asyncio.Event().wait()
+        if isinstance(call, ReadWatermarks):
+            self.was_read.set()
+        return await self.keeper.handlers[type(call)](call)
+
+    async def states(self, kind, read_through, meanwhile=None):
+        async def run_job(job):
+            if meanwhile:
+                await meanwhile
+            self.was_read.clear()
+            await self.was_read.wait()
+            result = uncounted(END, SETTINGS)
+            result.read_through = job.read_through
+            return result
+
+        result = await self.lead.around(run_job)(Job(Question(START, END), read_through, kind))
+        return {each.relay: (each.state, each.gaps) for each in result.coverage.delivery}
+
+
+async def test_a_watermark_counts_after_the_close_but_not_for_late_records_that_were_not_read(monkeypatch):
+    monkeypatch.setattr(watermarks, "PASS_ON_WAIT_S", 0.01)
+    monkeypatch.setattr(watermarks, "ASK_EVERY_S", 0.01)
+    nodes, complete = Nodes(), ("complete", ())
+
+    async def after_the_close():
+        await nodes.entry.vouch([("repeats", (0, END - 2))])
+        lines = json_lines(sighting("1", END - 5, relay=relay) for relay in ("held", "repeats"))
+        nodes.entry.note_late(parse(lines.encode()), {SETTINGS.slot(END - 5): SETTINGS.slot(END)})
+        await nodes.entry.vouch((relay, (0, END)) for relay in ("held", "repeats", "prompt"))
+
+    first = await nodes.states("refresh", END, after_the_close())
+    assert first == {"held": ("behind", ((END - 150, END),)), "prompt": complete, "repeats": complete}
+    assert (
+        await nodes.states("reissue", END + 900) == await nodes.states("query", END) == dict.fromkeys(first, complete)
+    )
