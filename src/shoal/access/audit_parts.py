@@ -12,6 +12,7 @@ from shoal.access.audit import LOOSE, Batch, Event
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.tasks import keep_trying
 from shoal.windows.calendar import Calendar
+from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.interface import Copy
@@ -85,8 +86,9 @@ class AuditLog:
         parts, erased = await self._parts(), self._calendar.erased
         events = await asyncio.to_thread(lambda: [event.without(erased) for event in events])
         blob = zstandard.compress(msgspec.json.encode(Batch(events)))
-        number, digest, crew = parts[0].number + 1 if parts else 0, digest_of(blob), self._calendar.placement().crews
-        holders = await self._objects.store([(Copy("audit", LANE, number, digest), blob)], crew[LANE])
+        number, digest = parts[0].number + 1 if parts else 0, digest_of(blob)
+        crew = writable_layout(self._calendar).crews[LANE]
+        holders = await self._objects.store([(Copy("audit", LANE, number, digest), blob)], crew)
         span = {"first": events[0].at, "last": events[-1].at}
         part = Part(lane=LANE, holders=holders, number=number, digest=digest, events=len(events), **span)
         if await self._ledger.swap(part.key, 0, msgspec.json.encode(part)):

@@ -24,6 +24,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import STEPS, Erased
+from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.interface import Copy
@@ -133,7 +134,8 @@ class CaseStore:
         if not await self._change(pointer, lambda now: replace(now, digest=digest_of(blob), case=summary)):
             raise RetryLater("the case was given up while it was being stored")
         pointer = replace(pointer, digest=digest_of(blob))
-        holders = await self._objects.store([(pointer.copies[0], blob)], self._calendar.placement().crews[pointer.lane])
+        crew = writable_layout(self._calendar).crews[pointer.lane]
+        holders = await self._objects.store([(pointer.copies[0], blob)], crew)
         if not await self._change(pointer, lambda now: replace(now, holders=holders)):
             raise RetryLater("the case was given up while it was being stored")
 

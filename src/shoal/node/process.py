@@ -38,6 +38,7 @@ from shoal.node.http import records as api_records
 from shoal.node.http import results as api_results
 from shoal.node.http import settings as api_settings
 from shoal.node.http import webhooks as api_webhooks
+from shoal.node.http.aside import unless_aside
 from shoal.node.http.auditing import audit_answer, audited
 from shoal.node.http.connections import Connections
 from shoal.node.http.rooms import ROOMS, RequestRooms
@@ -98,7 +99,7 @@ async def _finish_after(stop: asyncio.Event, readiness: Readiness) -> None:
 
 
 def _application(config: NodeConfig, readiness: Readiness, connections: Connections) -> web.Application:
-    app = web.Application(middlewares=[connections.in_use, errors_as_json, audited])
+    app = web.Application(middlewares=[connections.in_use, errors_as_json, audited, unless_aside])
     app[ROOMS] = RequestRooms()
     app[READINESS] = readiness
     app[api_peers.PEER_TOKEN] = config.peer_token

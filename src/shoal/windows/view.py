@@ -24,6 +24,7 @@ from shoal.runtime.tasks import PASSING, Signal, keep_trying, or_none, together
 from shoal.runtime.terminal import some
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness, Probe
+from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.sides import Sides
 from shoal.windows.store.interface import Disk
 
@@ -220,7 +221,7 @@ class View:
     async def _answer(self, number: int) -> RollAnswer:
         """While nodes are left out, this one's mates may be further off than its usual peers."""
         page = self._calendar.page
-        layout = self._calendar.placement(page.last_used + 1)
+        layout = writable_layout(self._calendar)
         mates = (name for lane in layout.lanes_of(self._name) for name in layout.crews[lane] if name != self._name)
         peers = list(dict.fromkeys([*layout.peers_of(self._name), *mates]))
         until = self._loop.time() + LISTEN_S

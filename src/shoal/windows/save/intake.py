@@ -176,7 +176,7 @@ class Intake:
                 await self._require_young({(own.slot, moved[own].slot) for own in pending if own in moved})
             sent = pieces.windows(pending, moved, self._calendar.settings)
             if onward := self._rerouting.moves(pending, sent):
-                moved |= onward
+                moved, give_up_at = moved | onward, None
                 continue
             sent_at = loop.time()
             if (unsaved := await self._rerouting.outcome(submit, _regrouped(pending, sent))) is None:

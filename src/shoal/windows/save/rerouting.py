@@ -8,13 +8,18 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 
 from shoal.windows.calendar import Calendar
-from shoal.windows.placement import quorum
+from shoal.windows.placement import Placement, quorum
 from shoal.windows.save.batching import Parcels, Unsaved
 from shoal.windows.settings import MOST_SKIPPED, Window
 
 STUCK_FOR_S = 10.0  # a sender that is refused tries again sooner
 
 Submit = Callable[[Parcels], Awaitable[Unsaved]]
+
+
+def writable_layout(calendar: Calendar) -> Placement:
+    """The crews for anything that is written now. Repair later brings a lane's full members their copies."""
+    return calendar.placement(calendar.page.last_used + 1)
 
 
 class Rerouting:

@@ -15,6 +15,7 @@ from shoal.runtime.tasks import in_thread_if_large, or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.save.crew import Fence, Recall, Testimony
+from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import LatePart, Seal, as_runs
 from shoal.windows.seal.testimonies import hear_crew
@@ -146,9 +147,9 @@ class Sealing:
         return await self._objects.store(sending, holders, having=having) if sending or having else holders
 
     def _keepers(self) -> tuple[str, ...]:
-        """The crew. If too few of it are left to keep two copies, the lane's present crew stands in."""
-        present = [name for name in self._crew if name not in self._calendar.page.away]
-        stand_ins = self._calendar.placement().crews[self._window.lane] if len(present) < quorum(self._crew) else ()
+        """The crew. If too few of it can still write two copies, the lane's next crew stands in."""
+        is_short = len(set(self._crew).difference(self._calendar.page.unusable)) < quorum(self._crew)
+        stand_ins = writable_layout(self._calendar).crews[self._window.lane] if is_short else ()
         return tuple(dict.fromkeys((*self._crew, *stand_ins)))
 
     async def _store(self) -> Seal:
