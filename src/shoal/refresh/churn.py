@@ -8,10 +8,13 @@ import contextlib
 import logging
 from collections.abc import Callable, Iterator
 
-from shoal.refresh.everyone import Route, ask_the_rest
+from msgspec.structs import replace
+
+from shoal.refresh.everyone import Route, branches
+from shoal.runtime.grid import Grid
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.signals import FINISH_WITHIN_S
-from shoal.runtime.tasks import Signal, first_done
+from shoal.runtime.tasks import Signal, first_done, or_none, together
 from shoal.windows.calendar import Calendar
 
 JUST_STARTED_S = 30.0  # `shoal host` starts a node that keeps crashing at least this often
@@ -20,7 +23,7 @@ log = logging.getLogger(__name__)
 
 
 class WhoIsUnsteady(Call[list[str]]):
-    """The route's nodes that have just started, or are stopping."""
+    """The route's nodes that have just started, or are stopping. Release 0.4.0 refuses it."""
 
     route: Route
 
@@ -56,5 +59,10 @@ class Churn:
         return await self._who_is_unsteady(WhoIsUnsteady(Route.from_node(self._name, self._calendar)))
 
     async def _who_is_unsteady(self, call: WhoIsUnsteady) -> list[str]:
-        rest = await ask_the_rest(self._network, call.route, WhoIsUnsteady, self._calendar.page.away)
-        return [self._name] * (self.is_stopping or self._uptime_s() < JUST_STARTED_S) + rest
+        """The answer is only a hint, so no new links are dialled to get round a node that gives none."""
+        route, away = call.route, self._calendar.page.away
+        parts = branches(Grid.of(len(route.names), route.width), route.root, route.seats)
+        onward = [each for seats in parts if (each := replace(route, seats=seats)).asked not in away]
+        answers = await together(or_none(self._network.call(each.asked, WhoIsUnsteady(each))) for each in onward)
+        is_unsteady = self.is_stopping or self._uptime_s() < JUST_STARTED_S
+        return [self._name] * is_unsteady + [name for answer in answers for name in answer or ()]

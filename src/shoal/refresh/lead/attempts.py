@@ -113,9 +113,8 @@ class Attempts:
         return await first_value(work, *limits, self._survey(unsteady))
 
     async def _survey(self, unsteady: set[str]) -> Outcome:
-        """Never ends. Release 0.4.0 refuses the question, and each refusal would have this node dial a whole column."""
-        if not self._releases.may_differ:
-            unsteady.update(await self._unsteady_nodes())
+        """It never ends the attempt."""
+        unsteady.update(await self._unsteady_nodes())
         return await asyncio.Future()
 
     async def _time_limit(self, plan: Plan) -> Outcome:
