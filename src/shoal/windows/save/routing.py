@@ -5,8 +5,9 @@ row, so a small batch goes whole to the row's hub instead. The hub sends what it
 hubs there deliver along their own rows. The columns take turns as hubs, by the clock. A node with a wrong clock picks
 another hub, which only costs calls.
 
-No hop leaves the grid, whatever has failed. Records that find no way round are refused, and their sender tries again.
-A short cut would have every node dial every other just when the cluster is starting or overloaded.
+Records whose corners do not answer are refused, and their sender tries again. A short cut would have every node dial
+every other just when the cluster is starting or overloaded. They leave the grid only once the agreed view has all six
+of their corners away, which few windows do. See journal/bounded-start.md.
 
 Nothing is acknowledged by a hop: each waits for the owner's answer and passes it back.
 """
@@ -113,7 +114,6 @@ class Router:
         self._travel_s, self._busy_until = travel_s, 0.0
         self._to_corners = _Leg(calendar, network, Forward, self._corners)
         self._to_owners = _Leg(calendar, network, Save, self._linked_owners)
-        self._detours = itertools.count()
         self._linked: tuple[Roster | None, set[str]] = None, set()
         self._own_gap_s, self._is_pooling = own_gap_s, False
         self.entering = Batcher(self._enter, lambda: self._until_leaving_s() or own_gap_s(), self._until_leaving_s)
@@ -164,19 +164,7 @@ class Router:
             if hub not in self._calendar.page.avoided:
                 with contextlib.suppress(RetryLater):
                     return await self._network.call(hub, Gather(parcels))
-        unsaved = await self._to_corners.send(parcels)
-        if stranded := {window: parcels[window] for window, why in unsaved.items() if why == "unknown"}:
-            known = {window: why for window, why in unsaved.items() if window not in stranded}
-            return known | await self._detour(stranded)
-        return unsaved
-
-    async def _detour(self, parcels: Parcels) -> Unsaved:
-        """Three hops, for windows whose corners have all failed. The peers take turns to act as the hub."""
-        peers = sorted(self._linked_names() - {self._name} - self._calendar.page.avoided) if self._has_rows() else []
-        if peers := [name for name in peers if not self._network.is_down(name)]:
-            with contextlib.suppress(RetryLater):
-                return await self._network.call(peers[next(self._detours) % len(peers)], Gather(parcels))
-        return dict.fromkeys(parcels, "unknown")
+        return await self._to_corners.send(parcels)
 
     async def _spread(self, parcels: Parcels) -> Unsaved:
         """Most copies of a message meet here."""
@@ -230,8 +218,8 @@ class Router:
 
     def _linked_owners(self, window: Window) -> Sequence[str]:
         """If these fail, the sender goes on to a corner that has a link to the others."""
-        linked = self._linked_names()
-        return self._present(name for name in self._calendar.owners(window) if name in linked)
+        linked, owners = self._linked_names(), self._present(self._calendar.owners(window))
+        return [name for name in owners if name in linked] or owners
 
     def _corners(self, window: Window, column_first: bool = False) -> Sequence[str]:
         """The nodes that have links both to this one and to one of the window's owners, in the order to try them.
@@ -245,7 +233,7 @@ class Router:
             seats = grid.corner(here, there), grid.corner(there, here)
             names = self._calendar.page.best_first(layout.names[seat] for seat in seats[:: -1 if column_first else 1])
             ways.append(names)
-        return self._present(dict.fromkeys(itertools.chain(*zip(*ways, strict=True))))
+        return self._present(dict.fromkeys(itertools.chain(*zip(*ways, strict=True)))) or [self._name]
 
     def _present(self, names: Iterable[str]) -> list[str]:
         """The best first. A node that is away is not tried at all, since it may be silent."""
