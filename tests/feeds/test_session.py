@@ -1,10 +1,11 @@
 import base64
+import time
 
 import pytest
 from irctokens import tokenise
 
 from shoal.client.feeds.irc import rooms
-from shoal.client.feeds.irc.session import Login, Session
+from shoal.client.feeds.irc.session import Login, Session, WantsTls
 from shoal.runtime.errors import CommandError
 
 TAGS = "@msgid=m1;time=2026-01-01T00:00:01.500Z"
@@ -210,17 +211,42 @@ def heard_on_inspircd(session, *said):
     return [(each["user"], each["room"]) for each in session.records if "text" in each]
 
 
-def test_records_are_spelt_as_every_release_spells_them(session):
-    assert heard_on_inspircd(session, "A^!i@h PRIVMSG #A^b :hi") == [("a~!i@h", "#a~b")]
+def test_two_rooms_that_the_server_keeps_apart_have_two_names(session):
+    heard = heard_on_inspircd(session, "A^!i@h PRIVMSG #A^[ :hi", "A^!i@h PRIVMSG #A~[ :hi")
+    assert heard == [("a~!i@h", "#a^{"), ("a~!i@h", "#a~{")]
 
 
 def test_a_speaker_stays_in_one_of_two_rooms_that_are_spelt_alike(session):
     comings = "a!i@h JOIN #a^", "a!i@h JOIN #a~", "a!i@h PART #a~", "b!i@h JOIN #a~"
     heard = heard_on_inspircd(session, *comings, "a!i@h PRIVMSG #a^ :hi", "b!i@h PRIVMSG #a~ :hi")
-    assert heard == [("a!i@h", "#a~"), ("b!i@h", "#a~")]
+    assert heard == [("a!i@h", "#a^"), ("b!i@h", "#a~")]
     assert not [each for each in session.records if "same_as" in each]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 spells both alike, and a copy needs its room")
-def test_two_rooms_that_the_server_keeps_apart_have_two_names(session):
-    assert len(set(heard_on_inspircd(session, "a!i@h PRIVMSG #a^ :hi", "a!i@h PRIVMSG #a~ :hi"))) == 2
+@pytest.mark.parametrize(("stamp", "ts"), [("2016-12-31T23:59:60.250Z", 1483228799.25), ("soon", None), ("", None)])
+def test_a_message_is_kept_whatever_its_time_says(session, stamp, ts):
+    began = time.time() - 0.001
+    hear(session, f"@msgid=m2;time={stamp} :a!i@h PRIVMSG #a :hi")
+    assert session.records[-1]["ts"] == ts if ts else began <= session.records[-1]["ts"] <= time.time() + 0.001
+
+
+@pytest.mark.parametrize("login", [Login("me", "secret"), Login("me", "secret", "account")])
+def test_no_password_goes_in_the_clear_to_a_server_that_asks_for_tls(login):
+    session = Session("irc.test:6667", login, [], {})
+    session.hear(tokenise(":s CAP * LS * :message-tags sasl"))
+    with pytest.raises(WantsTls, match="port 6697"):
+        session.hear(tokenise(":s CAP * LS :sts=port=6697,duration=60"))
+    assert {each.command for each in session.replies} <= {"CAP", "NICK", "USER"}
+    assert session.tls_only_for_s is None
+
+
+@pytest.mark.parametrize("sts", ["", "sts=duration=60", "sts=port=0", "sts=port=x"])
+def test_the_servers_password_follows_a_list_that_does_not_ask_for_tls(sts):
+    replies = hear(Session("irc.test:6667", Login("me", "secret"), [], {}), f":s CAP * LS :message-tags {sts}")
+    assert [each.split()[0] for each in replies] == ["CAP", "PASS", "NICK", "USER"]
+
+
+@pytest.mark.parametrize("answer", [":s 421 * CAP :Unknown command", ":s 451 * :You have not registered"])
+def test_a_server_that_does_not_know_capabilities_is_not_waited_for(answer):
+    with pytest.raises(CommandError, match="msgid"):
+        hear(Session("irc.test:6667", Login("me", "secret"), [], {}), answer)

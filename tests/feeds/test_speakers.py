@@ -101,8 +101,8 @@ def test_a_listener_that_never_saw_the_clone_agrees_with_one_that_did(room, leav
     assert room.users() == 1
 
 
-@pytest.mark.parametrize("leaving", ["PART #a", "QUIT :bye"])
-def test_clones_stay_two_people_when_one_is_alone_for_a_while(room, leaving):
+@pytest.mark.parametrize(("leaving", "people"), [("PART #a", 2), ("QUIT :east.test west.test", 2), ("QUIT :bye", 3)])
+def test_clones_stay_apart_when_one_is_alone_for_a_while(room, leaving, people):
     room.join("ann")
     room.say("ann")
     room.join("bob")
@@ -114,7 +114,7 @@ def test_clones_stay_two_people_when_one_is_alone_for_a_while(room, leaving):
     room.rename("bob", "rob")
     room.say("rob")
     room.say("ann")
-    assert room.users() == 2
+    assert room.users() == people
 
 
 @pytest.mark.parametrize("speaks_meanwhile", [False, True])
@@ -169,15 +169,6 @@ def test_a_speaker_keeps_their_account_while_the_server_tells_none(room):
     assert room.users() == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a listener that is told no account cannot know one that it never saw")
-def test_a_first_message_counts_once_while_the_server_tells_no_accounts(room):
-    room.listen()
-    room.join("ann")
-    room.listeners[0].hear(tokenise(":s CAP me DEL :account-tag"))
-    room.say("ann", tags=";account=anna")
-    assert room.users() == 1
-
-
 def test_nobody_elses_messages_go_to_an_account_while_the_server_tells_none(room):
     room.join("ann", "bob")
     (session := room.listeners[0]).hear(tokenise(":s CAP me DEL :account-tag"))
@@ -187,16 +178,6 @@ def test_nobody_elses_messages_go_to_an_account_while_the_server_tells_none(room
     room.join("ann")
     room.say("ann")
     assert "account:anna" not in json.dumps(session.records)
-
-
-@pytest.mark.xfail(strict=True, reason="IRC shows nothing but the nick that tells two clones apart")
-def test_a_clone_that_is_renamed_unseen_is_the_same_person(room):
-    room.join("ann", "bob")
-    room.say("ann", "bob")
-    room.leave("bob", "PART #a")
-    room.join("rob")
-    room.say("rob")
-    assert room.users() == 2
 
 
 @pytest.fixture
@@ -228,7 +209,7 @@ def test_a_restarted_listener_does_not_renew_the_alias_of_a_nick_that_changed_ha
 
 
 def test_a_restarted_listener_does_not_give_a_clone_that_is_left_alone_to_whoever_was_last_alone(clones):
-    clones.leave("bob")
+    clones.leave("bob", "PART #a")
     clones.say("anna")
     clones.join("bob")
     clones.say("bob")
@@ -252,14 +233,6 @@ def test_a_restarted_listener_does_not_give_the_address_to_a_clone_that_first_sp
     room.leave("ann")
     room.say("bob")
     assert room.users() == room.users(last=2) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to a lone listener this is a newcomer with that nick")
-def test_a_restarted_listener_does_not_split_a_clone_that_took_the_former_nick_of_another(clones):
-    with clones.first_listener_down():
-        clones.rename("bob", "ann")
-    clones.say("ann", "anna")
-    assert clones.users() == 2
 
 
 @pytest.mark.parametrize("bob_was_there", [False, True])
@@ -293,17 +266,6 @@ def test_a_clone_that_comes_back_and_is_renamed_before_it_speaks_is_who_it_was(c
     clones.rename("bob", "rob")
     clones.say("rob")
     assert clones.users() == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the listener sees the same if the other one has left")
-def test_a_clone_that_took_the_last_nick_of_another_unseen_is_not_that_person(room):
-    room.join("ann", "bob")
-    room.say("ann")
-    with room.first_listener_down():
-        room.leave("ann")
-        room.rename("bob", "ann")
-    room.say("ann")
-    assert room.users() == 2
 
 
 def heard_by_listeners(*runs):
@@ -385,10 +347,77 @@ def test_people_leave_the_spool_once_they_are_forgotten(tmp_path, monkeypatch):
     assert b"home@h" not in (tmp_path / "spool-1.db").read_bytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the listener sees the same if that person came back")
-def test_a_stranger_under_a_departed_clones_nick_who_is_renamed_at_once_is_not_that_person(clones):
+# Two truths that give a listener the same lines.
+
+
+@pytest.mark.parametrize("nick", ["bob", "guest1"])
+@pytest.mark.parametrize("restarted", [False, True])
+def test_whoever_follows_a_clone_that_has_quit_may_be_it_or_a_stranger_and_is_a_new_person(clones, nick, restarted):
+    if restarted:
+        with clones.first_listener_down():
+            pass
     clones.leave("bob")
     clones.join("bob")
-    clones.rename("bob", "guest1")
-    clones.say("guest1")
+    clones.rename("bob", nick)
+    clones.say(nick, nick)
     assert clones.users() == 3
+
+
+def test_a_clone_that_has_quit_is_who_it_was_when_it_comes_back_alone(clones):
+    clones.leave("bob")
+    clones.leave("anna")
+    clones.join("bob")
+    clones.say("bob")
+    assert clones.users() == 2
+
+
+def after_a_gap(unseen, *speakers):
+    """Ann and bob have spoken from one address. Something happens while the only listener is away."""
+    room = Room()
+    room.listen()
+    room.join("ann", "bob")
+    room.say("ann", "bob")
+    with room.first_listener_down():
+        unseen(room)
+        room._seconds = itertools.count(START + 1000, 5)
+    room.say(*speakers)
+    return room
+
+
+def test_a_clone_under_a_new_nick_may_be_renamed_or_new_and_is_a_new_person(capsys):
+    renamed = after_a_gap(lambda room: room.rename("bob", "rob"), "rob")
+    replaced = after_a_gap(lambda room: (room.leave("bob"), room.join("rob")), "rob")
+    assert renamed.listeners[0].records == replaced.listeners[0].records
+    assert renamed.users() == 3
+    assert "one may be counted as several people" in capsys.readouterr().err
+
+
+def test_a_clone_under_an_old_nick_may_have_kept_it_or_taken_it_and_gets_no_alias_to_its_last_wearer(capsys):
+    """So it is that person only until the old aliases lapse, or another listener says otherwise."""
+    kept = after_a_gap(lambda room: None, "bob")
+    taken = after_a_gap(lambda room: (room.leave("bob"), room.join("bob")), "bob")
+    assert (records := kept.listeners[0].records) == taken.listeners[0].records
+    assert [each["user"] for each in records if each["ts"] > START + 900] == ["bob!home@h"]
+    assert kept.users() == 2
+    assert "or be taken for another at that address" in capsys.readouterr().err
+
+
+def test_a_message_with_no_account_tag_may_have_an_account_or_none_and_is_sent_with_a_report():
+    def heard(tags):
+        (session := (room := Room()).listen()).hear(tokenise(":s CAP me DEL :account-tag"))
+        room.join("ann")
+        room.say("ann", tags=tags)
+        return session
+
+    assert heard(";account=anna").records == heard("").records
+    assert heard("").records[-1]["user"] == "ann!home@h"
+    assert heard("").troubles == ["the server has withdrawn account-tag, so copies may count twice"]
+
+
+@pytest.mark.parametrize("tags", [";draft/relaymsg=bridge", ";draft/relaymsg=bridge;account=bridge", ";account=bridge"])
+def test_people_whom_a_bridge_speaks_for_are_each_their_own(room, tags):
+    room.listeners[0].hear(tokenise(":s CAP me NEW :draft/relaymsg=/"))
+    for nick in ("ann/web", "bob/web", "cat/web", "ann/web"):
+        room.say(nick, tags=tags)
+        room.wait(400)
+    assert room.users() == 3

@@ -10,6 +10,7 @@ _ZONELESS_EPOCH = _EPOCH.replace(tzinfo=None)
 _SECOND = timedelta(seconds=1)
 _NUMBER = re.compile(r"[+-]?[0-9]+(\.[0-9]*)?([eE][+-]?[0-9]+)?")
 _LONG_FRACTION = re.compile(r"[.,]([0-9]{7,})")  # datetime keeps only six digits
+_LEAP_SECOND = re.compile(r"(?<=:[0-5][49]):60(?![0-9])")  # it ends a minute 59 in UTC, and others in some zones
 _SLASHED = re.compile(r"[0-9]{1,2}[/.-][0-9]{1,2}[/.-][0-9]{2,4}\b")
 # Python takes all of these, and would give a time that was seldom meant.
 IN_DOUBT = re.compile(
@@ -47,6 +48,7 @@ def _from_number(number: float) -> float:
 def _from_iso(text: str) -> float:
     if IN_DOUBT.match(bare := text.upper().removesuffix("UTC").removesuffix("GMT").rstrip()):
         raise ValueError(f'"ts" {text!r:.40} has two readings; write it with colons, such as 2026-01-31T09:05:00+01:00')
+    bare = _LEAP_SECOND.sub(":59", bare) if ":60" in bare else bare  # as a system's clock counts it
     try:
         moment = datetime.fromisoformat(bare)
     except ValueError:

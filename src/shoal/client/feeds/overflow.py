@@ -4,9 +4,11 @@ The file is only ever written in place. Giving its room back to the disk would n
 disk can take that room first, and for the same reason it has no journal. So each entry has a digest of its own.
 """
 
+import contextlib
 import os
 import shutil
 import struct
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -18,6 +20,7 @@ from shoal.records.readers.chunk import Chunk
 OVERFLOW_BYTES = 4 << 20  # about 15,000 IRC messages; lines beyond that wait only in memory
 _MARK = b"\xffshoal\xff\x00"  # no record holds it, since it is not UTF-8
 _HEADER = struct.Struct("<8sQQ")  # the mark, and the size and digest of what follows
+_TIME = struct.Struct("<d")
 _decode = msgspec.msgpack.Decoder(tuple[int, bytes, list[int], bytes]).decode
 
 
@@ -26,6 +29,26 @@ def set_aside(path: Path, size_bytes: int) -> None:
     with path.open("ab", buffering=0) as file:
         while (lacking := size_bytes - file.tell()) > 0:
             file.write(os.urandom(lacking))
+
+
+class GapMark:
+    """The time from which lines were only in memory, kept where a full disk cannot refuse it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self.since = path, 0.0
+        with contextlib.suppress(OSError, struct.error):
+            (self.since,) = _TIME.unpack(path.read_bytes())
+
+    def make_room(self) -> None:
+        with self._path.open("ab") as file:
+            file.write(bytes(_TIME.size)[file.tell() :])
+
+    def set(self, has_gap: bool) -> None:
+        if has_gap != bool(self.since) and self._path.exists():
+            with self._path.open("r+b", buffering=0) as file:
+                file.write(_TIME.pack(since := time.time() * has_gap))
+                os.fsync(file.fileno())
+            self.since = since
 
 
 class Overflow:
@@ -38,6 +61,9 @@ class Overflow:
 
     def __contains__(self, number: int) -> bool:
         return number in self._places
+
+    def __len__(self) -> int:
+        return len(self._places)
 
     def make_room(self) -> None:
         """A small disk keeps most of its room for the spool itself."""

@@ -1,6 +1,7 @@
 """One connection to a server, with no I/O: lines come in, and records and replies go out."""
 
 import base64
+import contextlib
 import random
 import re
 import string
@@ -13,7 +14,7 @@ import xxhash
 from irctokens.hostmask import Hostmask, hostmask
 from irctokens.line import Line, build
 
-from shoal.client.feeds.irc.capabilities import Capabilities
+from shoal.client.feeds.irc.capabilities import RELAYED, Capabilities
 from shoal.client.feeds.irc.keyholders import Keyholders
 from shoal.client.feeds.irc.rooms import JoinedRooms
 from shoal.client.feeds.irc.speakers import LISTENER_IDENT, Record, Speakers, is_listener
@@ -51,6 +52,14 @@ class Login:
     operator: tuple[str, str] | None = None
 
 
+class WantsTls(ConnectionError):
+    """The server is to be reached on another `port`, and nothing more may be sent on this one."""
+
+    def __init__(self, port: int) -> None:
+        super().__init__(f"it asks for TLS on port {port}")
+        self.port = port
+
+
 class Session:
     """The caller sends `replies` and saves `records`, and empties both."""
 
@@ -62,8 +71,9 @@ class Session:
         shared: dict[str, float],
         remembered: Sequence[str] = (),
         holders: Keyholders | None = None,
+        is_secure: bool = False,
     ) -> None:
-        self._server, self._login, self._nick = server, login, login.nick
+        self._server, self._login, self._nick, self._is_secure = server, login, login.nick, is_secure
         self._capabilities = Capabilities(with_sasl=bool(login.account))
         self._negotiated = False
         self._not_operator: str | None = None
@@ -74,9 +84,11 @@ class Session:
         self.welcomed = False
         self.records: list[Record] = []
         self.replies = [build("CAP", ["LS", "302"])]
+        self._greeting = [build("NICK", [login.nick]), build("USER", [LISTENER_IDENT, "0", "*", "Shoal listener"])]
         if login.password and not login.account:
-            self.replies.append(build("PASS", [login.password]))
-        self.replies += build("NICK", [login.nick]), build("USER", [LISTENER_IDENT, "0", "*", "Shoal listener"])
+            self._greeting.insert(0, build("PASS", [login.password]))
+        if is_secure or self._greeting[0].command != "PASS":  # or it waits to see if the server asks for TLS
+            self._greet()
         self.speakers = Speakers(shared, holders or Keyholders(), self.records)
         self.rooms = JoinedRooms(rooms, remembered, self._room_key, self.speakers.listeners_in)
         self._handlers: dict[str, Callable[[Line, float], object]] = {
@@ -117,20 +129,29 @@ class Session:
         operator = [f"the server refused it as an operator ({self._not_operator})"] if self._not_operator else []
         return [*operator, *self._capabilities.troubles, *self.rooms.troubles]
 
+    @property
+    def tls_only_for_s(self) -> int | None:
+        """How long the server wants to be reached only by TLS. Only a secure connection can say."""
+        return self._capabilities.sts("duration") if self._is_secure else None
+
     def hear(self, line: Line) -> None:
         """Raises CommandError for a server that cannot be used, and ConnectionError when it hangs up."""
         tags = line.tags or {}
         handler = self._handlers.get(line.command) or (self._error if _ERROR.fullmatch(line.command) else None)
         if handler and tags.get("batch") not in self._replayed:
-            handler(line, epoch_seconds(tags["time"]) if "time" in tags else round(time.time(), 3))
+            handler(line, _time_of(tags))
+
+    def _greet(self) -> None:
+        self.replies += self._greeting
+        self._greeting = []
 
     def _fold(self, name: str, casemaps: Mapping[str, dict[int, int]] = _CASEMAPS) -> str:
-        """As the server announces. Records are spelt so, because listeners of every release must agree on them."""
+        """As the server announces."""
         table = casemaps.get(self._supported["CASEMAPPING"])
         return name.translate(table) if table else name.casefold()
 
     def _room_key(self, room: str) -> str:
-        """As the server tells rooms apart, which decides what must be joined."""
+        """As the server tells rooms apart."""
         return self._fold(room, self._room_casemaps)
 
     def _who(self, mask: Hostmask) -> tuple[str, str]:
@@ -157,14 +178,20 @@ class Session:
         # A linked server or a service may give no id, though this server does.
         said = f"{int(ts)} {line.source} {room} {text}".encode(errors="surrogateescape")
         id_ = tags.get("msgid") or xxhash.xxh3_64_hexdigest(said)
-        is_untold = "account-tag" not in self._capabilities.enabled  # then it keeps the account that it last had
-        speaker = self.speakers.spoke(*self._who(line.hostmask), ts)
-        speaker.account = tags.get("account") or (speaker.account if is_untold else None)
-        user = f"account:{speaker.account}" if speaker.account else self.speakers.key(speaker, ts, id_)
+        user = self._user(line, ts, id_)
         self.rooms.in_use(room)
-        self.records.append(
-            {"id": id_, "ts": ts, "room": self._fold(room), "user": user, "nick": line.hostmask.nickname, "text": text}
-        )
+        nick, room = line.hostmask.nickname, self._room_key(room)
+        self.records.append({"id": id_, "ts": ts, "room": room, "user": user, "nick": nick, "text": text})
+
+    def _user(self, line: Line, ts: float, message_id: str) -> str:
+        """Whoever a bridge speaks for has its address and its account, and only a nick of their own."""
+        tags, (nick, address) = line.tags or {}, self._who(line.hostmask)
+        if RELAYED in tags or any(separator in nick for separator in self._capabilities.offered.get(RELAYED, "")):
+            return f"{nick}!{address}"
+        is_untold = "account-tag" not in self._capabilities.enabled  # then it keeps the account that it last had
+        speaker = self.speakers.spoke(nick, address, ts)
+        speaker.account = tags.get("account") or (speaker.account if is_untold else None)
+        return f"account:{speaker.account}" if speaker.account else self.speakers.key(speaker, ts, message_id)
 
     def _require_ids(self, shown: bool) -> None:
         self._gives_ids |= shown
@@ -221,7 +248,12 @@ class Session:
             self._replayed.discard(line.params[0][1:])
 
     def _negotiate(self, line: Line, _: float) -> None:
-        self.replies += self._capabilities.answers_to(line)
+        answers = self._capabilities.answers_to(line)
+        if not self._is_secure and (port := self._capabilities.sts("port")):
+            raise WantsTls(port)
+        self.replies += answers
+        if self._capabilities.is_listed:
+            self._greet()
         if self._negotiated or self.welcomed or not self._capabilities.is_settled:
             return
         self._negotiated = True
@@ -237,6 +269,8 @@ class Session:
             self.replies.append(build("AUTHENTICATE", [secret[start : start + _SASL_PIECE] or "+"]))
 
     def _error(self, line: Line, _: float) -> None:
+        if self._greeting and line.command == "451":  # it does not know CAP
+            self._require_ids(False)
         if line.params[1:]:
             self.rooms.error_about(line.params[1], line.params[-1])
 
@@ -280,9 +314,18 @@ class Session:
     def _refused_command(self, line: Line, _: float) -> None:
         if line.params[1].upper() == "LIST":
             self.rooms.list_refused(line.params[-1])
+        elif line.params[1].upper() == "CAP" and self._greeting:
+            self._require_ids(False)
 
     def _closed(self, line: Line, _: float) -> None:
         raise ConnectionError(" ".join(line.params))
+
+
+def _time_of(tags: Mapping[str, str]) -> float:
+    """A line whose time cannot be read was still said, and just now."""
+    with contextlib.suppress(KeyError, ValueError):
+        return epoch_seconds(tags["time"])
+    return round(time.time(), 3)
 
 
 def _users(count: str) -> int:

@@ -5,15 +5,18 @@ any listener reads off the message itself. All its copies then have one name, an
 
 What a listener has seen goes into aliases, which give the mask to a person. IRC shows clients no id for a connection,
 so the person is the address, `ident@host`. Only a clone, a connection that shares its address, needs more. Its person
-is the mask that it first spoke under.
+is the mask that it first spoke under. A clone that has quit may be followed by anybody under its nick, so while others
+are at that address, the next one is a new person.
 """
 
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Literal
+from weakref import WeakSet
 
 from shoal.client.feeds.irc.keyholders import Keyholder, Keyholders
+from shoal.runtime.terminal import note
 
 SLACK_S = 0.5  # an alias starts this early, since each server stamps a line by its own clock; more would make it late
 RENEW_S = 900.0  # well within --retain, after which an alias lapses
@@ -21,6 +24,10 @@ SPLIT_S = 3600.0  # a clone that went out of sight may speak elsewhere for this 
 HIDDEN_S = 300.0  # one whose coming was not shown, as in an auditorium, is taken to stay this long after each message
 REMEMBER_S = 86_400.0
 LISTENER_IDENT = "shoal"
+_SHARED_ADDRESSES = (
+    "note: some connections share an address, and results call those nick!ident@host. Out of the listener's sight only "
+    "their nicks tell them apart, so one may be counted as several people, or be taken for another at that address"
+)
 
 Record = dict[str, str | float]
 Leaving = Literal["quit", "part", "split"]
@@ -58,6 +65,7 @@ class Speakers:
         self._by_nick: dict[str, Speaker] = {}
         self._at_address = defaultdict[str, set[Speaker]](set)
         self._left_at: dict[tuple[str, Leaving], float] = {}  # for each address that others stayed at, or may have
+        self._have_quit, self._has_warned = WeakSet[Keyholder](), False
         self._listeners: set[Speaker] = set()
         self._hidden: dict[Speaker, float] = {}  # those in no room that is heard, by when they last spoke
 
@@ -82,6 +90,12 @@ class Speakers:
 
     def quit(self, nick: str, ts: float, how: Leaving) -> None:
         """Unless it has quit, the connection is only out of sight."""
+        if how == "quit" and (speaker := self._by_nick.get(nick)):
+            person = speaker.person or self._holders.get(speaker.mask)
+            self._have_quit.update([person] if person and person.mask == speaker.mask else [])
+        self._lose(nick, ts, how)
+
+    def _lose(self, nick: str, ts: float, how: Leaving) -> None:
         if (speaker := self._by_nick.pop(nick, None)) is None:
             return
         self._listeners.discard(speaker)
@@ -109,7 +123,7 @@ class Speakers:
     def spoke(self, nick: str, address: str, ts: float) -> Speaker:
         """A message shows that its speaker is there, and at which address, though the server may have told neither."""
         while self._hidden and (first := next(iter(self._hidden.items())))[1] < ts - HIDDEN_S:
-            self.quit(first[0].nick, first[1], "quit")
+            self._lose(first[0].nick, first[1], "quit")
         if not (speaker := self._shown(nick, address, ts)).rooms:
             self._hidden.pop(speaker, None)
             self._hidden[speaker] = ts
@@ -122,6 +136,9 @@ class Speakers:
         person = speaker.person = speaker.person or self._person_of(speaker, has_company, ts, message_id)
         self._wear(person, speaker.mask, ts)
         if person.key != address:
+            if not self._has_warned:
+                self._has_warned = True
+                note(_SHARED_ADDRESSES)
             self._shared[address] = ts
             if not has_company and ts - self._last_left(address, "split") > SPLIT_S:
                 # A listener that has seen no other connection here gives the mask to the address. This comes before.
@@ -165,16 +182,19 @@ class Speakers:
                 return self._found(self._holders.get_or_add(address), address, address, ts)
             if (holder := self._holders.get(address)) and ts - self._last_left(address, "part", "split") > SPLIT_S:
                 return self._found(holder, address, address, ts)
-        if known and self._holders.is_out_of_sight(known) and all(each.mask != known.mask for each in present):
+        may_be_back = known and known not in self._have_quit and self._holders.is_out_of_sight(known)
+        if known and may_be_back and all(each.mask != known.mask for each in present):
             return self._found(known, mask, address, ts)
         key = f"{mask}/{message_id}" if known else mask
         return self._holders.get_or_add(key)
 
     def _last_wearer(self, speaker: Speaker, ts: float) -> Keyholder | None:
-        """One who comes back under their last mask is who they were."""
+        """One who comes back under their last mask is who they were, unless they had quit and have company."""
         address, mask = speaker.address, speaker.mask
         known, present = self._holders.get(mask), self._at_address[address]
         if not known or known.mask != mask or any(each.person is known for each in present):
+            return None
+        if known in self._have_quit and len(present) > 1:
             return None
         return self._found(known, address if known.key == address and len(present) == 1 else mask, address, ts)
 
@@ -190,6 +210,7 @@ class Speakers:
     def _wear(self, person: Keyholder, mask: str, ts: float) -> None:
         self._announce(person, mask, ts, ts - SLACK_S if mask not in person.announced else ts)
         self._holders.wear(person, mask, ts)
+        self._have_quit.discard(person)
 
     def _announce(self, person: Keyholder, name: str, ts: float, start: float) -> None:
         """Makes `name` stand for the person. Times are rounded, so that listeners send equal aliases, which merge."""
