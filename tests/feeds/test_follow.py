@@ -437,14 +437,6 @@ def test_a_lagging_relays_flood_counts_apart_across_a_rotation(log, reader):
     assert len(set(reader.ids())) == 104
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log that is emptied and then repeats it is the same")
-def test_a_log_without_ids_counts_once_when_it_is_cut_down_to_its_last_line(log, reader):
-    log.path.write_text(without_ids(range(200)))
-    reader.ids()
-    log.path.write_text(without_ids([199]))
-    assert len(set(reader.ids())) == 200
-
-
 def lines_of(*rows):
     return "".join(json.dumps(row) + "\n" for row in rows)
 
@@ -629,25 +621,6 @@ def test_a_log_that_is_cut_while_the_feed_is_stopped_counts_once_though_its_copy
     assert len(set(reader.ids())) == 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut that keeps a copy leaves the same files")
-def test_lines_count_apart_though_a_new_log_begins_by_repeating_each_of_the_last_three_seconds(log, reader):
-    log.path.write_text(without_ids(range(200)))
-    reader.ids()
-    log.rename()
-    log.path.write_text(without_ids(range(197, 200)))
-    assert len(set(reader.ids())) == 203
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rotation with a second writer leaves the same files")
-def test_a_log_that_is_cut_down_to_unread_lines_counts_once_though_it_is_kept_as_a_rotated_one(log, reader):
-    log.path.write_text(without_ids(range(200)))
-    reader.ids()
-    append(log.path, without_ids(range(200, 220)))
-    log.rename()
-    log.path.write_text(without_ids(range(200, 220)))
-    assert len(set(reader.ids())) == 220
-
-
 @pytest.mark.parametrize("cuts", [[-20], [-20, -10], [-1]])
 def test_a_line_counts_once_though_its_writer_pauses_in_it_after_a_rotation(log, reader, monkeypatch, cuts):
     monkeypatch.setattr(follow, "SETTLED_S", -1)
@@ -663,18 +636,6 @@ def test_a_line_counts_once_though_its_writer_pauses_in_it_after_a_rotation(log,
     assert len(set(parse(bodies).records)) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rotation with late repeats leaves the same files")
-@pytest.mark.parametrize("times", [1, 2])
-def test_a_log_that_is_cut_to_lines_of_few_times_counts_once_though_it_is_kept_as_a_rotated_one(log, reader, times):
-    rows = [{"ts": START + n % times, "user": "ann", "text": f"line {n}"} for n in range(200)]
-    log.path.write_text(lines_of(*rows))
-    reader.ids()
-    log.rename()
-    log.path.write_text(lines_of(*rows[1:]))
-    assert len(set(reader.ids())) == 200
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cursor keeps only the last 4 KiB that were read")
 def test_a_long_line_counts_though_its_writer_pauses_far_into_it_after_a_rotation(log, reader, monkeypatch):
     monkeypatch.setattr(follow, "SETTLED_S", -1)
     log.path.write_text(without_ids(range(3)))
@@ -687,3 +648,58 @@ def test_a_long_line_counts_though_its_writer_pauses_far_into_it_after_a_rotatio
             pass
     bodies = b"\n".join([*reader.lines, *(chunk.body for _, chunk in reader.spool.oldest_first())])
     assert len(set(parse(bodies).records)) == 4
+
+
+@pytest.mark.parametrize("are_new", [False, True], ids=["cut", "repeated"])
+@pytest.mark.parametrize(
+    ("is_kept", "unread", "again", "counted", "taken_for"),
+    [
+        (False, [], [199], 201, "new messages"),
+        (True, [], [198, 199], 202, "new messages"),
+        (True, range(200, 220), range(200, 220), 240, "new messages"),
+        (True, [], range(197, 200), 200, "the same lines"),
+    ],
+)
+def test_lines_that_recur_may_be_a_cut_or_new_repeats_and_only_ids_tell(
+    tmp_path, capsys, are_new, is_kept, unread, again, counted, taken_for
+):
+    def count(name, lines):
+        with contextlib.ExitStack() as stack:
+            (log := Log(tmp_path / name)).path.write_text(lines(range(200), False))
+            stack.callback((reader := Reader(log, tmp_path / f"{name}-spool")).stop)
+            reader.ids()
+            append(log.path, lines(unread, False))
+            if is_kept:
+                log.rename()
+            log.path.write_text(lines(again, are_new))
+            return len(set(reader.ids()))
+
+    def with_ids(numbers, is_new):
+        rows = map(json.loads, without_ids(numbers).splitlines())
+        return lines_of(*(row | {"id": f"{number} {is_new}"} for number, row in zip(numbers, rows, strict=True)))
+
+    assert count("ids", with_ids) == 200 + len(unread) + len(again) * are_new
+    assert "repeats lines" not in capsys.readouterr().err
+    assert count("none", lambda numbers, _: without_ids(numbers)) == counted
+    assert f"They are taken for {taken_for}" in capsys.readouterr().err
+
+
+def test_truncating_is_warned_of_once(log, reader, capsys):
+    for _ in range(3):
+        log.write(2)
+        reader.ids()
+        log.copy_and_truncate()
+    assert capsys.readouterr().err.count("rotate it by renaming") == 1
+
+
+@pytest.mark.parametrize("how", ["moved", "deleted"])
+def test_a_file_that_is_let_go_is_named(log, reader, monkeypatch, capsys, tmp_path, how):
+    for name, value in (("SETTLED_S", -1), ("DELETED_S", -1), ("MOVED_FILES", 1)):
+        monkeypatch.setattr(follow, name, value)
+    for number in range(2):
+        log.write(1)
+        reader.ids()
+        log.path.rename(tmp_path / f"away{number}") if how == "moved" else log.path.unlink()
+        reader.ids()
+    reader.ids()
+    assert capsys.readouterr().err.count(f"no longer reading {log.path}, which was {how}") == 1 + (how == "deleted")

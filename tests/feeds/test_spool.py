@@ -6,11 +6,14 @@ import random
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
-from shoal.client.feeds.overflow import Overflow
+from shoal.client.feeds.irc.listener import IrcServer, Listener
+from shoal.client.feeds.irc.session import Login
+from shoal.client.feeds.overflow import GapMark, Overflow
 from shoal.client.feeds.spool import Spool, up_to
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import RejectedLine
@@ -57,22 +60,31 @@ def filled_by_others_and_restarted(disk):
     assert (disk / "spool" / "rejected.jsonl").read_bytes() == b"oops\n"
 
 
-def killed_while_full(disk, count=1):
-    """Prints how many chunks outlast the kill. A listener has no log from which to read them again."""
+def killed_while_full(disk, count=1, is_delivered=False):
+    """Prints how many chunks outlast the kill, and whether a gap is known. A listener has no log to read again."""
+    began = time.time()
     if not (child := os.fork()):
         with Spool.open(disk / "spool") as spool:
             fill(disk)
             spool.add(CHUNKS[:count])
             assert spool.trouble
+            if is_delivered:
+                drained(spool)
             os.kill(os.getpid(), signal.SIGKILL)
     assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == -signal.SIGKILL
     (disk / "other").unlink()
     with Spool.open(disk / "spool") as spool:
-        print(len(drained(spool)))
+        print(len(drained(spool)), began <= spool.lost_since <= time.time())
+    with Spool.open(disk / "spool") as spool:
+        assert not spool.lost_since
 
 
 def killed_with_more_than_fits(disk):
     killed_while_full(disk, len(CHUNKS))
+
+
+def killed_after_delivering_more_than_fits(disk):
+    killed_while_full(disk, len(CHUNKS), is_delivered=True)
 
 
 def restarted_often_while_full(disk):
@@ -113,12 +125,23 @@ def test_a_full_spool_drains(tmp_path, scene):
 
 
 def test_a_listener_that_is_killed_while_its_disk_is_full_loses_nothing(tmp_path):
-    assert int(on_a_small_disk(tmp_path, killed_while_full)) == 1
+    assert on_a_small_disk(tmp_path, killed_while_full) == b"1 False\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has room for them, and nor has the cluster")
-def test_a_listener_that_is_killed_with_more_than_its_disk_holds_loses_nothing(tmp_path):
-    assert int(on_a_small_disk(tmp_path, killed_with_more_than_fits)) == len(CHUNKS)
+def test_a_listener_that_is_killed_with_more_than_its_disk_holds_knows_when_its_gap_began(tmp_path):
+    assert on_a_small_disk(tmp_path, killed_with_more_than_fits) == b"1 True\n"
+
+
+def test_lines_that_were_delivered_from_memory_leave_no_gap(tmp_path):
+    assert on_a_small_disk(tmp_path, killed_after_delivering_more_than_fits) == b"0 False\n"
+
+
+def test_a_listener_says_when_its_last_run_began_to_lose_lines(tmp_path, capsys):
+    (mark := GapMark(tmp_path / "gap")).make_room()
+    mark.set(True)
+    with Spool.open(tmp_path) as spool:
+        Listener(IrcServer("127.0.0.1", 6667), Login("me"), "r", [], spool)
+    assert "lost lines from 20" in capsys.readouterr().err
 
 
 def test_an_entry_of_the_overflow_that_a_kill_tore_costs_no_other(tmp_path):

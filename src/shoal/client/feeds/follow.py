@@ -17,6 +17,7 @@ from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, 
 from shoal.client.feeds.repeats import LogRepeats
 from shoal.client.feeds.spool import Spool
 from shoal.client.sender import CHUNK_BYTES
+from shoal.records.parse import LONGEST_LINE_BYTES
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
@@ -78,7 +79,7 @@ class LogFollower:
         self._scanned_at = 0.0
         self._fragment = b""
         self._follows: Cursor | None = None  # the file before this one, while this may prove to be it rewritten
-        self._seems_edited = False
+        self._seems_edited = self._has_told_repeats = self._has_told_truncation = False
         if checkpoint := spool.checkpoint:
             self._cursors = msgspec.json.decode(checkpoint, type=list[Cursor])
         else:
@@ -163,6 +164,9 @@ class LogFollower:
                 is_kept = file.live_at > -math.inf and file.quiet_s() < DELETED_S
             if not is_kept and file.read_at == (status.st_size, status.st_mtime_ns):
                 self._files.pop(inode).close()
+                if status.st_nlink or file.live_at > -math.inf:
+                    how = "moved to another folder" if status.st_nlink else "deleted"
+                    note(f"note: no longer reading {file.path}, which was {how}; any line still written to it is lost")
 
     def _opened(self, path: Path, named: bool) -> LogFile | None:
         if file := self._files.get(_inode(path)):
@@ -221,6 +225,10 @@ class LogFollower:
             # One read gives the marked bytes and the new ones, so no truncation can fall between check and use.
             seen = cursor.tail.length
             block = file.read(cursor.offset - seen, seen + CHUNK_BYTES)
+            _, line_feed, unfinished = block[:seen].rpartition(b"\n")
+            if unfinished and not line_feed and block[seen:]:  # it began before the marked bytes
+                start = max(cursor.offset - LONGEST_LINE_BYTES, 0)
+                unfinished = file.read(start, cursor.offset - start).rpartition(b"\n")[2]
         except (OSError, *UNFINISHED) as error:
             raise _Unreadable(error) from None
         if not cursor.tail.starts(block):
@@ -228,6 +236,7 @@ class LogFollower:
             if file is self._live:
                 self._scan(any_name=True)
                 self._warn_if_gone(cursor)
+                self._warn_of_truncation()
             return True
         end = block.rfind(b"\n") + 1
         if end <= seen and (ended or len(block) == seen + CHUNK_BYTES):
@@ -236,11 +245,11 @@ class LogFollower:
             if file is not self._live and block[seen:]:
                 self._fragment = block[seen:]
             return False
-        self._take(file, cursor, block[:end])
+        self._take(file, cursor, block[:end], unfinished)
         return True
 
-    def _take(self, file: LogFile, cursor: Cursor, block: bytes) -> None:
-        """`block` starts with the cursor's tail."""
+    def _take(self, file: LogFile, cursor: Cursor, block: bytes, unfinished: bytes) -> None:
+        """`block` starts with the cursor's tail, which may end inside an `unfinished` line."""
         read, tail = block[cursor.tail.length :], FileMark.of(block[-MARK_BYTES:])
         body = read.lstrip(b"\0")
         if self._cursors and cursor is not self._cursors[-1]:
@@ -248,7 +257,7 @@ class LogFollower:
         if not cursor.head.length:
             body = _mended(self._fragment, body)
         else:
-            body = _mended(block[: cursor.tail.length].rpartition(b"\n")[2], body)
+            body = _mended(unfinished, body)
             if not body.endswith(b"\n"):
                 self._fragment = body
         if cursor.head.length < MARK_BYTES and body:
@@ -266,7 +275,7 @@ class LogFollower:
         """A new file seems to be the last one edited if that is gone, or is kept as a backup and starts alike."""
         self._repeats.next_file()
         self._follows = last if file.may_repeat or not cursor.offset else None
-        self._seems_edited = False
+        self._seems_edited = self._has_told_repeats = False
         if not cursor.offset and not last.old:
             self._scan(any_name=True)  # the copy may have been compressed since the last one
             others = [each for each in self._files.values() if each is not file and each.stat().st_nlink]
@@ -279,9 +288,14 @@ class LogFollower:
     def _converted(self, file: LogFile, chunk: Chunk) -> list[Chunk]:
         """Lines that show the log to have been copied, cut or edited are given their ids anew."""
         chunks = list(self._json_lines.converted(chunk, last=True))
+        repeating = f"warning: {file.path} repeats lines of an earlier file. They are taken for"
         if self._follows and self._is_rewritten(file, self._follows):
+            note(f"{repeating} the same lines in a log that was cut or edited, and count once; give lines ids")
             self._repeats.start_again()
             return list(self._json_lines.converted(chunk, last=True))
+        if self._repeats.recurrence.rows and not self._has_told_repeats:
+            self._has_told_repeats = True
+            note(f"{repeating} new messages, and count twice if they are not; give lines ids")
         return chunks
 
     def _is_rewritten(self, file: LogFile, last: Cursor) -> bool:
@@ -302,6 +316,11 @@ class LogFollower:
                 if file.begins_as([cursor]) or (file is not self._live and file.is_part_of(cursor)):
                     return True
         return False
+
+    def _warn_of_truncation(self) -> None:
+        if not self._has_told_truncation:
+            self._has_told_truncation = True
+            note(f"warning: {self._path} was truncated, which loses any line written just then; rotate it by renaming")
 
     def _warn_if_gone(self, cursor: Cursor) -> None:
         if not self._is_held(cursor, self._files.values()):

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.client.feeds.overflow import Overflow, set_aside
+from shoal.client.feeds.overflow import GapMark, Overflow, set_aside
 from shoal.client.feeds.progress import NEVER, FeedProgress
 from shoal.node.locks import sole_use
 from shoal.records.readers.chunk import Chunk
@@ -75,7 +75,8 @@ class Spool:
         self._repeats, self._unkept = bytearray(), bytearray()
         self._notes: dict[str, bytes | None] = {}
         self._delivered: set[int] = set()
-        self._overflow = Overflow(folder / "overflow")
+        self._overflow, self._gap = Overflow(folder / "overflow"), GapMark(folder / "gap")
+        self.lost_since = self._gap.since  # if the last run ended with lines that were only in memory
         for number, chunk in self._overflow.recover(self.last_number + 1).items():
             self._hold(number, chunk)
         self.catch_up()
@@ -178,6 +179,7 @@ class Spool:
         with _unless_full():
             for number in filter(self._held.__contains__, range(first_number, self.last_number + 1)):
                 self._overflow.keep(number, self._held[number])
+            self._gap.set(len(self._held) > len(self._overflow))
         self.filled.fire()
 
     def oldest_first(self, after: int = 0) -> Iterator[Numbered]:
@@ -196,6 +198,7 @@ class Spool:
                 self._delivered.add(number)
         with _unless_full():
             self._overflow.drop(chunks)
+            self._gap.set(len(self._held) > len(self._overflow))
         self._try_at = -math.inf
         self.catch_up()
 
@@ -258,6 +261,7 @@ class Spool:
     def _write_held(self) -> None:
         """The reserve comes first, so that lines never take the room that is needed to delete them."""
         set_aside(self._reserve, RESERVE_BYTES)
+        self._gap.make_room()
         self._overflow.make_room()
         rows = (
             (number, each.source.encode(errors="replace").decode(), msgspec.msgpack.encode(list(each.lines)), each.body)
@@ -283,6 +287,7 @@ class Spool:
         self._held, self.held_bytes, self._checkpoint, self._repeats = {}, 0, None, bytearray()
         self._notes = {}
         self._overflow.clear()
+        self._gap.set(False)
 
 
 @contextlib.contextmanager

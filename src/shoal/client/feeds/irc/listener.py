@@ -13,13 +13,13 @@ import msgspec
 from irctokens.line import Line, build
 
 from shoal.client.feeds.irc.keyholders import NOTE_PREFIX, Keyholders
-from shoal.client.feeds.irc.session import Login, Session
+from shoal.client.feeds.irc.session import Login, Session, WantsTls
 from shoal.client.feeds.irc.wire import bytes_of, line_from, readable
 from shoal.client.feeds.progress import NEVER
 from shoal.client.feeds.spool import Spool
 from shoal.records.readers.chunk import Chunk
 from shoal.runtime.tasks import first_done
-from shoal.runtime.terminal import note
+from shoal.runtime.terminal import moment, note
 
 READ_BYTES = 1 << 18
 REQUEST_S = 0.5  # between two requests, which keeps within servers' flood limits
@@ -27,7 +27,7 @@ QUIET_S = 30.0  # then the server is pinged, and after as long again it is taken
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.5, 15.0
 FORGET_EVERY_S = 3600.0
 LOOK_EVERY_S = 2.0
-ROOMS = "rooms"
+ROOMS, TLS_POLICY = "rooms", "tls for "
 IN_TRANSIT_S = 0.25  # a line that was said on another server may take so long to reach this one
 
 
@@ -56,28 +56,47 @@ class Listener:
         self._records = 0
         self._known_rooms = (spool.recall(ROOMS) or b"").decode(errors="surrogateescape").split(" ")
         self.trouble: str | None = None
+        self._tls_port, self._tls_until = msgspec.json.decode(spool.recall(f"{TLS_POLICY}{server}") or b"[0,0]")
+        if spool.lost_since:
+            note(f"warning: the last run ended with its disk full, and lost lines from {moment(spool.lost_since)} on")
         self._pinged: tuple[str, float] | None = None  # the last token, and the time that its answer will vouch for
 
     async def run(self) -> None:
-        retry_s, said = FIRST_RETRY_S, None
+        retry_s, said, is_upgrading = FIRST_RETRY_S, None, False
         while True:
             self._note_deafness()
             known_rooms = [*filter(None, self._known_rooms)]
-            session = Session(str(self._server), self._login, self._rooms, self._shared, known_rooms, self._holders)
+            server = self._server
+            if not server.tls and (is_upgrading or time.time() < self._tls_until):
+                server, is_upgrading = IrcServer(server.host, self._tls_port, ssl.create_default_context()), False
+            session = Session(
+                str(server), self._login, self._rooms, self._shared, known_rooms, self._holders, bool(server.tls)
+            )
             try:
-                await self._attend(session)
+                await self._attend(server, session)
+            except WantsTls as demand:
+                self._tls_port, is_upgrading = demand.port, True
+                continue
             except OSError as error:
                 if session.welcomed:
                     retry_s, said = FIRST_RETRY_S, None
                 if said != (trouble := str(error) or "it does not answer"):
-                    note(f"warning: {self._server} is not heard, and will be tried again: {trouble}")
-                said, self.trouble = trouble, f"it is not connected to {self._server} ({readable(trouble)})"
+                    note(f"warning: {server} is not heard, and will be tried again: {trouble}")
+                said, self.trouble = trouble, f"it is not connected to {server} ({readable(trouble)})"
+            finally:
+                self._keep_tls_policy(session)
             await asyncio.sleep(retry_s)
             retry_s = min(2 * retry_s, LONGEST_RETRY_S)
 
-    async def _attend(self, session: Session) -> None:
+    def _keep_tls_policy(self, session: Session) -> None:
+        """A server that has asked for TLS is not tried in the clear again for as long as it says."""
+        if not self._server.tls and session.tls_only_for_s is not None:
+            self._tls_until = time.time() + min(session.tls_only_for_s, 1e10)
+            self._spool.remember(f"{TLS_POLICY}{self._server}", msgspec.json.encode([self._tls_port, self._tls_until]))
+
+    async def _attend(self, server: IrcServer, session: Session) -> None:
         async with asyncio.timeout(QUIET_S):
-            reader, writer = await asyncio.open_connection(self._server.host, self._server.port, ssl=self._server.tls)
+            reader, writer = await asyncio.open_connection(server.host, server.port, ssl=server.tls)
         with contextlib.closing(writer):
             await first_done(self._hear(session, reader, writer), self._ask(session, writer), self._watch(session))
 
@@ -117,6 +136,8 @@ class Listener:
             await asyncio.sleep(LOOK_EVERY_S)
             if not session.welcomed:
                 continue
+            if session.tls_only_for_s and self._tls_until < time.time() + session.tls_only_for_s / 2:
+                self._keep_tls_policy(session)
             troubles = [*session.troubles, *filter(None, [self._spool.trouble])]
             if earlier or not troubles:
                 self._tell(readable(", and ".join(troubles)) or None)
