@@ -5,12 +5,8 @@ from collections import Counter
 
 import pytest
 
-from shoal import __version__
-from shoal.central.check import Central, report_on
-from shoal.detector.findings import Findings
 from shoal.ledger.etcd.restart import Step, Waiting, without_quorum
 from shoal.ledger.etcd.wal import Position
-from shoal.refresh.result import Coverage, Erasures, Result
 from shoal.windows.calendar import Page
 from shoal.windows.outages import _noting_outage
 from shoal.windows.settings import Settings
@@ -21,14 +17,6 @@ from tests.support.shift import group_of, read
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("Two different inputs can leave the same messages behind, so no fit can be shown wrong.")
-def test_verify_notices_a_wrong_fit_in_a_version_that_has_lost_messages_to_an_erasure():
-    totals = {"version": 1, "start": 0, "end": 900, "read_through": 900, "messages": 100, "users": 20, "fit": 0.9}
-    result = Result(**totals, release=__version__, groups=[], rejected=[], coverage=Coverage([], []))
-    result.erased = Erasures(3, [], 3, 1)
-    assert not report_on(result, Central(97, 19, Findings([], 0.5, []))).ok
 
 
 @known("The silent member may hold the only copy of a write.")

@@ -74,3 +74,20 @@ def test_a_version_says_how_many_of_its_messages_and_users_were_erased():
         checks = [shoal_json("verify", "--version", each, "--cluster", cluster.directory) for each in range(1, 5)]
     taken = sorted((each["from"], each["erased_messages"], each["erased_users"]) for each in checks)
     assert taken == [(START, 4, 2), (START, 5, 2), (END, 0, 0), (END + 900, 0, 0)]
+
+
+@pytest.mark.parametrize(
+    ("taken", "unchecked"),
+    [
+        ((0, 0), []),
+        ((3, 1), ["the fit", "group whole"]),
+        ((None, None), ["the exact counts", "the fit", "group whole"]),
+    ],
+)
+def test_it_says_what_an_erasure_has_left_it_unable_to_check(taken, unchecked):
+    """Two different inputs can leave the same messages behind, so no fit can be shown wrong."""
+    totals = {"version": 1, "start": 0, "end": 900, "read_through": 900, "messages": 100, "users": 20, "fit": 0.9}
+    result = Result(**totals, release=__version__, groups=[WHOLE], rejected=[], coverage=Coverage([], []))
+    result.erased = Erasures(3, ["whole"], *taken)
+    report = report_on(result, Central(*((97, 19) if unchecked else (100, 20)), Findings([WHOLE], 0.5, [])))
+    assert (report.ok, [each.partition(",")[0] for each in report.not_checked]) == (bool(unchecked), unchecked)

@@ -1,5 +1,6 @@
 """Checks a published result against a central run on its saved data."""
 
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -34,6 +35,8 @@ class Verification(msgspec.Struct, kw_only=True):
     If records have been `erased` since, the central counts must be lower by `erased_messages` and `erased_users`, or
     by at most those records if the version does not say. Unless it has lost no message, the fit is then not compared,
     and nor are the groups that lost a member, their parts, or a group that the other side has as a near miss.
+
+    `not_checked` says which of these comparisons were left out, and why.
     """
 
     ok: bool
@@ -50,6 +53,7 @@ class Verification(msgspec.Struct, kw_only=True):
     erased: int = 0
     erased_messages: int | None = 0
     erased_users: int | None = 0
+    not_checked: list[str] = []
 
 
 class Central(NamedTuple):
@@ -101,7 +105,18 @@ def report_on(result: Result, central: Central) -> Verification:
         erased=erased.records,
         erased_messages=erased.messages,
         erased_users=erased.users,
+        not_checked=list(_not_checked(result, erased)),
     )
+
+
+def _not_checked(result: Result, erased: Erasures) -> Iterator[str]:
+    if erased.messages is None:
+        yield "the exact counts, since it is not known how many of the erased records they had"
+    if result.release != __version__:
+        yield "the fit and the groups, since another release found them"
+    elif erased.messages != 0:
+        yield "the fit, since erased messages went into it"
+        yield from (f"group {id}, since it has lost an erased member" for id in erased.groups)
 
 
 def _others_agree(result: Result, smaller: list[str], central: Findings, agreement: Agreement) -> bool:

@@ -56,6 +56,7 @@ def _text(report: Verification, result: Result, central: Findings) -> str:
             table(["", "messages", "users", "groups", "fit"], rows),
             "",
             *_differences(report.agreement, result.groups, central.groups),
+            *(harmless(f"Not checked: {each}.") for each in report.not_checked),
             *_conclusion(report),
         ]
     )
@@ -69,7 +70,7 @@ def _conclusion(report: Verification) -> list[str]:
             counts = f"must differ by just {counted(report.erased_messages, 'message')} and {users}"
         return [
             f"Erasures have taken {counted(report.erased, 'record')} out of its windows since it was made.",
-            f"So the counts {counts}. The fit is not compared, nor are the groups that lost a member.",
+            f"So the counts {counts}.",
             "Another group may be on one side only if it is a part of those, or a near miss on the other side.",
             f"{'Within' if report.ok else 'OUTSIDE'} that tolerance: {report.agreement.summary}.",
         ]
